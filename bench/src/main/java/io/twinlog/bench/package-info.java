@@ -1,0 +1,5 @@
+/** Load drivers. */
+@NullMarked
+package io.twinlog.bench;
+
+import org.jspecify.annotations.NullMarked;

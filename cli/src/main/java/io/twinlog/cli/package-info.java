@@ -1,0 +1,5 @@
+/** The twinlog command. */
+@NullMarked
+package io.twinlog.cli;
+
+import org.jspecify.annotations.NullMarked;

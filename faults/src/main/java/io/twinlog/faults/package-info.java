@@ -1,0 +1,5 @@
+/** The real-process fault runner. */
+@NullMarked
+package io.twinlog.faults;
+
+import org.jspecify.annotations.NullMarked;

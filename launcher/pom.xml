@@ -1,0 +1,18 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.twinlog</groupId>
+    <artifactId>twinlog</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>twinlog-launcher</artifactId>
+  <description>Runs a cluster as processes on one machine</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.twinlog</groupId>
+      <artifactId>twinlog-server</artifactId>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,5 @@
+/** The deterministic whole-cluster simulator. */
+@NullMarked
+package io.twinlog.simulation;
+
+import org.jspecify.annotations.NullMarked;
