@@ -1,0 +1,180 @@
+package io.twinlog.raft;
+
+import io.twinlog.raft.Message.PreVote;
+import io.twinlog.raft.Message.PreVoteReply;
+import io.twinlog.raft.Message.Vote;
+import io.twinlog.raft.Message.VoteGranted;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Votes, and stands for election. Neither depends on the voter's own configuration, which may be behind. A candidate
+ * whose time runs out starts a new pre-vote but still counts late votes, so slow disks cannot starve an election.
+ */
+final class Election {
+    private static final int MAX_BACKOFF_DOUBLINGS = 6;
+    private static final long NEVER_HEARD = Long.MIN_VALUE;
+
+    private final Member self;
+    private final DurableState state;
+    private final RaftLog log;
+    private final Host host;
+    private final Tuning tuning;
+    private final Set<Member> preVotes = new HashSet<>();
+    private final Set<Member> votes = new HashSet<>();
+    /** Until then a leader is presumed alive, and pre-votes are refused. */
+    private long loyalUntil = NEVER_HEARD;
+
+    private long standAt;
+    private int termsWithoutLeader;
+    /** Our vote is cast but not yet sent, because it is not yet durable. */
+    private boolean voteUnsent;
+
+    Election(Member self, DurableState state, Host host, Tuning tuning) {
+        this.self = self;
+        this.state = state;
+        this.log = state.log;
+        this.host = host;
+        this.tuning = tuning;
+        this.standAt = host.nowNanos() + tuning.turnNanos() * turnAfter("");
+    }
+
+    long standAt() {
+        return standAt;
+    }
+
+    boolean loyal(long now) {
+        return now < loyalUntil;
+    }
+
+    void heardFrom(Member leader, long now) {
+        loyalUntil = now + tuning.silenceNanos();
+        standAt = loyalUntil + tuning.turnNanos() * turnAfter(leader.seat());
+        termsWithoutLeader = 0;
+        preVotes.clear();
+        votes.clear();
+    }
+
+    void leaderGone(Member leader, long now) {
+        loyalUntil = NEVER_HEARD;
+        standAt = now + tuning.turnNanos() * turnAfter(leader.seat());
+    }
+
+    /** Time for which this member was itself stopped says nothing about its leader. */
+    void excuse(long nanos) {
+        if (loyalUntil != NEVER_HEARD) {
+            loyalUntil += nanos;
+        }
+        standAt += nanos;
+    }
+
+    void termChanged(long now) {
+        loyalUntil = NEVER_HEARD;
+        termsWithoutLeader++;
+        voteUnsent = false;
+        preVotes.clear();
+        votes.clear();
+        waitForResult(now);
+    }
+
+    void postpone(long now) {
+        standAt = now + tuning.heartbeatNanos();
+    }
+
+    void startPreVote(long now) {
+        standAt = now + 2 * tuning.turnNanos() + host.random().nextLong(4 * tuning.turnNanos());
+        preVotes.add(self);
+        broadcast(new PreVote(state.term(), log.last()));
+    }
+
+    void onPreVote(Member from, PreVote request, boolean leading, long now) {
+        int order = request.last().compareTo(log.last());
+        // A member whose last ballot has not reached the disk could not follow up with a vote.
+        boolean granted =
+                request.term() == state.term() && !leading && !loyal(now) && order >= 0 && state.ballotDurable();
+        host.send(from, new PreVoteReply(state.term(), granted));
+        if (granted && (preVotes.isEmpty() || order > 0 || from.compareTo(self) < 0)) {
+            // Of two that stand together, exactly one gives way, which avoids most split votes.
+            preVotes.clear();
+            standAt = Math.max(standAt, now + 2 * tuning.turnNanos());
+        }
+    }
+
+    void onPreVoteReply(Member from, PreVoteReply reply) {
+        if (!reply.granted()) {
+            preVotes.remove(from);
+        } else if (preVotes.contains(self)) {
+            preVotes.add(from);
+        }
+    }
+
+    boolean wonPreVote() {
+        return !preVotes.isEmpty() && log.configuration().hasQuorum(preVotes::contains);
+    }
+
+    /** Casts the vote of this term, for ourselves or another, unless it is taken or the log is behind ours. */
+    void vote(Member candidate, Position last) {
+        Member votedFor = state.ballot().votedFor();
+        if ((votedFor == null || votedFor.equals(candidate)) && last.compareTo(log.last()) >= 0) {
+            state.setBallot(new Ballot(state.term(), candidate));
+            voteUnsent = true;
+        }
+    }
+
+    void onVoteGranted(Member from) {
+        if (votes.contains(self)) {
+            votes.add(from);
+        }
+    }
+
+    boolean wonVote() {
+        return !votes.isEmpty() && log.configuration().hasQuorum(votes::contains);
+    }
+
+    void flush(long now) {
+        Member votedFor = state.ballot().votedFor();
+        if (!voteUnsent || votedFor == null || !state.ballotDurable()) {
+            return;
+        }
+        voteUnsent = false;
+        if (!loyal(now)) {
+            waitForResult(now);
+        }
+        if (votedFor.equals(self)) {
+            votes.add(self);
+            broadcast(new Vote(state.term(), log.last()));
+        } else {
+            host.send(votedFor, new VoteGranted(state.term()));
+        }
+    }
+
+    private void waitForResult(long now) {
+        long wait = (2 * tuning.turnNanos()) << Math.min(termsWithoutLeader, MAX_BACKOFF_DOUBLINGS);
+        standAt = now + wait + host.random().nextLong(wait);
+    }
+
+    private void broadcast(Message message) {
+        for (Member member : log.configuration().members()) {
+            if (!member.equals(self)) {
+                host.send(member, message);
+            }
+        }
+    }
+
+    /** How many voters stand before us, going round the seats from the given one. */
+    private int turnAfter(String seat) {
+        List<Member> members = log.configuration().members();
+        boolean selfWraps = self.seat().compareTo(seat) <= 0;
+        int turn = 0;
+        for (Member member : members) {
+            boolean wraps = member.seat().compareTo(seat) <= 0;
+            if (wraps == selfWraps
+                    ? member.compareTo(self) < 0 && !member.seat().equals(seat)
+                    : selfWraps) {
+                turn++;
+            }
+        }
+        return turn;
+    }
+}

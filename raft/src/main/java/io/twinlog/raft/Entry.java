@@ -1,0 +1,21 @@
+package io.twinlog.raft;
+
+import org.jspecify.annotations.Nullable;
+
+/** A log entry. It holds the caller's payload, or a configuration, or neither (the first entry of a leader). */
+public record Entry(
+        long index,
+        long term,
+        byte @Nullable [] payload,
+        @Nullable Configuration configuration) {
+    /** Charged for every entry, so that limits in bytes also bound the number of small entries. */
+    private static final int OVERHEAD_BYTES = 64;
+
+    public Position position() {
+        return new Position(index, term);
+    }
+
+    public int sizeInBytes() {
+        return OVERHEAD_BYTES + (payload == null ? 0 : payload.length);
+    }
+}

@@ -1,0 +1,203 @@
+package io.twinlog.raft;
+
+import io.twinlog.raft.Message.Accepted;
+import io.twinlog.raft.Message.Copying;
+import io.twinlog.raft.Message.Rejected;
+import io.twinlog.raft.Message.TakeOver;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Leads for one term: appends, replicates, commits, changes the voters and hands over. */
+final class Leader {
+    private static final long NEVER = Long.MAX_VALUE;
+    /** A member that is no voter is forgotten after this many periods of silence. */
+    private static final int LEARNER_SILENCES = 10;
+
+    private final Member self;
+    private final DurableState state;
+    private final RaftLog log;
+    private final Host host;
+    private final Tuning tuning;
+    private final Map<Member, Feed> feeds = new LinkedHashMap<>();
+    private final long firstIndex;
+    private long heartbeatAt;
+    private long commitNoticeAt = NEVER;
+    private @Nullable Member successor;
+    private boolean successorTold;
+    private long handOverUntil;
+
+    Leader(Member self, DurableState state, Host host, Tuning tuning) {
+        this.self = self;
+        this.state = state;
+        this.log = state.log;
+        this.host = host;
+        this.tuning = tuning;
+        log.configuration().members().forEach(this::feed);
+        log.configurationAt(log.commitIndex()).members().forEach(this::feed);
+        heartbeatAt = host.nowNanos() + tuning.heartbeatNanos();
+        firstIndex = append(null, null);
+    }
+
+    /** Whether an entry of this term is committed, so that the commit index is the group's. */
+    boolean established() {
+        return log.commitIndex() >= firstIndex;
+    }
+
+    boolean handingOver() {
+        return successor != null;
+    }
+
+    long append(byte @Nullable [] payload, @Nullable Configuration configuration) {
+        log.append(new Entry(log.lastIndex() + 1, state.term(), payload, configuration));
+        return log.lastIndex();
+    }
+
+    void feed(Member member) {
+        if (!member.equals(self)) {
+            feeds.computeIfAbsent(member, added -> new Feed(added, state, host, tuning));
+        }
+    }
+
+    void addLearner(Member member) {
+        if (!member.equals(self) && !feeds.containsKey(member)) {
+            feed(member);
+            heartbeatAt = host.nowNanos();
+        }
+    }
+
+    List<Progress> progress() {
+        return feeds.values().stream().map(Feed::progress).toList();
+    }
+
+    boolean changeVoters(List<Member> voters) {
+        if (!established() || handingOver() || !log.configurationSettled()) {
+            return false;
+        }
+        voters.forEach(this::feed);
+        append(null, new Configuration(voters, log.configuration().voters()));
+        return true;
+    }
+
+    void handOver(Member to, long now) {
+        if (successor == null
+                && !to.equals(self)
+                && log.configuration().voters().contains(to)) {
+            successor = to;
+            successorTold = false;
+            handOverUntil = now + tuning.silenceNanos();
+        }
+    }
+
+    void onReply(Member from, Message reply, long now) {
+        Feed feed = feeds.get(from);
+        if (feed == null) {
+            return;
+        }
+        feed.heard(now);
+        switch (reply) {
+            case Accepted accepted -> feed.onAccepted(accepted);
+            case Rejected rejected -> feed.onRejected(rejected);
+            case Copying _ -> feed.onCopying();
+            default -> throw new IllegalArgumentException("not a follower's reply: " + reply);
+        }
+    }
+
+    /** Time for which this member was itself stopped says nothing about its followers. */
+    void excuse(long nanos) {
+        feeds.values().forEach(feed -> feed.heard(feed.heardAt() + nanos));
+    }
+
+    /** Whether a majority has been silent for so long that it has surely begun to look for another leader. */
+    boolean lostQuorum(long now) {
+        long since = now - tuning.silenceNanos() - 2 * tuning.heartbeatNanos();
+        return !log.configuration().hasQuorum(member -> {
+            Feed feed = feeds.get(member);
+            return feed == null ? member.equals(self) : feed.heardAt() > since;
+        });
+    }
+
+    boolean removed() {
+        return log.configurationSettled() && !log.configuration().contains(self);
+    }
+
+    void advanceCommit() {
+        if (log.commitIndex() < log.lastIndex()) {
+            long agreed = log.configuration().quorumValue(this::acknowledgedBy);
+            if (agreed >= firstIndex) {
+                log.commitUpTo(agreed);
+            }
+        }
+        if (established() && log.configurationCommitted() && log.configuration().isJoint()) {
+            append(null, Configuration.of(log.configuration().voters()));
+        }
+    }
+
+    void flush(long now) {
+        boolean commitUnsent = false;
+        boolean noticeDue = now >= commitNoticeAt;
+        for (Feed feed : feeds.values()) {
+            feed.sendEntries();
+            if (noticeDue && feed.lacksCommit()) {
+                feed.sendCommit();
+            }
+            commitUnsent |= feed.lacksCommit();
+        }
+        commitNoticeAt = commitUnsent ? Math.min(commitNoticeAt, now + tuning.commitNoticeNanos()) : NEVER;
+        if (now >= heartbeatAt) {
+            heartbeatAt = now + tuning.heartbeatNanos();
+            forgetSilentLearners(now);
+            feeds.values().forEach(Feed::heartbeat);
+        }
+        continueHandOver(now);
+    }
+
+    long nextDeadline() {
+        return Math.min(heartbeatAt, commitNoticeAt);
+    }
+
+    void close() {
+        feeds.values().forEach(Feed::close);
+    }
+
+    /** Saves the remaining voters from waiting for the silence of a leader that is no longer one of them. */
+    void nameSuccessor() {
+        feeds.values().forEach(Feed::sendCommit);
+        log.configuration().voters().stream()
+                .max(Comparator.comparingLong(this::acknowledgedBy))
+                .ifPresent(best -> host.send(best, new TakeOver(state.term())));
+    }
+
+    private void continueHandOver(long now) {
+        if (successor == null) {
+            return;
+        }
+        if (now >= handOverUntil) {
+            successor = null;
+        } else if (!successorTold && acknowledgedBy(successor) == log.lastIndex()) {
+            successorTold = true;
+            host.send(successor, new TakeOver(state.term()));
+        }
+    }
+
+    private void forgetSilentLearners(long now) {
+        long since = now - LEARNER_SILENCES * tuning.silenceNanos();
+        feeds.values().removeIf(feed -> {
+            boolean forget = feed.heardAt() < since && !log.configuration().contains(feed.member);
+            if (forget) {
+                feed.close();
+            }
+            return forget;
+        });
+    }
+
+    private long acknowledgedBy(Member member) {
+        Feed feed = feeds.get(member);
+        if (feed != null) {
+            return feed.acknowledged();
+        }
+        return member.equals(self) ? state.durableIndex() : 0;
+    }
+}

@@ -1,0 +1,355 @@
+package io.twinlog.raft;
+
+import io.twinlog.raft.Message.Accepted;
+import io.twinlog.raft.Message.Append;
+import io.twinlog.raft.Message.Commit;
+import io.twinlog.raft.Message.Copying;
+import io.twinlog.raft.Message.FetchCopy;
+import io.twinlog.raft.Message.PreVote;
+import io.twinlog.raft.Message.PreVoteReply;
+import io.twinlog.raft.Message.Rejected;
+import io.twinlog.raft.Message.TakeOver;
+import io.twinlog.raft.Message.Vote;
+import io.twinlog.raft.Message.VoteGranted;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One member of a Raft group, and the only place where its role changes.
+ *
+ * <p>One thread feeds it messages and proposals, and calls {@link #flush} after each batch of them, after each callback
+ * of its {@link Storage} and at {@link #nextDeadline}. It then reads the committed entries from {@link #log}.
+ */
+public final class Raft {
+    private final Member self;
+    private final DurableState state;
+    private final RaftLog log;
+    private final Host host;
+    private final Tuning tuning;
+    private final Election election;
+    private @Nullable Leader leading;
+    private @Nullable Follower following;
+    private boolean copying;
+    private boolean willing = true;
+    private long lastActiveAt;
+
+    /** The ballot and the whole log must already be in the storage. */
+    public Raft(Member self, Ballot ballot, RaftLog log, Storage storage, Host host, Tuning tuning) {
+        this.self = self;
+        this.state = new DurableState(ballot, log, storage);
+        this.log = log;
+        this.host = host;
+        this.tuning = tuning;
+        this.election = new Election(self, state, host, tuning);
+        this.lastActiveAt = host.nowNanos();
+    }
+
+    public Member self() {
+        return self;
+    }
+
+    public RaftLog log() {
+        return log;
+    }
+
+    public Ballot ballot() {
+        return state.ballot();
+    }
+
+    public long term() {
+        return state.term();
+    }
+
+    public long durableIndex() {
+        return state.durableIndex();
+    }
+
+    public boolean isLeader() {
+        return leading != null;
+    }
+
+    /** Whether this member leads and has committed an entry of its own term. */
+    public boolean isEstablishedLeader() {
+        return leading != null && leading.established();
+    }
+
+    public boolean isHandingOver() {
+        return leading != null && leading.handingOver();
+    }
+
+    /** The leader, unless it has been silent for too long. */
+    public @Nullable Member leader() {
+        if (leading != null) {
+            return self;
+        }
+        return following != null && election.loyal(host.nowNanos()) ? following.leader : null;
+    }
+
+    /** The followers and learners of this leader; none if it does not lead. */
+    public List<Progress> progress() {
+        return leading == null ? List.of() : leading.progress();
+    }
+
+    /**
+     * Whether the log cannot join the leader's. Until {@link #restore}, this member votes by the log that it had, does
+     * not stand and takes no entries.
+     */
+    public boolean needsCopy() {
+        return copying;
+    }
+
+    /** Appends an entry and returns its index. A proposal during a hand-over delays it, and may defeat it. */
+    public long propose(byte[] payload) {
+        if (leading == null) {
+            throw new IllegalStateException(self + " does not lead");
+        }
+        return leading.append(payload, null);
+    }
+
+    /** Sends the log to a member that is no voter, for as long as this one leads and that one answers. */
+    public void addLearner(Member learner) {
+        if (leading != null) {
+            leading.addLearner(learner);
+        }
+    }
+
+    /** Starts a change by joint consensus, and returns false if one cannot start now. */
+    public boolean changeVoters(List<Member> voters) {
+        if (voters.isEmpty()) {
+            throw new IllegalArgumentException("a group needs a voter");
+        }
+        return leading != null && leading.changeVoters(voters);
+    }
+
+    /** Makes another voter the leader, once it holds the whole log. The attempt ends after one period of silence. */
+    public void handOver(Member successor) {
+        if (leading != null) {
+            leading.handOver(successor, host.nowNanos());
+        }
+    }
+
+    /** An unwilling member still votes and takes entries, but does not stand. */
+    public void setWilling(boolean willingToLead) {
+        willing = willingToLead;
+    }
+
+    /**
+     * Reports that the connection to a seat has closed. If the leader sat there, the election starts without waiting for
+     * silence. It succeeds only if a majority has lost the leader too, so one broken connection deposes nobody.
+     */
+    public void seatDisconnected(String seat) {
+        if (following != null && following.leader.seat().equals(seat)) {
+            election.leaderGone(following.leader, host.nowNanos());
+        }
+    }
+
+    /** Declares that the state behind the log is gone, so that only {@link #restore} can go on. */
+    public void awaitCopy() {
+        stopLeading();
+        copying = true;
+    }
+
+    /**
+     * Goes on from a copy of the state at a committed position, which the storage already holds.
+     *
+     * @param sourceTerm the current term of the member that gave the copy
+     */
+    public void restore(Position position, Configuration configuration, long sourceTerm) {
+        if (position.index() < log.commitIndex()) {
+            throw new IllegalArgumentException("the copy at " + position + " is older than " + log.commitIndex());
+        }
+        stopLeading();
+        if (sourceTerm > term()) {
+            enterTerm(sourceTerm, host.nowNanos());
+        }
+        // Entries after the copy that were acknowledged must stay, if they continue it.
+        List<Entry> kept =
+                log.matches(position) ? log.entriesAfter(position.index(), log.lastIndex(), Long.MAX_VALUE) : List.of();
+        state.restart(position, configuration);
+        kept.forEach(log::append);
+        copying = false;
+        if (following != null) {
+            following.report(position.index());
+        }
+    }
+
+    /** Drops the oldest entries from memory, up to an index, while the log is larger than the given size. */
+    public void trim(long upToIndex, long keepBytes) {
+        long limit = Math.min(upToIndex, Math.min(log.commitIndex(), state.durableIndex()));
+        while (log.baseIndex() < limit && log.sizeInBytes() > keepBytes) {
+            log.dropOldest();
+        }
+    }
+
+    public void receive(Member from, Message message) {
+        long now = now();
+        if (message.term() > term()) {
+            enterTerm(message.term(), now);
+        }
+        if (message instanceof PreVote request) {
+            election.onPreVote(from, request, isLeader(), now);
+        } else if (message.term() == term()) {
+            receiveCurrent(from, message, now);
+        } else if (message instanceof Append || message instanceof FetchCopy) {
+            // Tells a deposed leader of the newer term.
+            host.send(from, new PreVoteReply(term(), false));
+        }
+    }
+
+    /** Does everything that has become due: writes, sends, commits and timeouts. */
+    public void flush() {
+        long now = now();
+        if (leading == null) {
+            campaign(now);
+        }
+        if (leading != null) {
+            lead(leading, now);
+        }
+        state.write();
+        if (following != null && !copying) {
+            following.flush();
+        }
+    }
+
+    /** When {@link #flush} is next due, if nothing arrives before. */
+    public long nextDeadline() {
+        long deadline = leading != null ? leading.nextDeadline() : election.standAt();
+        // Being woken regularly is how a member tells its own pauses from others' silence.
+        return Math.min(deadline, lastActiveAt + tuning.heartbeatNanos() * 3 / 2);
+    }
+
+    private void receiveCurrent(Member from, Message message, long now) {
+        switch (message) {
+            case Append append -> {
+                Follower follower = follow(from, now);
+                if (copying) {
+                    host.send(from, new Copying(term()));
+                } else {
+                    follower.onAppend(append);
+                }
+            }
+            case Commit commit -> {
+                Follower follower = follow(from, now);
+                if (!copying) {
+                    follower.onCommit(commit.commit());
+                }
+            }
+            case FetchCopy fetch -> {
+                Follower follower = follow(from, now);
+                copying |= !log.matches(fetch.windowStart());
+                if (copying) {
+                    host.send(from, new Copying(term()));
+                } else {
+                    follower.report(fetch.windowStart().index());
+                }
+            }
+            case Accepted _, Rejected _, Copying _ -> {
+                if (leading != null) {
+                    leading.onReply(from, message, now);
+                }
+            }
+            case TakeOver _ -> {
+                if (mayStand()) {
+                    stand(now);
+                }
+            }
+            case Vote request -> election.vote(from, request.last());
+            case VoteGranted _ -> election.onVoteGranted(from);
+            case PreVoteReply reply -> election.onPreVoteReply(from, reply);
+            case PreVote _ -> throw new IllegalStateException("a pre-vote is answered in any term");
+        }
+    }
+
+    private void campaign(long now) {
+        if (!mayStand()) {
+            if (now >= election.standAt()) {
+                election.postpone(now);
+            }
+        } else {
+            if (now >= election.standAt()) {
+                election.startPreVote(now);
+            }
+            if (election.wonPreVote()) {
+                stand(now);
+            }
+        }
+        state.write();
+        election.flush(now);
+        if (!copying && election.wonVote()) {
+            following = null;
+            election.heardFrom(self, now);
+            leading = new Leader(self, state, host, tuning);
+        }
+    }
+
+    private void lead(Leader leader, long now) {
+        long lastIndex;
+        do {
+            lastIndex = log.lastIndex();
+            state.write();
+            leader.advanceCommit();
+        } while (log.lastIndex() != lastIndex);
+        leader.flush(now);
+        if (leader.removed()) {
+            leader.nameSuccessor();
+            stopLeading();
+        } else if (leader.lostQuorum(now)) {
+            stopLeading();
+        }
+    }
+
+    /** A member that an uncommitted configuration removes may still be needed to commit it. */
+    private boolean mayStand() {
+        return willing
+                && !copying
+                && state.ballotDurable()
+                && (log.configuration().contains(self)
+                        || log.configurationAt(log.commitIndex()).contains(self));
+    }
+
+    private void stand(long now) {
+        enterTerm(term() + 1, now);
+        election.vote(self, log.last());
+    }
+
+    private Follower follow(Member leader, long now) {
+        if (leading != null || (following != null && !following.leader.equals(leader))) {
+            throw new IllegalStateException("two leaders in term " + term() + ": " + leader + " and another");
+        }
+        election.heardFrom(leader, now);
+        if (following == null) {
+            following = new Follower(leader, state, host);
+        }
+        return following;
+    }
+
+    private void enterTerm(long term, long now) {
+        stopLeading();
+        following = null;
+        state.setBallot(new Ballot(term, null));
+        election.termChanged(now);
+    }
+
+    private void stopLeading() {
+        if (leading != null) {
+            leading.close();
+            leading = null;
+            election.leaderGone(self, host.nowNanos());
+        }
+    }
+
+    /** Reads the time, and excuses the others for any long stretch in which this member did not run. */
+    private long now() {
+        long now = host.nowNanos();
+        long gap = now - lastActiveAt;
+        lastActiveAt = now;
+        if (gap > 2 * tuning.heartbeatNanos()) {
+            long excused = gap - tuning.heartbeatNanos();
+            election.excuse(excused);
+            if (leading != null) {
+                leading.excuse(excused);
+            }
+        }
+        return now;
+    }
+}
