@@ -1,0 +1,75 @@
+package io.twinlog.protocol;
+
+import io.twinlog.protocol.program.Program;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What a {@link Request.Call} asks for. Each is answered by one {@link Reply.Done} or {@link Reply.Failed}. */
+public sealed interface Command {
+    /** Commands that any node answers, on a connection that need not be attached. */
+    sealed interface Local extends Command {}
+
+    /** A program sent whole, or the id of one that this connection has prepared. */
+    record ProgramRef(int preparedId, @Nullable Program inline) {}
+
+    /** A one-shot transaction. The arguments are encoded by {@link Values}; the result by {@link Results}. */
+    record Run(ProgramRef program, byte[] arguments) implements Command {}
+
+    /**
+     * One round trip of an interactive transaction, which has at most one at a time. Any failure ends the transaction.
+     * Only the part that commits gets a version of its own.
+     *
+     * @param transactionId chosen by the client, and new for each attempt
+     * @param age microseconds of wall clock at the first attempt, kept across retries; the older wins a conflict
+     * @param first this part begins the transaction
+     */
+    record Part(long transactionId, long age, boolean first, Ending ending, ProgramRef program, byte[] arguments)
+            implements Command {}
+
+    enum Ending {
+        CONTINUE,
+        COMMIT,
+        /** Succeeds only if the transaction still held its locks, that is, if all that it read was true together. */
+        ROLL_BACK
+    }
+
+    /**
+     * A program that writes nothing, served by the node that gets it. A stale read skips the check with the lock
+     * manager; its version says how old it is. {@link ErrorCode#UNAVAILABLE} means: ask the lock manager.
+     */
+    record Read(ProgramRef program, byte[] arguments, boolean stale) implements Local {}
+
+    /** Succeeds too if the table exists with the same definition. */
+    record CreateTable(TableDefinition definition) implements Command {}
+
+    record DropTable(String table) implements Command {}
+
+    /** Answered once the build has begun; {@link Index#state} in the schema tells when it has ended. */
+    record CreateIndex(String table, IndexDefinition definition) implements Command {}
+
+    record DropIndex(String table, String index) implements Command {}
+
+    /** The result is the current {@link Schema}. */
+    record ReadSchema() implements Command {}
+
+    /** The version of the answer is the {@link LeaseId}. */
+    record GrantLease(int ttlMs) implements Command {}
+
+    /** The lease then lasts at least its TTL from when this was sent. The result is that TTL, as a varint. */
+    record RenewLease(LeaseId lease) implements Command {}
+
+    /** Answered once the lease is closed. Its rows go soon after. */
+    record EndLease(LeaseId lease) implements Command {}
+
+    /**
+     * Starts a stream of {@link Reply.Changes} that carry this call's sequence number. The answer's version is where
+     * the stream starts.
+     *
+     * @param prefix leading key columns, or none
+     * @param after null for changes after every transaction acknowledged before this call
+     */
+    record Watch(String table, List<Value> prefix, @Nullable Version after) implements Local {}
+
+    /** An operator's request to this node, such as {@code status}. The argument and the result are JSON. */
+    record Admin(String action, String argument) implements Local {}
+}

@@ -1,0 +1,25 @@
+package io.twinlog.protocol;
+
+/**
+ * An index of a live table. Its entries are the rows of a hidden table with this id.
+ *
+ * @param problem why the build failed; otherwise empty
+ */
+public record Index(int id, IndexDefinition definition, State state, String problem) {
+    public enum State {
+        /** Writers keep it up while older rows are added. Scans cannot use it yet. */
+        BUILDING,
+        READY,
+        /** It has no entries and no effect. Drop it, or create it again. */
+        FAILED
+    }
+
+    void write(ByteSink out) {
+        definition.write(out.writeVarLong(id));
+        out.writeByte(state.ordinal()).writeString(problem);
+    }
+
+    static Index read(ByteSource in) {
+        return new Index(in.readVarInt(), IndexDefinition.read(in), in.readEnum(State.values()), in.readString());
+    }
+}

@@ -1,0 +1,131 @@
+package io.twinlog.protocol;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * The encoding of a key: its columns one after another, so that comparing keys as unsigned bytes compares their
+ * columns in turn, and a key's leading columns are a prefix of its bytes. Each column is its tag from {@link Values},
+ * then: text and bytes with each 0 as 0, 255 and ended by 0, 1; numbers as eight bytes with the order of their bits
+ * corrected; a bool as one byte.
+ */
+public final class Keys {
+    private static final byte ESCAPED_ZERO = (byte) 0xFF;
+    private static final byte END = 1;
+
+    private Keys() {}
+
+    public static byte[] encode(List<Value> columns) {
+        byte[] values = Values.encode(columns);
+        ByteSink key = new ByteSink();
+        for (int at = 0; at < values.length; at = Values.end(values, at)) {
+            append(values, at, key);
+        }
+        return key.toByteArray();
+    }
+
+    public static List<Value> decode(byte[] key) {
+        ByteSink values = new ByteSink();
+        for (int at = 0; at < key.length; ) {
+            at = appendAsValue(key, at, values);
+        }
+        List<Value> columns = new ArrayList<>();
+        for (ByteSource in = new ByteSource(values.array(), 0, values.size()); in.hasRemaining(); ) {
+            columns.add(Values.read(in));
+        }
+        return columns;
+    }
+
+    /** Appends the encoded value at {@code offset} as a key column. */
+    public static void append(byte[] value, int offset, ByteSink key) {
+        int tag = value[offset];
+        key.writeByte(tag);
+        switch (tag) {
+            case Values.NULL -> {}
+            case Values.BOOL -> key.writeBoolean(value[offset + 1] != 0);
+            case Values.INT64 -> key.writeLong(Values.bits(value, offset) ^ Long.MIN_VALUE);
+            case Values.DOUBLE -> {
+                // Adding zero makes -0.0 and 0.0 one key.
+                long bits = Double.doubleToLongBits(Double.longBitsToDouble(Values.bits(value, offset)) + 0.0);
+                key.writeLong(bits < 0 ? ~bits : bits ^ Long.MIN_VALUE);
+            }
+            default -> {
+                int end = Values.end(value, offset);
+                int at = Values.contentStart(value, offset);
+                for (int zero = nextZero(value, at, end); zero < end; zero = nextZero(value, at, end)) {
+                    key.writeRaw(value, at, zero + 1 - at).writeByte(ESCAPED_ZERO);
+                    at = zero + 1;
+                }
+                key.writeRaw(value, at, end - at).writeByte(0).writeByte(END);
+            }
+        }
+    }
+
+    /** Appends the key column at {@code offset} as a value, and returns where the next column starts. */
+    public static int appendAsValue(byte[] key, int offset, ByteSink value) {
+        int tag = key[offset];
+        int end = columnEnd(key, offset);
+        value.writeByte(tag);
+        switch (tag) {
+            case Values.NULL -> {}
+            case Values.BOOL -> value.writeByte(key[offset + 1]);
+            case Values.INT64 -> value.writeLong(Values.bits(key, offset) ^ Long.MIN_VALUE);
+            case Values.DOUBLE -> {
+                long bits = Values.bits(key, offset);
+                value.writeLong(bits < 0 ? bits ^ Long.MIN_VALUE : ~bits);
+            }
+            default -> unescape(key, offset + 1, end - 2, value);
+        }
+        return end;
+    }
+
+    private static void unescape(byte[] key, int start, int end, ByteSink value) {
+        int length = end - start;
+        for (int at = nextZero(key, start, end); at < end; at = nextZero(key, at + 2, end)) {
+            length--;
+        }
+        value.writeVarLong(length);
+        int at = start;
+        for (int zero = nextZero(key, at, end); zero < end; zero = nextZero(key, at, end)) {
+            value.writeRaw(key, at, zero + 1 - at);
+            at = zero + 2;
+        }
+        value.writeRaw(key, at, end - at);
+    }
+
+    /** Where the key column at {@code offset} ends. */
+    public static int columnEnd(byte[] key, int offset) {
+        if (key[offset] != Values.STRING && key[offset] != Values.BYTES) {
+            return Values.end(key, offset);
+        }
+        int zero = nextZero(key, offset + 1, key.length);
+        while (key[zero + 1] != END) {
+            zero = nextZero(key, zero + 2, key.length);
+        }
+        return zero + 2;
+    }
+
+    /** A bound above every key that starts with these whole columns, and below every other greater key. */
+    public static byte[] endOfPrefix(byte[] columns) {
+        byte[] end = Arrays.copyOf(columns, columns.length + 1);
+        end[columns.length] = (byte) 0xFF;
+        return end;
+    }
+
+    /** Eight bytes at a time: keys are built several times in every transaction. */
+    private static int nextZero(byte[] array, int from, int end) {
+        int at = from;
+        for (; at <= end - Long.BYTES; at += Long.BYTES) {
+            long word = Long.reverseBytes((long) ByteSink.LONG.get(array, at));
+            long zeros = (word - 0x0101010101010101L) & ~word & 0x8080808080808080L;
+            if (zeros != 0) {
+                return at + Long.numberOfTrailingZeros(zeros) / Byte.SIZE;
+            }
+        }
+        while (at < end && array[at] != 0) {
+            at++;
+        }
+        return at;
+    }
+}

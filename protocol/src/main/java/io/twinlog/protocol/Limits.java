@@ -1,0 +1,47 @@
+package io.twinlog.protocol;
+
+/** The sizes past which a request is refused. */
+public final class Limits {
+    public static final int NAME_LENGTH = 128;
+    public static final int TABLES = 1024;
+    public static final int COLUMNS = 256;
+    public static final int KEY_COLUMNS = 16;
+    public static final int INDEXES_PER_TABLE = 16;
+    /** Encoded, a NUL in a key takes two bytes. An index entry holds its columns and the row's key. */
+    public static final int KEY_BYTES = 4 << 10;
+    /** The encoded columns outside the key: one MiB, with room for the columns' own headers and a few more. */
+    public static final int ROW_BYTES = (1 << 20) + (64 << 10);
+
+    public static final int STEPS = 10_000;
+    public static final int NESTING = 32;
+    public static final int ARGUMENTS = 65_536;
+    public static final int REQUEST_BYTES = 16 << 20;
+    /** Rows written by one transaction, old and new images together. */
+    public static final int WRITE_BYTES = 16 << 20;
+    /** Rows and index entries written by one transaction. */
+    public static final int WRITES = 50_000;
+    /** Rows read by one request, whether or not they are returned. */
+    public static final int READ_ROWS = 100_000;
+
+    public static final int READ_BYTES = 32 << 20;
+    public static final int RESULT_BYTES = 16 << 20;
+    /** A scan step returns at most this many rows and about this many bytes, then says that there are more. */
+    public static final int SCAN_ROWS = 10_000;
+
+    public static final int SCAN_BYTES = 2 << 20;
+    public static final int LOCKS_PER_TRANSACTION = 100_000;
+    public static final int PREPARED_PROGRAMS_PER_CONNECTION = 1024;
+    public static final int WATCHES_PER_CONNECTION = 1024;
+    /** Calls that one client may have sent and not yet had answered. */
+    public static final int CALLS_IN_FLIGHT = 65_536;
+    /** An interactive transaction loses its locks when its client is silent this long, or after its lifetime. */
+    public static final int TRANSACTION_IDLE_MS = 2_000;
+
+    public static final int TRANSACTION_LIFETIME_MS = 10_000;
+    public static final int CALL_TIMEOUT_MS = 600_000;
+    public static final int LEASE_MIN_TTL_MS = 200;
+    public static final int LEASE_MAX_TTL_MS = 86_400_000;
+    public static final int LEASES = 100_000;
+
+    private Limits() {}
+}

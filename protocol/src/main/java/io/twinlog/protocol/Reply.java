@@ -1,0 +1,58 @@
+package io.twinlog.protocol;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What a node sends to a client. */
+public sealed interface Reply {
+    /** Answers {@link Request.Hello}. The cluster id is zero until the cluster is founded. */
+    record Welcome(int version, long clusterId, String node, List<String> seatAddresses) implements Reply {}
+
+    /** The node closes the connection after this. */
+    record Rejected(ErrorCode code, String message) implements Reply {}
+
+    /** @param session when the session was entered in the log; it differs once the session has been lost */
+    record Attached(long attempt, long registration, Version session, long diskPosition) implements Reply {}
+
+    /**
+     * This node is not, or no longer, the lock manager for this connection. No call that is not {@link Command.Local}
+     * is answered until the next attach. A node sends it again, unasked, when it learns of a new leader.
+     *
+     * @param leaderAddress where to try, or empty
+     * @param reason for the error message, should the wait outlast a deadline
+     */
+    record Detached(long epoch, String leaderAddress, String reason) implements Reply {}
+
+    /** Sent before any reply that needs it. Clients keep the dropped tables that they have seen. */
+    record SchemaChanged(Schema schema) implements Reply {}
+
+    /** @param position the transaction's own if it wrote; otherwise that of the last write before it */
+    record Done(long sequence, long epoch, long position, byte[] result) implements Reply {}
+
+    record Failed(long sequence, long epoch, ErrorCode code, String message) implements Reply {}
+
+    /** Answers a ping. Every connection also gets one, unasked, when the node enters a new epoch. */
+    record Pong(long epoch, long diskPosition) implements Reply {}
+
+    /**
+     * Whole transactions, in commit order.
+     *
+     * @param through no change up to this version is still to come: resume after it
+     */
+    record Changes(long sequence, int tableId, List<Change> changes, Version through) implements Reply {}
+
+    record Change(long position, byte[] key, byte @Nullable [] oldValue, byte @Nullable [] newValue) {}
+
+    /** A watch is over. The version is the node's own at that moment. */
+    record WatchEnded(long sequence, WatchEnd why, Version version) implements Reply {}
+
+    enum WatchEnd {
+        /** The epoch changed. Memory tables are empty; a watch after {@code EPOCH.0} sees them fill again. */
+        RESET,
+        /** The changes that come next have left this node's window. */
+        GAP,
+        TABLE_DROPPED,
+        /** This node no longer follows the log. Resume on another. */
+        UNAVAILABLE
+    }
+}

@@ -1,0 +1,55 @@
+package io.twinlog.protocol;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** The encoding of a program's {@link StepResult}s, which the server writes straight from stored bytes. */
+public final class Results {
+    private static final int NO_ROW = 0;
+    private static final int ROW = 1;
+    private static final int ROWS = 2;
+    private static final int COUNT = 3;
+
+    private Results() {}
+
+    /** The key and value are both in {@code row}. A negative value length means that there was no row. */
+    public static void writeRow(
+            ByteSink out, int step, int tableId, byte[] row, int key, int keyLength, int value, int valueLength) {
+        out.writeVarLong(step).writeByte(valueLength < 0 ? NO_ROW : ROW).writeVarLong(tableId);
+        if (valueLength >= 0) {
+            out.writeBytes(row, key, keyLength).writeBytes(row, value, valueLength);
+        }
+    }
+
+    public static void writeRows(ByteSink out, int step, int tableId, List<StoredRow> rows, boolean more) {
+        out.writeVarLong(step).writeByte(ROWS).writeVarLong(tableId);
+        out.writeList(rows, (row, to) -> to.writeBytes(row.key()).writeBytes(row.value()));
+        out.writeBoolean(more);
+    }
+
+    public static void writeCount(ByteSink out, int step, long count) {
+        out.writeVarLong(step).writeByte(COUNT).writeVarLong(count);
+    }
+
+    public static List<StepResult> read(byte[] results) {
+        List<StepResult> steps = new ArrayList<>();
+        for (ByteSource in = new ByteSource(results); in.hasRemaining(); ) {
+            int step = in.readVarInt();
+            int kind = in.readByte();
+            steps.add(
+                    switch (kind) {
+                        case NO_ROW -> new StepResult.OneRow(step, in.readVarInt(), null);
+                        case ROW -> new StepResult.OneRow(step, in.readVarInt(), readRow(in));
+                        case ROWS ->
+                            new StepResult.Rows(step, in.readVarInt(), in.readList(Results::readRow), in.readBoolean());
+                        case COUNT -> new StepResult.Count(step, in.readVarLong());
+                        default -> throw new MalformedException("no result has the kind " + kind);
+                    });
+        }
+        return steps;
+    }
+
+    private static StoredRow readRow(ByteSource in) {
+        return new StoredRow(in.readBytes(), in.readBytes());
+    }
+}

@@ -1,0 +1,45 @@
+package io.twinlog.protocol;
+
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Every table, at one moment.
+ *
+ * @param revision grows with each change
+ * @param nextId the id of the next table or index
+ */
+public record Schema(long revision, int nextId, List<Table> tables) {
+    /** Lower ids are kept for the store's own tables. */
+    public static final int FIRST_TABLE_ID = 8;
+
+    public static final Schema EMPTY = new Schema(0, FIRST_TABLE_ID, List.of());
+
+    public Schema {
+        tables = List.copyOf(tables);
+    }
+
+    public Optional<Table> find(String name) {
+        return tables.stream().filter(table -> table.name().equals(name)).findFirst();
+    }
+
+    /** Throws a {@link Failure} if there is no such table. */
+    public Table table(String name) {
+        return find(name)
+                .orElseThrow(() -> ErrorCode.NO_SUCH_TABLE.failure("there is no table " + Failure.quote(name)));
+    }
+
+    public void write(ByteSink out) {
+        out.writeVarLong(revision).writeVarLong(nextId).writeList(tables, Table::write);
+    }
+
+    public byte[] encode() {
+        ByteSink out = new ByteSink();
+        write(out);
+        return out.toByteArray();
+    }
+
+    public static Schema read(ByteSource in) {
+        return new Schema(in.readVarLong(), in.readVarInt(), in.readList(Table::read));
+    }
+}

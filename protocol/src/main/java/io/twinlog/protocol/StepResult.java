@@ -1,0 +1,18 @@
+package io.twinlog.protocol;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What one step of a program returned. Steps that were quiet, or in a branch not taken, return nothing. */
+public sealed interface StepResult {
+    /** The step's number: its place in the program, counting from zero into each branch, "then" before "else". */
+    int step();
+
+    /** The row before the step, or null. */
+    record OneRow(int step, int tableId, @Nullable StoredRow row) implements StepResult {}
+
+    record Rows(int step, int tableId, List<StoredRow> rows, boolean more) implements StepResult {}
+
+    /** How many rows a delete by prefix removed. */
+    record Count(int step, long count) implements StepResult {}
+}

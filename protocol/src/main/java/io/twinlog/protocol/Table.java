@@ -1,0 +1,84 @@
+package io.twinlog.protocol;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * A live table. Ids are never reused.
+ *
+ * <p>A stored row is a key ({@link Keys}) and a value: the number of its lease, or zero, then the other columns in
+ * the order of the definition ({@link Values}). A column's <i>slot</i> is its place in that stored order.
+ */
+public final class Table {
+    private final int id;
+    private final TableDefinition definition;
+    private final List<Index> indexes;
+    private final List<Column> slots = new ArrayList<>();
+    private final Map<String, Integer> slotsByName = new HashMap<>();
+
+    public Table(int id, TableDefinition definition, List<Index> indexes) {
+        this.id = id;
+        this.definition = definition;
+        this.indexes = List.copyOf(indexes);
+        definition.key().forEach(name -> slots.add(definition.column(name)));
+        definition.columns().stream()
+                .filter(column -> !definition.key().contains(column.name()))
+                .forEach(slots::add);
+        slots.forEach(column -> slotsByName.put(column.name(), slotsByName.size()));
+    }
+
+    public int id() {
+        return id;
+    }
+
+    public String name() {
+        return definition.name();
+    }
+
+    public TableDefinition definition() {
+        return definition;
+    }
+
+    public List<Index> indexes() {
+        return indexes;
+    }
+
+    public Optional<Index> index(String name) {
+        return indexes.stream()
+                .filter(index -> index.definition().name().equals(name))
+                .findFirst();
+    }
+
+    public int keyColumns() {
+        return definition.key().size();
+    }
+
+    public int slotCount() {
+        return slots.size();
+    }
+
+    public Column columnAt(int slot) {
+        return slots.get(slot);
+    }
+
+    /** Throws a {@link Failure} if there is no such column. */
+    public int slotOf(String column) {
+        Integer slot = slotsByName.get(column);
+        if (slot == null) {
+            throw definition.noSuchColumn(column);
+        }
+        return slot;
+    }
+
+    public void write(ByteSink out) {
+        definition.write(out.writeVarLong(id));
+        out.writeList(indexes, Index::write);
+    }
+
+    public static Table read(ByteSource in) {
+        return new Table(in.readVarInt(), TableDefinition.read(in), in.readList(Index::read));
+    }
+}

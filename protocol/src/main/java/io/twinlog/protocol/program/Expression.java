@@ -1,0 +1,23 @@
+package io.twinlog.protocol.program;
+
+import io.twinlog.protocol.Value;
+
+/** A value that a step computes. An int64 is accepted where a double is wanted. */
+public sealed interface Expression {
+    record Literal(Value value) implements Expression {}
+
+    /** One of the arguments sent with the program, counting from zero. */
+    record Argument(int index) implements Expression {}
+
+    /**
+     * A column of the row that an earlier row step found, or that this step finds if it is an update or upsert. Null
+     * if there was no row or the step did not run.
+     */
+    record ColumnOf(int step, String column) implements Expression {}
+
+    /** The sum of two numbers. Null counts as zero. An int64 that overflows fails the transaction. */
+    record Sum(Expression left, Expression right) implements Expression {}
+
+    /** Two strings, or two byte strings, joined. Null counts as empty. */
+    record Concat(Expression left, Expression right) implements Expression {}
+}

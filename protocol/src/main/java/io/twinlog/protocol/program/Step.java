@@ -1,0 +1,96 @@
+package io.twinlog.protocol.program;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** One step of a {@link Program}. Maps go from a column's name to its value. A quiet step returns no result. */
+public sealed interface Step {
+    sealed interface OnTable extends Step {
+        String table();
+
+        boolean writes();
+    }
+
+    enum RowOperation {
+        GET,
+        /** A get that takes the lock of a write, which saves an interactive transaction from upgrading it. */
+        GET_FOR_UPDATE,
+        /** Replaces the whole row. Columns left out are null. */
+        PUT,
+        /** A put that fails the transaction if the row exists. */
+        INSERT,
+        /** Sets the given columns of a row that exists, and keeps the others and the lease. */
+        UPDATE,
+        /** An update that starts from a row of nulls if there is none. Adding to a number is one of these. */
+        UPSERT,
+        DELETE
+    }
+
+    /**
+     * Works on one row, and returns it as it was before.
+     *
+     * @param values the whole key, and for a write any other columns
+     * @param expect if given, the transaction fails unless the row exists with these values
+     * @param lease for a write to a memory table, the {@link io.twinlog.protocol.LeaseId#toValue lease} of the row
+     */
+    record Row(
+            RowOperation operation,
+            String table,
+            Map<String, Expression> values,
+            @Nullable Map<String, Expression> expect,
+            @Nullable Expression lease,
+            boolean quiet)
+            implements OnTable {
+        @Override
+        public boolean writes() {
+            return operation != RowOperation.GET && operation != RowOperation.GET_FOR_UPDATE;
+        }
+    }
+
+    /**
+     * Returns a page of rows in the order of the key, or of an index (its columns, then the key). Each of the four
+     * maps gives leading columns of that order, and is empty when not used.
+     *
+     * @param prefix only rows with these values
+     * @param from only rows at or above these values
+     * @param to only rows below these values
+     * @param after continues an earlier page: all the ordering columns of its last row
+     */
+    record Scan(
+            String table,
+            @Nullable String index,
+            Map<String, Expression> prefix,
+            Map<String, Expression> from,
+            Map<String, Expression> to,
+            Map<String, Expression> after,
+            int limit,
+            boolean quiet)
+            implements OnTable {
+        @Override
+        public boolean writes() {
+            return false;
+        }
+    }
+
+    /** Deletes every row whose leading key columns have these values, and returns how many there were. */
+    record DeletePrefix(String table, Map<String, Expression> prefix, boolean quiet) implements OnTable {
+        @Override
+        public boolean writes() {
+            return true;
+        }
+    }
+
+    /** Locks a whole table until an interactive transaction ends. */
+    record LockTable(String table, boolean exclusive) implements OnTable {
+        @Override
+        public boolean writes() {
+            return false;
+        }
+    }
+
+    record If(Condition condition, List<Step> then, List<Step> otherwise) implements Step {}
+
+    /** Fails the transaction, with a string as the reason. */
+    record Abort(Expression reason) implements Step {}
+}
