@@ -1,0 +1,49 @@
+package io.twinlog.server.memory;
+
+import io.twinlog.protocol.ByteSink;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A map of opaque keys, compared as unsigned bytes, to opaque values. A key or value that is passed
+ * in may lie in the array of the sink that is passed with it.
+ */
+public interface MemoryTable {
+    int ABSENT = -1;
+
+    /** Appends the key's value to {@code out} and returns its length, or returns {@link #ABSENT}. */
+    int get(byte[] key, int keyOffset, int keyLength, ByteSink out);
+
+    /** Stores the row. Appends the old value to {@code old} and returns its length, or returns {@link #ABSENT}. */
+    int put(byte[] key, int keyOffset, int keyLength, byte[] value, int valueOffset, int valueLength, ByteSink old);
+
+    /** Deletes the row. Appends its value to {@code old} and returns its length, or returns {@link #ABSENT}. */
+    int remove(byte[] key, int keyOffset, int keyLength, ByteSink old);
+
+    /**
+     * Visits the rows with {@code from <= key < to} that follow {@code after} in the table's order.
+     *
+     * <p>An ordered table scans any range, in key order. A hashed table scans either a range within
+     * the group that {@code from} names, in key order, or (empty {@code from}, null {@code to}) all its
+     * rows, in an order that depends only on the store's seed and the keys. So {@code after} resumes a
+     * scan whatever has changed since, even on another node, and need not be a key that exists.
+     *
+     * @param to null for no upper bound
+     * @param after null to begin at the start of the range
+     * @return true if the scan reached the end of the range, false if the visitor stopped it
+     */
+    boolean scan(byte[] from, byte @Nullable [] to, byte @Nullable [] after, RowVisitor visitor);
+
+    long rowCount();
+
+    /**
+     * The first of two stages that overlap the cache misses of a batch: call it for 32 to 64 keys,
+     * then {@link #prefetchRow} for each token, then run the operations.
+     *
+     * @param key a whole key, or its first column alone
+     * @return a token, which no change to the table makes unsafe to use
+     */
+    long prefetchSlot(byte[] key, int keyOffset, int keyLength);
+
+    /** The second stage, for a token from this table's {@link #prefetchSlot}. */
+    void prefetchRow(long token);
+}
