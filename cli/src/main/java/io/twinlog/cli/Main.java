@@ -1,0 +1,59 @@
+package io.twinlog.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.PrintWriter;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Supplier;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ScopeType;
+
+/** The {@code twinlog} command. */
+@Command(
+        name = "twinlog",
+        description = "A clustered transactional table store with disk tables and memory tables.",
+        synopsisSubcommandLabel = "COMMAND")
+public final class Main {
+    @Option(
+            names = {"-h", "--help"},
+            usageHelp = true,
+            scope = ScopeType.INHERIT,
+            description = "Show this help.")
+    boolean help;
+
+    /** In the order of the help. */
+    private static Map<String, Supplier<CommandLine>> subcommands() {
+        Map<String, Supplier<CommandLine>> all = new LinkedHashMap<>();
+        // Running a cluster.
+
+        // Using one.
+
+        // Measuring and testing.
+
+        return all;
+    }
+
+    public static void main(String[] arguments) {
+        CommandLine command = commandFor(arguments)
+                .setOut(new PrintWriter(System.out, true, UTF_8))
+                .setErr(new PrintWriter(System.err, true, UTF_8));
+        System.exit(command.execute(arguments));
+    }
+
+    /** Builds only the subcommand that was named, since reading the annotations of all of them slows every start. */
+    static CommandLine commandFor(String... arguments) {
+        Map<String, Supplier<CommandLine>> wanted = subcommands();
+        if (arguments.length > 0 && wanted.containsKey(arguments[0])) {
+            wanted.keySet().removeIf(name -> !name.equals(arguments[0]));
+        }
+        CommandLine root = new CommandLine(new Main());
+        wanted.forEach((name, subcommand) -> root.addSubcommand(name, subcommand.get()));
+        return root.setExpandAtFiles(false)
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .setParameterExceptionHandler(ExitCodes::reportUsage)
+                .setExecutionExceptionHandler((error, command, parsed) -> ExitCodes.report(error, command));
+    }
+}
