@@ -19,4 +19,36 @@
       <artifactId>twinlog-simulation</artifactId>
     </dependency>
   </dependencies>
+
+  <properties>
+    <package.format>tar.gz</package.format>
+  </properties>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-assembly-plugin</artifactId>
+        <version>3.8.0</version>
+        <configuration>
+          <descriptors>
+            <descriptor>src/main/assembly/twinlog.xml</descriptor>
+          </descriptors>
+          <formats>
+            <format>${package.format}</format>
+          </formats>
+          <finalName>twinlog-${project.version}</finalName>
+          <appendAssemblyId>false</appendAssemblyId>
+          <attach>false</attach>
+        </configuration>
+        <executions>
+          <execution>
+            <phase>package</phase>
+            <goals>
+              <goal>single</goal>
+            </goals>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

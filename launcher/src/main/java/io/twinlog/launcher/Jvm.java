@@ -1,0 +1,43 @@
+package io.twinlog.launcher;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/** Starts Java processes with the flags of the {@code .jvm} files, which the {@code twinlog} script reads too. */
+public final class Jvm {
+    private Jvm() {}
+
+    /** A server process on this JVM's class path. */
+    public static ProcessBuilder server(
+            List<String> prefix, List<String> jvmFlags, String mainClass, List<String> arguments) {
+        List<String> command = new ArrayList<>(prefix);
+        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        command.addAll(flags("common.jvm"));
+        command.addAll(flags("server.jvm"));
+        command.addAll(jvmFlags);
+        command.add(mainClass);
+        command.addAll(arguments);
+        ProcessBuilder builder = new ProcessBuilder(command);
+        // Not an argument, because Java reads only the first 4 KiB of another process's command line.
+        builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+        // RocksDB's threads would each keep their own heap of freed memory.
+        builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "2");
+        return builder;
+    }
+
+    private static List<String> flags(String file) {
+        try (InputStream in = Objects.requireNonNull(Jvm.class.getResourceAsStream(file), file)) {
+            return new String(in.readAllBytes(), StandardCharsets.UTF_8)
+                    .lines()
+                    .filter(line -> line.startsWith("-"))
+                    .toList();
+        } catch (IOException e) {
+            throw new LaunchException("cannot read " + file, e);
+        }
+    }
+}

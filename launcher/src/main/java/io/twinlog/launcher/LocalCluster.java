@@ -1,0 +1,327 @@
+package io.twinlog.launcher;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+
+/**
+ * A cluster whose nodes are processes on this machine. Everything about it is kept in its folder, so a later program
+ * can {@link #open} it. A <em>target</em> is the name of a node or a rack; naming none means every node.
+ */
+public final class LocalCluster implements AutoCloseable {
+    private static final Duration READY_LIMIT = Duration.ofMinutes(3);
+    private static final Duration STOP_LIMIT = Duration.ofSeconds(30);
+    private static final Duration HTTP_LIMIT = Duration.ofSeconds(1);
+    private static final String LAYOUT_FILE = "cluster.json";
+    private static final ObjectMapper JSON = new ObjectMapper();
+
+    private record Layout(int format, List<NodeSpec> nodes) {
+        static final int FORMAT = 1;
+    }
+
+    private final Path folder;
+    private final Map<String, NodeProcess> processes = new ConcurrentHashMap<>();
+    private final HttpClient http = HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .proxy(HttpClient.Builder.NO_PROXY)
+            .connectTimeout(HTTP_LIMIT)
+            .build();
+    private volatile List<NodeSpec> nodes;
+
+    private LocalCluster(Path folder, List<NodeSpec> nodes) throws IOException {
+        this.folder = folder.toRealPath();
+        this.nodes = List.copyOf(nodes);
+    }
+
+    /** Starts a new cluster on free ports, and returns when every node is ready. */
+    public static LocalCluster up(Path folder, int nodes) {
+        return up(folder, NodeSpec.onLoopback(nodes));
+    }
+
+    public static LocalCluster up(Path folder, List<NodeSpec> nodes) {
+        LocalCluster cluster = create(folder, nodes);
+        try {
+            cluster.start();
+            cluster.awaitReady();
+            return cluster;
+        } catch (RuntimeException e) {
+            cluster.close();
+            throw e;
+        }
+    }
+
+    /** Describes a new cluster, and starts nothing. */
+    public static LocalCluster create(Path folder, List<NodeSpec> nodes) {
+        if (existsIn(folder)) {
+            throw new LaunchException(folder + " already holds a cluster");
+        }
+        try {
+            LocalCluster cluster = new LocalCluster(Files.createDirectories(folder), nodes);
+            cluster.save();
+            return cluster;
+        } catch (IOException e) {
+            throw new LaunchException("cannot create " + folder, e);
+        }
+    }
+
+    public static boolean existsIn(Path folder) {
+        return Files.exists(folder.resolve(LAYOUT_FILE));
+    }
+
+    public static LocalCluster open(Path folder) {
+        if (!existsIn(folder)) {
+            throw new LaunchException(folder + " holds no cluster");
+        }
+        try {
+            Layout layout = JSON.readValue(folder.resolve(LAYOUT_FILE).toFile(), Layout.class);
+            if (layout.format() != Layout.FORMAT) {
+                throw new LaunchException(folder + " was made by another version, in format " + layout.format());
+            }
+            return new LocalCluster(folder, layout.nodes());
+        } catch (IOException e) {
+            throw new LaunchException("cannot read the cluster in " + folder, e);
+        }
+    }
+
+    private void save() {
+        try {
+            JSON.writerWithDefaultPrettyPrinter()
+                    .writeValue(folder.resolve(LAYOUT_FILE).toFile(), new Layout(Layout.FORMAT, nodes));
+        } catch (IOException e) {
+            throw new LaunchException("cannot write to " + folder, e);
+        }
+    }
+
+    /** Adds a node, or changes how the one of that name is next started. */
+    public synchronized void define(NodeSpec spec) {
+        Map<String, NodeSpec> byName = new LinkedHashMap<>();
+        nodes.forEach(node -> byName.put(node.name(), node));
+        byName.put(spec.name(), spec);
+        nodes = List.copyOf(byName.values());
+        save();
+    }
+
+    /** Kills a node and leaves it out of the seats that others are started with. Its files stay. */
+    public synchronized void forget(String name) {
+        kill(name);
+        nodes = nodes.stream().filter(node -> !node.name().equals(name)).toList();
+        save();
+    }
+
+    public List<NodeSpec> nodes(String... targets) {
+        List<NodeSpec> all = nodes;
+        for (String target : targets) {
+            if (all.stream().noneMatch(node -> matches(node, List.of(target)))) {
+                throw new LaunchException("the cluster has no node or rack named " + target);
+            }
+        }
+        return all.stream()
+                .filter(node -> targets.length == 0 || matches(node, List.of(targets)))
+                .toList();
+    }
+
+    private static boolean matches(NodeSpec node, List<String> targets) {
+        return targets.contains(node.name()) || targets.contains(node.rack());
+    }
+
+    public NodeSpec node(String name) {
+        return nodes(name).getFirst();
+    }
+
+    /** What a client connects to. */
+    public List<String> seatAddresses() {
+        return nodes.stream().map(NodeSpec::seat).toList();
+    }
+
+    public List<String> httpAddresses() {
+        return nodes.stream().map(NodeSpec::http).toList();
+    }
+
+    public Path dataFolder(String name) {
+        return process(node(name)).data();
+    }
+
+    public Path logFile(String name) {
+        return process(node(name)).log();
+    }
+
+    /** Empty if the node is not running. */
+    public Optional<ProcessHandle> handle(String name) {
+        return process(node(name)).handle();
+    }
+
+    private NodeProcess process(NodeSpec node) {
+        return processes.computeIfAbsent(node.name(), name -> new NodeProcess(folder.resolve(name)));
+    }
+
+    /** Starts those that are not running, without waiting for them. */
+    public void start(String... targets) {
+        String seats =
+                nodes.stream().map(node -> node.name() + "=" + node.seat()).collect(Collectors.joining(","));
+        nodes(targets).forEach(node -> process(node).start(node, seats));
+    }
+
+    /** SIGKILL, to all at once. Returns when they are gone. */
+    public void kill(String... targets) {
+        end(targets, ProcessHandle::destroyForcibly);
+    }
+
+    /** SIGTERM, to all at once. Returns when they are gone. */
+    public void stop(String... targets) {
+        resume(targets);
+        end(targets, ProcessHandle::destroy);
+    }
+
+    /** Kills and starts again, without waiting for them to be ready. */
+    public void restart(String... targets) {
+        kill(targets);
+        start(targets);
+    }
+
+    /** Kills the nodes and deletes their data. */
+    public void wipe(String... targets) {
+        kill(targets);
+        nodes(targets).forEach(node -> Folders.delete(process(node).data()));
+    }
+
+    public void pause(String... targets) {
+        signal("STOP", targets);
+    }
+
+    public void resume(String... targets) {
+        signal("CONT", targets);
+    }
+
+    private Map<NodeSpec, ProcessHandle> running(String... targets) {
+        Map<NodeSpec, ProcessHandle> running = new LinkedHashMap<>();
+        nodes(targets).forEach(node -> process(node).handle().ifPresent(handle -> running.put(node, handle)));
+        return running;
+    }
+
+    private void end(String[] targets, Consumer<ProcessHandle> signal) {
+        Map<NodeSpec, ProcessHandle> running = running(targets);
+        running.values().forEach(signal);
+        running.forEach((node, handle) -> {
+            if (!process(node).awaitEnd(handle, STOP_LIMIT)) {
+                throw new LaunchException(node.name() + " is still running after " + STOP_LIMIT.toSeconds() + " s");
+            }
+        });
+    }
+
+    private void signal(String name, String[] targets) {
+        Map<NodeSpec, ProcessHandle> running = running(targets);
+        if (running.isEmpty()) {
+            return;
+        }
+        List<String> command = new ArrayList<>(List.of("sh", "-c", "kill -" + name + " \"$@\"", "sh"));
+        running.values().forEach(handle -> command.add(Long.toString(handle.pid())));
+        try {
+            if (new ProcessBuilder(command).start().onExit().join().exitValue() != 0) {
+                throw new LaunchException("could not send SIG" + name + " to " + running.values());
+            }
+        } catch (IOException e) {
+            throw new LaunchException("cannot run sh", e);
+        }
+    }
+
+    public boolean isReady(String name) {
+        return get(node(name), "/v1/ready").isPresent();
+    }
+
+    /** Throws, with the end of its log, if a node exits or takes minutes. */
+    public void awaitReady(String... targets) {
+        awaitReady(READY_LIMIT, targets);
+    }
+
+    public void awaitReady(Duration limit, String... targets) {
+        List<NodeSpec> awaited = nodes(targets);
+        List<NodeSpec> waiting = new ArrayList<>(awaited);
+        boolean ready = Waiting.until(
+                () -> {
+                    while (!waiting.isEmpty() && isReady(waiting.getFirst().name())) {
+                        waiting.removeFirst();
+                    }
+                    awaited.forEach(this::requireRunning);
+                    return waiting.isEmpty();
+                },
+                limit);
+        if (!ready) {
+            throw failure(waiting.getFirst(), "is not ready after " + limit.toSeconds() + " s");
+        }
+    }
+
+    private void requireRunning(NodeSpec node) {
+        if (process(node).handle().isEmpty()) {
+            throw failure(node, "is not running");
+        }
+    }
+
+    private LaunchException failure(NodeSpec node, String what) {
+        NodeProcess process = process(node);
+        return new LaunchException(
+                node.name() + " " + what + ". The end of " + process.log() + ":\n" + process.logTail());
+    }
+
+    /** The node's {@code /v1/status}, or empty if it does not answer. */
+    public Optional<JsonNode> status(String name) {
+        return get(node(name), "/v1/status").map(body -> {
+            try {
+                return JSON.readTree(body);
+            } catch (IOException e) {
+                throw new LaunchException("the status of " + name + " is not JSON", e);
+            }
+        });
+    }
+
+    /** Waits for a node that says that it is the lock manager, and names it. */
+    public String awaitLockManager() {
+        List<String> found = new ArrayList<>();
+        if (!Waiting.until(
+                () -> nodes.stream()
+                        .map(NodeSpec::name)
+                        .filter(this::isLockManager)
+                        .anyMatch(found::add),
+                READY_LIMIT)) {
+            throw new LaunchException("the cluster has had no lock manager for " + READY_LIMIT.toSeconds() + " s");
+        }
+        return found.getFirst();
+    }
+
+    private boolean isLockManager(String name) {
+        return status(name)
+                .filter(status -> status.at("/lockManager/node").asText().equals(name))
+                .isPresent();
+    }
+
+    private Optional<String> get(NodeSpec node, String path) {
+        HttpRequest request = HttpRequest.newBuilder(URI.create("http://" + node.http() + path))
+                .timeout(HTTP_LIMIT)
+                .build();
+        return http.sendAsync(request, HttpResponse.BodyHandlers.ofString())
+                .thenApply(response -> Optional.of(response.body()).filter(_ -> response.statusCode() == 200))
+                .exceptionally(_ -> Optional.empty())
+                .join();
+    }
+
+    /** Kills every node. The files stay. */
+    @Override
+    public void close() {
+        kill();
+        http.shutdownNow();
+    }
+}

@@ -1,0 +1,104 @@
+package io.twinlog.launcher;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** One node's folder, and its process, which this program or an earlier one may have started. */
+final class NodeProcess {
+    private static final String MAIN_CLASS = "io.twinlog.server.runtime.ServerMain";
+    private static final Duration REAPING = Duration.ofSeconds(2);
+    private static final int LOG_TAIL_LINES = 15;
+
+    private final Path folder;
+    private volatile @Nullable Process child;
+
+    NodeProcess(Path folder) {
+        this.folder = folder;
+    }
+
+    Path data() {
+        return folder.resolve("data");
+    }
+
+    Path log() {
+        return folder.resolve("log");
+    }
+
+    private Path pidFile() {
+        return folder.resolve("pid");
+    }
+
+    /** Does nothing if the node is running. */
+    synchronized void start(NodeSpec spec, String seats) {
+        if (handle().isPresent()) {
+            return;
+        }
+        List<String> arguments =
+                new ArrayList<>(List.of("--name", spec.name(), "--data", data().toString(), "--http", spec.http()));
+        if (spec.flags().stream().noneMatch(flag -> flag.startsWith("--seats"))) {
+            arguments.addAll(List.of("--seats", seats));
+        }
+        if (spec.listen() != null) {
+            arguments.addAll(List.of("--listen", spec.listen()));
+        }
+        arguments.addAll(spec.flags());
+        try {
+            Files.createDirectories(folder);
+            Process process = Jvm.server(spec.prefix(), spec.jvmFlags(), MAIN_CLASS, arguments)
+                    .redirectErrorStream(true)
+                    .redirectOutput(ProcessBuilder.Redirect.appendTo(log().toFile()))
+                    .start();
+            child = process;
+            Files.writeString(pidFile(), Long.toString(process.pid()));
+        } catch (IOException e) {
+            throw new LaunchException("cannot start " + spec.name(), e);
+        }
+    }
+
+    /** The running process. A pid from the file counts only if that process still names this node's data folder. */
+    Optional<ProcessHandle> handle() {
+        Process own = child;
+        if (own != null && own.isAlive()) {
+            return Optional.of(own.toHandle());
+        }
+        try {
+            return ProcessHandle.of(Long.parseLong(Files.readString(pidFile()).strip()))
+                    .filter(process -> process.info()
+                            .arguments()
+                            .filter(arguments -> List.of(arguments).contains(data().toString()))
+                            .isPresent());
+        } catch (NoSuchFileException | NumberFormatException neverStarted) {
+            return Optional.empty();
+        } catch (IOException e) {
+            throw new LaunchException("cannot read " + pidFile(), e);
+        }
+    }
+
+    boolean awaitEnd(ProcessHandle process, Duration limit) {
+        boolean ended = Waiting.until(() -> handle().isEmpty(), limit);
+        // A dying process loses its command line before it closes its files, and an orphan may never be reaped.
+        if (ended) {
+            Waiting.until(() -> !process.isAlive(), REAPING);
+        }
+        return ended;
+    }
+
+    String logTail() {
+        try {
+            List<String> lines = new String(Files.readAllBytes(log()), StandardCharsets.UTF_8)
+                    .lines()
+                    .toList();
+            return String.join("\n", lines.subList(Math.max(0, lines.size() - LOG_TAIL_LINES), lines.size()));
+        } catch (IOException e) {
+            return "(no log: " + e + ")";
+        }
+    }
+}
