@@ -1,0 +1,99 @@
+package io.twinlog.protocol.wire;
+
+import io.twinlog.protocol.ByteSink;
+import io.twinlog.protocol.ByteSource;
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Failure;
+import io.twinlog.protocol.MalformedException;
+import io.twinlog.protocol.Reply;
+import io.twinlog.protocol.Schema;
+import io.twinlog.protocol.Version;
+
+/** Writes and reads one reply. A frame holds as many as {@link #read} finds before its end. */
+public final class ReplyCodec {
+    private static final int WELCOME = 1;
+    private static final int REJECTED = 2;
+    private static final int ATTACHED = 3;
+    private static final int DETACHED = 4;
+    private static final int SCHEMA_CHANGED = 5;
+    private static final int DONE = 6;
+    private static final int FAILED = 7;
+    private static final int PONG = 8;
+    private static final int CHANGES = 9;
+    private static final int WATCH_ENDED = 10;
+    private static final ErrorCode[] CODES = ErrorCode.values();
+
+    private ReplyCodec() {}
+
+    public static void write(Reply reply, ByteSink out) {
+        if (reply instanceof Reply.Done done) {
+            out.writeByte(DONE).writeVarLong(done.sequence()).writeVarLong(done.epoch());
+            out.writeVarLong(done.position()).writeBytes(done.result());
+        } else if (reply instanceof Reply.Failed failed) {
+            out.writeByte(FAILED).writeVarLong(failed.sequence()).writeVarLong(failed.epoch());
+            out.writeByte(failed.code().ordinal()).writeString(failed.message());
+        } else if (reply instanceof Reply.Changes changes) {
+            out.writeByte(CHANGES).writeVarLong(changes.sequence()).writeVarLong(changes.tableId());
+            changes.through().write(out.writeList(changes.changes(), ReplyCodec::writeChange));
+        } else if (reply instanceof Reply.Pong pong) {
+            out.writeByte(PONG).writeVarLong(pong.epoch()).writeVarLong(pong.diskPosition());
+        } else if (reply instanceof Reply.Welcome welcome) {
+            out.writeByte(WELCOME).writeVarLong(welcome.version()).writeLong(welcome.clusterId());
+            out.writeString(welcome.node()).writeList(welcome.seatAddresses(), (seat, to) -> to.writeString(seat));
+        } else if (reply instanceof Reply.Rejected rejected) {
+            out.writeByte(REJECTED).writeByte(rejected.code().ordinal()).writeString(rejected.message());
+        } else if (reply instanceof Reply.Attached attached) {
+            out.writeByte(ATTACHED).writeVarLong(attached.attempt()).writeVarLong(attached.registration());
+            attached.session().write(out);
+            out.writeVarLong(attached.diskPosition());
+        } else if (reply instanceof Reply.Detached detached) {
+            out.writeByte(DETACHED).writeVarLong(detached.epoch());
+            out.writeString(detached.leaderAddress()).writeString(detached.reason());
+        } else if (reply instanceof Reply.SchemaChanged changed) {
+            changed.schema().write(out.writeByte(SCHEMA_CHANGED));
+        } else {
+            Reply.WatchEnded ended = (Reply.WatchEnded) reply;
+            out.writeByte(WATCH_ENDED).writeVarLong(ended.sequence());
+            ended.version().write(out.writeByte(ended.why().ordinal()));
+        }
+    }
+
+    /** Keeps none of the source's array. */
+    public static Reply read(ByteSource in) {
+        int tag = in.readByte();
+        return switch (tag) {
+            case DONE -> new Reply.Done(in.readVarLong(), in.readVarLong(), in.readVarLong(), in.readBytes());
+            case FAILED -> new Reply.Failed(in.readVarLong(), in.readVarLong(), in.readEnum(CODES), in.readString());
+            case CHANGES ->
+                new Reply.Changes(
+                        in.readVarLong(), in.readVarInt(), in.readList(ReplyCodec::readChange), Version.read(in));
+            case PONG -> new Reply.Pong(in.readVarLong(), in.readVarLong());
+            case WELCOME ->
+                new Reply.Welcome(in.readVarInt(), in.readLong(), in.readString(), in.readList(ByteSource::readString));
+            case REJECTED -> new Reply.Rejected(in.readEnum(CODES), in.readString());
+            case ATTACHED -> new Reply.Attached(in.readVarLong(), in.readVarLong(), Version.read(in), in.readVarLong());
+            case DETACHED -> new Reply.Detached(in.readVarLong(), in.readString(), in.readString());
+            case SCHEMA_CHANGED -> new Reply.SchemaChanged(readSchema(in));
+            case WATCH_ENDED ->
+                new Reply.WatchEnded(in.readVarLong(), in.readEnum(Reply.WatchEnd.values()), Version.read(in));
+            default -> throw new MalformedException("no reply has the tag " + tag);
+        };
+    }
+
+    private static Schema readSchema(ByteSource in) {
+        try {
+            return Schema.read(in);
+        } catch (Failure failure) {
+            throw new MalformedException("a schema contradicts itself: " + failure.getMessage());
+        }
+    }
+
+    private static void writeChange(Reply.Change change, ByteSink out) {
+        out.writeVarLong(change.position()).writeBytes(change.key());
+        out.writeOptionalBytes(change.oldValue()).writeOptionalBytes(change.newValue());
+    }
+
+    private static Reply.Change readChange(ByteSource in) {
+        return new Reply.Change(in.readVarLong(), in.readBytes(), in.readOptionalBytes(), in.readOptionalBytes());
+    }
+}

@@ -1,0 +1,47 @@
+package io.twinlog.protocol.wire;
+
+/** The first byte of each request, command, step, expression and condition. */
+final class Tags {
+    static final int HELLO = 1;
+    static final int ATTACH = 2;
+    static final int PREPARE = 3;
+    static final int CALL = 4;
+    static final int CONFIRM = 5;
+    static final int PING = 6;
+    static final int UNWATCH = 7;
+
+    static final int RUN = 1;
+    static final int PART = 2;
+    static final int READ = 3;
+    static final int CREATE_TABLE = 4;
+    static final int DROP_TABLE = 5;
+    static final int CREATE_INDEX = 6;
+    static final int DROP_INDEX = 7;
+    static final int READ_SCHEMA = 8;
+    static final int GRANT_LEASE = 9;
+    static final int RENEW_LEASE = 10;
+    static final int END_LEASE = 11;
+    static final int WATCH = 12;
+    static final int ADMIN = 13;
+
+    static final int ROW_STEP = 1;
+    static final int SCAN_STEP = 2;
+    static final int DELETE_PREFIX_STEP = 3;
+    static final int LOCK_TABLE_STEP = 4;
+    static final int IF_STEP = 5;
+    static final int ABORT_STEP = 6;
+
+    static final int LITERAL = 1;
+    static final int ARGUMENT = 2;
+    static final int COLUMN_OF = 3;
+    static final int SUM = 4;
+    static final int CONCAT = 5;
+
+    static final int FOUND = 1;
+    static final int COMPARE = 2;
+    static final int NOT = 3;
+    static final int ALL = 4;
+    static final int ANY = 5;
+
+    private Tags() {}
+}

@@ -1,0 +1,42 @@
+package io.twinlog.protocol.wire;
+
+import io.twinlog.protocol.Limits;
+import io.twinlog.protocol.MalformedException;
+
+/**
+ * The frame format. A client first sends {@link #MAGIC}. After that both sides send frames: a four-byte big-endian
+ * length, then that many bytes, which hold one or more whole messages.
+ */
+public final class Wire {
+    /** "TWLC" in ASCII. Nodes send no magic back. */
+    public static final int MAGIC = 0x54574C43;
+
+    public static final int LOWEST_VERSION = 1;
+    public static final int HIGHEST_VERSION = 1;
+    public static final int LENGTH_BYTES = Integer.BYTES;
+
+    /** Every message starts within this many bytes of its frame's start, which bounds the work of one frame. */
+    public static final int BATCH_BYTES = 64 << 10;
+    /** A little more than the largest request, so that one just past its limit gets an error, not a close. */
+    public static final int REQUEST_FRAME_BYTES = Limits.REQUEST_BYTES + (1 << 20);
+
+    public static final int REPLY_FRAME_BYTES = 64 << 20;
+    public static final int TOKEN_BYTES = 4 << 10;
+    /** The encoded size of a command that carries no program. */
+    public static final int PLAIN_COMMAND_BYTES = 1 << 20;
+    /** The expressions and conditions of one program. */
+    public static final int PROGRAM_TERMS = 500_000;
+    /** The encoded size of all the programs that one connection prepares. */
+    public static final int PREPARED_BYTES_PER_CONNECTION = 4 << 20;
+
+    private Wire() {}
+
+    /** Returns the length from a frame's header, if a frame may be that long. */
+    public static int checkFrameLength(int length, int limit) {
+        if (length <= 0 || length > limit) {
+            throw new MalformedException(
+                    "a frame of " + Integer.toUnsignedString(length) + " bytes; the limit is " + limit);
+        }
+        return length;
+    }
+}
