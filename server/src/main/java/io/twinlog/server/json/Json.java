@@ -1,0 +1,127 @@
+package io.twinlog.server.json;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonLocation;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.core.StreamWriteFeature;
+import com.fasterxml.jackson.core.exc.StreamConstraintsException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.ObjectReader;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Failure;
+import io.twinlog.protocol.Limits;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+
+/** Strict, bounded parsing, and the writing of whole documents. */
+public final class Json {
+    /** A level of a program takes two of JSON, and branches, conditions and expressions nest in each other. */
+    public static final int DEPTH = 4 * Limits.NESTING;
+
+    /** Bounds the parsed tree, which for a text like {@code [[],[],...]} is many times the size of the text. */
+    public static final int TOKENS = 500_000;
+
+    private static final JsonFactory FACTORY = JsonFactory.builder()
+            .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+            .disable(StreamWriteFeature.AUTO_CLOSE_TARGET)
+            .streamReadConstraints(StreamReadConstraints.builder()
+                    .maxNestingDepth(DEPTH)
+                    .maxTokenCount(TOKENS)
+                    .maxNameLength(1024)
+                    .build())
+            .build();
+
+    public static final ObjectMapper MAPPER = new ObjectMapper(FACTORY);
+    private static final ObjectReader TREES = MAPPER.readerFor(JsonNode.class);
+
+    /** Something that can write itself as one JSON value. */
+    @FunctionalInterface
+    public interface Output {
+        void writeTo(JsonGenerator out) throws IOException;
+    }
+
+    private Json() {}
+
+    public static Input parse(String text) {
+        return parse(text.getBytes(UTF_8));
+    }
+
+    /** Throws a {@link Failure} that names the place, unless the bytes are exactly one JSON value. */
+    public static Input parse(byte[] utf8) {
+        Failure.checkLimit(utf8.length, Limits.REQUEST_BYTES, "bytes of JSON");
+        // Jackson would take overlong forms, and so two spellings of one key.
+        if (!ByteBufUtil.isText(Unpooled.wrappedBuffer(utf8), UTF_8)) {
+            throw ErrorCode.BAD_REQUEST.failure("the JSON is not valid UTF-8");
+        }
+        try (JsonParser parser = FACTORY.createParser(utf8)) {
+            if (parser.nextToken() == null) {
+                throw ErrorCode.BAD_REQUEST.failure("expected JSON, found nothing");
+            }
+            JsonNode root = TREES.readValue(parser);
+            if (parser.nextToken() != null) {
+                throw malformed(parser.currentTokenLocation(), "more follows the end of the value");
+            }
+            return Input.root(root);
+        } catch (StreamConstraintsException e) {
+            throw ErrorCode.TOO_LARGE.failure("the JSON is too large: " + plain(e));
+        } catch (JsonProcessingException e) {
+            throw malformed(e.getLocation(), plain(e));
+        } catch (IOException e) {
+            throw ErrorCode.BAD_REQUEST.failure("the JSON is not valid UTF-8");
+        }
+    }
+
+    /** Writes the value and a line end. */
+    public static void writeLine(Output value, OutputStream to) {
+        try (JsonGenerator out = FACTORY.createGenerator(to)) {
+            value.writeTo(out);
+            out.writeRaw('\n');
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** The value on one line, with no line end. */
+    public static String text(Output value) {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        writeLine(value, bytes);
+        return bytes.toString(UTF_8).stripTrailing();
+    }
+
+    /** A record, or a tree, with the names of its own fields. */
+    public static <T> Output of(T value) {
+        return out -> MAPPER.writeValue(out, value);
+    }
+
+    /** An object whose fields the argument writes. */
+    public static Output object(Output fields) {
+        return out -> {
+            out.writeStartObject();
+            fields.writeTo(out);
+            out.writeEndObject();
+        };
+    }
+
+    private static Failure malformed(JsonLocation at, String why) {
+        return ErrorCode.BAD_REQUEST.failure(
+                "bad JSON at line " + at.getLineNr() + ", column " + at.getColumnNr() + ": " + why);
+    }
+
+    /** Jackson's message without its advice to programmers. */
+    private static String plain(JsonProcessingException error) {
+        return error.getOriginalMessage()
+                .replaceAll("(?s), from `[^`]*`|: enable `.*| \\(for [^(]*\\[Source.*| \\(start marker.*", "")
+                .replaceAll("\\p{Cntrl}", "?");
+    }
+}

@@ -1,0 +1,190 @@
+package io.twinlog.server.json;
+
+import io.twinlog.protocol.ColumnType;
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Failure;
+import io.twinlog.protocol.LeaseId;
+import io.twinlog.protocol.Limits;
+import io.twinlog.protocol.Schema;
+import io.twinlog.protocol.Table;
+import io.twinlog.protocol.Value;
+import io.twinlog.protocol.program.Expression;
+import io.twinlog.protocol.program.Program;
+import io.twinlog.protocol.program.Step;
+import io.twinlog.protocol.program.Step.RowOperation;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** Turns the {@code steps} of a JSON transaction into a program and its arguments. */
+public final class ProgramReader {
+    public static final int DEFAULT_SCAN_LIMIT = 1000;
+
+    public record Parsed(Program program, List<Value> arguments) {}
+
+    /** The values of {@code op}, each with the fields that it takes. */
+    @SuppressWarnings("ImmutableEnumChecker") // List.of and toList give immutable lists.
+    private enum Op {
+        GET(onTable("key", "expect")),
+        PUT(onTable("row", "expect", "lease")),
+        INSERT(onTable("row", "lease")),
+        UPDATE(onTable("key", "set", "expect", "lease")),
+        UPSERT(onTable("key", "set", "expect", "lease")),
+        ADD(onTable("key", "by", "expect", "lease")),
+        DELETE(onTable("key", "expect")),
+        DELETE_PREFIX(onTable("prefix")),
+        SCAN(onTable("index", "prefix", "from", "to", "after", "limit")),
+        IF(List.of("op", "condition", "then", "else")),
+        ABORT(List.of("op", "reason"));
+
+        static final List<Op> ALL = List.of(values());
+
+        final List<String> fields;
+
+        Op(List<String> fields) {
+            this.fields = fields;
+        }
+
+        private static List<String> onTable(String... more) {
+            return Stream.concat(Stream.of("op", "table", "name", "quiet"), Stream.of(more))
+                    .toList();
+        }
+    }
+
+    private final Schema schema;
+    private final ExpressionReader expressions = new ExpressionReader();
+    private int stepCount;
+
+    private ProgramReader(Schema schema) {
+        this.schema = schema;
+    }
+
+    /** Throws a {@link Failure} that names the place. See {@link #dependsOnSchema}. */
+    public static Parsed read(Input steps, Schema schema) {
+        ProgramReader reader = new ProgramReader(schema);
+        return new Parsed(new Program(steps.list(reader::step)), reader.expressions.arguments());
+    }
+
+    /** Whether the same JSON could be free of this error under another schema. */
+    public static boolean dependsOnSchema(ErrorCode code) {
+        return code == ErrorCode.NO_SUCH_TABLE || code == ErrorCode.NO_SUCH_COLUMN || code == ErrorCode.WRONG_TYPE;
+    }
+
+    private Step step(Input step) {
+        int number = stepCount++;
+        Failure.checkLimit(stepCount, Limits.STEPS, "or more steps in a transaction");
+        Op op = step.field("op").choice(Op.ALL);
+        step.allowOnly(op.fields);
+        return switch (op) {
+            case GET -> row(RowOperation.GET, step, number);
+            case PUT -> row(RowOperation.PUT, step, number);
+            case INSERT -> row(RowOperation.INSERT, step, number);
+            case UPDATE -> row(RowOperation.UPDATE, step, number, "set");
+            case UPSERT -> row(RowOperation.UPSERT, step, number, "set");
+            case ADD -> row(RowOperation.UPSERT, step, number, "by");
+            case DELETE -> row(RowOperation.DELETE, step, number);
+            case DELETE_PREFIX -> {
+                Table table = table(step, number);
+                yield new Step.DeletePrefix(table.name(), columns(step.field("prefix"), table), quiet(step));
+            }
+            case SCAN -> scan(step, table(step, number));
+            case IF ->
+                new Step.If(
+                        expressions.condition(step.field("condition")),
+                        step.optional("then", steps -> steps.list(this::step), List.of()),
+                        step.optional("else", steps -> steps.list(this::step), List.of()));
+            case ABORT -> new Step.Abort(expressions.expression(step.field("reason"), ColumnType.STRING));
+        };
+    }
+
+    private Step row(RowOperation operation, Input step, int number) {
+        Table table = table(step, number);
+        boolean wholeRow = operation == RowOperation.PUT || operation == RowOperation.INSERT;
+        return row(operation, step, table, wholeRow ? columns(step.field("row"), table) : key(step, table));
+    }
+
+    /** A step that changes the columns of its field {@code set}, or adds to those of its field {@code by}. */
+    private Step row(RowOperation operation, Input step, int number, String changesField) {
+        Table table = table(step, number);
+        Map<String, Expression> values = key(step, table);
+        Input changes = step.field(changesField);
+        columns(changes, table).forEach((column, value) -> {
+            if (table.slotOf(column) < table.keyColumns()) {
+                throw changes.field(column).fail(ErrorCode.NO_SUCH_COLUMN, "a column of the key cannot change");
+            }
+            boolean adds = changesField.equals("by");
+            values.put(column, adds ? new Expression.Sum(new Expression.ColumnOf(number, column), value) : value);
+        });
+        return row(operation, step, table, values);
+    }
+
+    private Step row(RowOperation operation, Input step, Table table, Map<String, Expression> values) {
+        Input expect = step.optional("expect");
+        Input lease = step.optional("lease");
+        return new Step.Row(
+                operation,
+                table.name(),
+                values,
+                expect == null ? null : columns(expect, table),
+                lease == null || lease.node().isNull()
+                        ? null
+                        : expressions.argument(
+                                lease.check(id -> LeaseId.parse(id.text())).toValue()),
+                quiet(step));
+    }
+
+    private Step scan(Input step, Table table) {
+        Input index = step.optional("index");
+        long limit = step.optional("limit", given -> given.integer(1, Long.MAX_VALUE), (long) DEFAULT_SCAN_LIMIT);
+        return new Step.Scan(
+                table.name(),
+                index == null ? null : index.text(),
+                bound(step, "prefix", table),
+                bound(step, "from", table),
+                bound(step, "to", table),
+                bound(step, "after", table),
+                (int) Math.min(limit, Limits.SCAN_ROWS),
+                quiet(step));
+    }
+
+    private Map<String, Expression> bound(Input step, String field, Table table) {
+        return step.optional(field, given -> columns(given, table), Map.of());
+    }
+
+    /** Finds the step's table, and makes its name known from here on: an update may use the row that it finds. */
+    private Table table(Input step, int number) {
+        Table table = step.field("table").check(name -> schema.table(name.text()));
+        Input name = step.optional("name");
+        if (name != null) {
+            expressions.declare(name, number, table);
+        }
+        return table;
+    }
+
+    private Map<String, Expression> key(Input step, Table table) {
+        Input key = step.field("key");
+        Map<String, Expression> values = columns(key, table);
+        for (String column : values.keySet()) {
+            if (table.slotOf(column) >= table.keyColumns()) {
+                throw key.field(column)
+                        .fail(
+                                ErrorCode.NO_SUCH_COLUMN,
+                                "not in the key of table " + table.name() + ", which is "
+                                        + String.join(", ", table.definition().key()));
+            }
+        }
+        return values;
+    }
+
+    private Map<String, Expression> columns(Input object, Table table) {
+        Map<String, Expression> values = new LinkedHashMap<>();
+        object.forEachField((column, value) ->
+                values.put(column, expressions.expression(value, ExpressionReader.columnType(value, table, column))));
+        return values;
+    }
+
+    private static boolean quiet(Input step) {
+        return step.optional("quiet", Input::bool, false);
+    }
+}

@@ -1,0 +1,126 @@
+package io.twinlog.server.json;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.StepResult;
+import io.twinlog.protocol.StoredRow;
+import io.twinlog.protocol.Table;
+import io.twinlog.protocol.Version;
+import io.twinlog.protocol.program.Program;
+import io.twinlog.protocol.program.Step;
+import java.io.IOException;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.IntFunction;
+
+/** Writes answers. A transaction's results have the shape of its steps, with null for a step that returned nothing. */
+public final class ResultWriter {
+    private final JsonGenerator out;
+    private final Version version;
+    private final List<StepResult> results;
+    private final IntFunction<Table> tablesById;
+    private int nextStep;
+    private int nextResult;
+
+    private ResultWriter(JsonGenerator out, Version version, List<StepResult> results, IntFunction<Table> tablesById) {
+        this.out = out;
+        this.version = version;
+        this.results = results;
+        this.tablesById = tablesById;
+    }
+
+    public static Json.Output transaction(
+            Program program, Version version, List<StepResult> results, IntFunction<Table> tablesById) {
+        return answer(version, out -> new ResultWriter(out, version, results, tablesById)
+                .writeSteps("results", program.steps()));
+    }
+
+    /** An object with the epoch, the version and any more fields. */
+    public static Json.Output answer(Version version, Json.Output fields) {
+        return Json.object(out -> {
+            out.writeNumberField("epoch", version.epoch());
+            out.writeStringField("version", version.toString());
+            fields.writeTo(out);
+        });
+    }
+
+    public static Json.Output answer(Version version) {
+        return answer(version, _ -> {});
+    }
+
+    public static Json.Output error(long epoch, ErrorCode code, String message) {
+        return Json.object(out -> {
+            out.writeNumberField("epoch", epoch);
+            out.writeObjectFieldStart("error");
+            out.writeStringField("code", code.label());
+            out.writeStringField("message", message);
+            out.writeBooleanField("retryable", code.retryable());
+            out.writeStringField("outcome", Input.label(code.outcome()));
+            out.writeEndObject();
+        });
+    }
+
+    /** The fields {@code row} and, if it has one, {@code lease}. A row and its lease are always of one epoch. */
+    static void writeRowFields(Table table, StoredRow row, long epoch, JsonGenerator out) throws IOException {
+        out.writeFieldName("row");
+        ValueJson.writeRow(table, row.columns(), out);
+        if (row.leaseNumber() != 0) {
+            out.writeStringField("lease", new Version(epoch, row.leaseNumber()).toString());
+        }
+    }
+
+    private void writeSteps(String field, List<Step> steps) throws IOException {
+        out.writeArrayFieldStart(field);
+        for (Step step : steps) {
+            int number = nextStep++;
+            if (step instanceof Step.If branch) {
+                out.writeStartObject();
+                writeSteps("then", branch.then());
+                writeSteps("else", branch.otherwise());
+                out.writeEndObject();
+            } else if (nextResult < results.size() && results.get(nextResult).step() == number) {
+                writeResult(step, results.get(nextResult++));
+            } else {
+                out.writeNull();
+            }
+        }
+        out.writeEndArray();
+    }
+
+    private void writeResult(Step step, StepResult result) throws IOException {
+        out.writeStartObject();
+        switch (result) {
+            case StepResult.OneRow(_, int tableId, StoredRow row) -> {
+                if (row == null) {
+                    out.writeNullField("row");
+                } else {
+                    writeRowFields(tablesById.apply(tableId), row, version.epoch(), out);
+                }
+            }
+            case StepResult.Rows page -> writePage((Step.Scan) step, page);
+            case StepResult.Count deleted -> out.writeNumberField("deleted", deleted.count());
+        }
+        out.writeEndObject();
+    }
+
+    private void writePage(Step.Scan scan, StepResult.Rows page) throws IOException {
+        Table table = tablesById.apply(page.tableId());
+        out.writeArrayFieldStart("rows");
+        for (StoredRow row : page.rows()) {
+            ValueJson.writeRow(table, row.columns(), out);
+        }
+        out.writeEndArray();
+        out.writeBooleanField("more", page.more());
+        if (page.more()) {
+            Set<String> order = new LinkedHashSet<>();
+            if (scan.index() != null) {
+                table.index(scan.index())
+                        .ifPresent(index -> order.addAll(index.definition().columns()));
+            }
+            order.addAll(table.definition().key());
+            out.writeFieldName("next");
+            ValueJson.writeColumns(table, order, page.rows().getLast().columns(), out);
+        }
+    }
+}
