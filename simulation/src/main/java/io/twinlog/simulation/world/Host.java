@@ -1,0 +1,67 @@
+package io.twinlog.simulation.world;
+
+import org.jspecify.annotations.Nullable;
+
+/** A machine on the network. It runs at most one process. Without power it is silent; without a process it refuses. */
+public final class Host {
+    private static final long START_OF_RUN_MILLIS = 1_800_000_000_000L;
+
+    private final World world;
+    private final String name;
+    final int number;
+    private boolean powered = true;
+    private long wallOffsetMillis = START_OF_RUN_MILLIS;
+    private @Nullable Task task;
+
+    Host(World world, String name, int number) {
+        this.world = world;
+        this.name = name;
+        this.number = number;
+    }
+
+    public String name() {
+        return name;
+    }
+
+    public String address() {
+        return name + ":7100";
+    }
+
+    public boolean powered() {
+        return powered;
+    }
+
+    public void setPowered(boolean on) {
+        powered = on;
+        if (!on && task != null) {
+            task.kill();
+        }
+    }
+
+    /** Switches the machine on if it is off, and starts a process that has yet to be given its work. */
+    public Task spawn() {
+        if (running() != null) {
+            throw new IllegalStateException(name + " already runs a process");
+        }
+        powered = true;
+        task = new Task(world, this);
+        return task;
+    }
+
+    public @Nullable Task running() {
+        return task != null && task.alive() ? task : null;
+    }
+
+    public void jumpWallClock(long millis) {
+        wallOffsetMillis += millis;
+    }
+
+    long wallMillis() {
+        return wallOffsetMillis + world.now() / Time.MILLISECOND;
+    }
+
+    @Override
+    public String toString() {
+        return name;
+    }
+}

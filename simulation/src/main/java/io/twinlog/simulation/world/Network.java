@@ -1,0 +1,87 @@
+package io.twinlog.simulation.world;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The hosts, the cuts between them, and how badly the rest of the links behave. */
+public final class Network {
+    /**
+     * @param longestDelay of an ordinary message, one way
+     * @param loss the share of messages between nodes that vanish
+     * @param repeats the share that arrive twice
+     * @param stragglers the share that are overtaken and arrive up to seconds late
+     */
+    public record Weather(long longestDelay, double loss, double repeats, double stragglers) {
+        public static final Weather FAIR = new Weather(300 * Time.MICROSECOND, 0, 0, 0);
+    }
+
+    private static final long SHORTEST_DELAY = 20 * Time.MICROSECOND;
+
+    private final World world;
+    private final Map<String, Host> hostsByAddress = new HashMap<>();
+    private final List<BitSet> cutsFrom = new ArrayList<>();
+    private List<Runnable> waitingForHeal = new ArrayList<>();
+    private Weather weather = Weather.FAIR;
+
+    public Network(World world) {
+        this.world = world;
+    }
+
+    public Host addHost(String name) {
+        Host host = new Host(world, name, cutsFrom.size());
+        cutsFrom.add(new BitSet());
+        hostsByAddress.put(host.address(), host);
+        return host;
+    }
+
+    public void setWeather(Weather newWeather) {
+        weather = newWeather;
+    }
+
+    /** Silently stops what one host sends to another. */
+    public void cutOneWay(Host from, Host to) {
+        cutsFrom.get(from.number).set(to.number);
+    }
+
+    public void cut(Host one, Host other) {
+        cutOneWay(one, other);
+        cutOneWay(other, one);
+    }
+
+    /** Ends every cut. What the hosts kept trying to send across one now arrives. */
+    public void heal() {
+        cutsFrom.forEach(BitSet::clear);
+        List<Runnable> waiting = waitingForHeal;
+        waitingForHeal = new ArrayList<>();
+        waiting.forEach(Runnable::run);
+    }
+
+    public boolean isCut(Host from, Host to) {
+        return cutsFrom.get(from.number).get(to.number);
+    }
+
+    void afterHeal(Runnable action) {
+        waitingForHeal.add(action);
+    }
+
+    @Nullable
+    Host host(String address) {
+        return hostsByAddress.get(address);
+    }
+
+    long delay() {
+        return world.dice().between(SHORTEST_DELAY, weather.longestDelay);
+    }
+
+    Weather weather() {
+        return weather;
+    }
+
+    World world() {
+        return world;
+    }
+}

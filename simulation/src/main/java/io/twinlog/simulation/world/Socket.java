@@ -1,0 +1,179 @@
+package io.twinlog.simulation.world;
+
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One end of a client's connection: bytes arrive in order and in any pieces, wait out cuts and stalls, or stop. */
+public final class Socket {
+    /** Called on the process that owns the socket. */
+    public interface Reader {
+        void onBytes(byte[] bytes);
+
+        /** The other side closed the connection, or it broke. */
+        void onClosed();
+    }
+
+    private static final byte[] END = new byte[0];
+    private static final long RETRANSMIT_PAUSE = 200 * Time.MILLISECOND;
+
+    private final Network network;
+    private final World world;
+    private final Task owner;
+    private final ArrayDeque<byte[]> unsent = new ArrayDeque<>();
+    private Socket other = this;
+    private @Nullable Reader reader;
+    private boolean closed;
+    private boolean broken;
+    private boolean sending;
+    private long stalledUntil;
+    private long unsentBytes;
+
+    private Socket(Network network, Task owner) {
+        this.network = network;
+        this.world = network.world();
+        this.owner = owner;
+        owner.onDeath(() -> {
+            if (!owner.host().powered()) {
+                unsent.clear();
+                closed = true;
+            }
+            close();
+        });
+    }
+
+    /** Runs one of the callbacks on the caller's process, or neither if the other host stays silent. */
+    public static void connect(
+            Network network, Task caller, String address, Consumer<Socket> opened, Runnable refused) {
+        Host target = network.host(address);
+        network.world().after(network.delay() + network.delay(), () -> {
+            if (target == null || !caller.alive() || !target.powered()) {
+                return;
+            }
+            if (network.isCut(caller.host(), target) || network.isCut(target, caller.host())) {
+                return;
+            }
+            Task server = target.running();
+            Consumer<Socket> acceptor = server == null ? null : server.acceptor;
+            if (server == null || acceptor == null) {
+                caller.deliver(refused);
+                return;
+            }
+            Socket near = new Socket(network, caller);
+            Socket far = new Socket(network, server);
+            near.other = far;
+            far.other = near;
+            server.deliver(() -> acceptor.accept(far));
+            caller.deliver(() -> opened.accept(near));
+        });
+    }
+
+    public void read(Reader newReader) {
+        reader = newReader;
+    }
+
+    public void write(byte[] bytes) {
+        if (!closed && !broken && bytes.length > 0) {
+            world.witness(bytes);
+            enqueue(bytes);
+        }
+    }
+
+    /** What was written before still goes out. The reader hears no more. */
+    public void close() {
+        if (!closed) {
+            closed = true;
+            enqueue(END);
+        }
+    }
+
+    public boolean isOpen() {
+        return !closed;
+    }
+
+    public long unsentBytes() {
+        return unsentBytes;
+    }
+
+    /** Holds back what this end writes. */
+    public void stall(long duration) {
+        stalledUntil = world.now() + duration;
+    }
+
+    /** Loses what this end has yet to deliver. The other end learns of the break after the delay. */
+    public void sever(long delay) {
+        if (!closed) {
+            unsent.clear();
+            stall(delay);
+            enqueue(END);
+            receive(END);
+        }
+    }
+
+    public Socket otherEnd() {
+        return other;
+    }
+
+    private void enqueue(byte[] bytes) {
+        unsent.add(bytes);
+        unsentBytes += bytes.length;
+        if (!sending) {
+            sending = true;
+            world.after(network.delay(), this::send);
+        }
+    }
+
+    private void send() {
+        Host target = other.owner.host();
+        if (world.now() < stalledUntil) {
+            world.at(stalledUntil, this::send);
+        } else if (network.isCut(owner.host(), target)) {
+            network.afterHeal(() -> world.after(network.delay(), this::send));
+        } else if (!target.powered() && !closed) {
+            world.after(RETRANSMIT_PAUSE, this::send);
+        } else if (!other.owner.alive()) {
+            // A host that has come back knows nothing of the connection, and says so.
+            unsent.clear();
+            receive(END);
+        } else {
+            deliverSome();
+        }
+    }
+
+    private void deliverSome() {
+        while (!unsent.isEmpty()) {
+            byte[] bytes = unsent.remove();
+            if (bytes.length > 1 && world.dice().chance(0.02)) {
+                int cut = world.dice().nextInt(1, bytes.length);
+                unsent.addFirst(Arrays.copyOfRange(bytes, cut, bytes.length));
+                unsentBytes -= cut;
+                other.receive(Arrays.copyOf(bytes, cut));
+                world.after(network.delay(), this::send);
+                return;
+            }
+            unsentBytes -= bytes.length;
+            other.receive(bytes);
+        }
+        sending = false;
+    }
+
+    private void receive(byte[] bytes) {
+        if (bytes.length == 0) {
+            broken = true;
+        } else if (broken) {
+            return;
+        }
+        owner.deliver(() -> {
+            if (closed || reader == null) {
+                return;
+            }
+            if (bytes.length == 0) {
+                closed = true;
+                reader.onClosed();
+            } else {
+                reader.onBytes(bytes);
+            }
+        });
+    }
+}

@@ -1,0 +1,71 @@
+package io.twinlog.simulation.world;
+
+import java.io.PrintStream;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.helpers.MessageFormatter;
+
+/**
+ * What one run logs. Lines are always counted by their pattern, which shows the paths that the run reached. A replay
+ * also prints them, stamped with the simulated time and the process that wrote them.
+ */
+public final class Trace {
+    private static final ThreadLocal<@Nullable Trace> CURRENT = new ThreadLocal<>();
+
+    static {
+        // The provider is not registered as a service, so that it never takes over the log of a real node.
+        System.setProperty("slf4j.provider", TraceProvider.class.getName());
+        System.setProperty("slf4j.internal.verbosity", "WARN");
+    }
+
+    private final Map<String, Integer> counts = new HashMap<>();
+    private final @Nullable PrintStream out;
+    private long time;
+    private String speaker = "world";
+
+    private Trace(@Nullable PrintStream out) {
+        this.out = out;
+        attachToThread();
+    }
+
+    public static Trace silent() {
+        return new Trace(null);
+    }
+
+    public static Trace printingTo(PrintStream out) {
+        return new Trace(out);
+    }
+
+    static @Nullable Trace current() {
+        return CURRENT.get();
+    }
+
+    void attachToThread() {
+        CURRENT.set(this);
+    }
+
+    void stamp(long newTime, String newSpeaker) {
+        time = newTime;
+        speaker = newSpeaker;
+    }
+
+    public boolean printing() {
+        return out != null;
+    }
+
+    /** The pattern has a {@code {}} for each argument. */
+    public void note(String pattern, @Nullable Object... arguments) {
+        counts.merge(pattern, 1, Integer::sum);
+        if (out != null) {
+            out.printf(
+                    "%11s %-6s %s%n",
+                    Time.format(time), speaker, MessageFormatter.basicArrayFormat(pattern, arguments));
+        }
+    }
+
+    /** How often each pattern was logged. */
+    public Map<String, Integer> counts() {
+        return counts;
+    }
+}
