@@ -100,7 +100,11 @@ final class Leader {
         switch (reply) {
             case Accepted accepted -> feed.onAccepted(accepted);
             case Rejected rejected -> feed.onRejected(rejected);
-            case Copying _ -> feed.onCopying();
+            case Copying copying -> {
+                // We may be unable to commit without it, and it takes no copy that is older than its own commit.
+                log.commitUpTo(copying.commit());
+                feed.onCopying();
+            }
             default -> throw new IllegalArgumentException("not a follower's reply: " + reply);
         }
     }

@@ -36,8 +36,8 @@ public sealed interface Message {
     /** The heartbeat for a follower that cannot be served from the log, unless it holds {@code windowStart}. */
     record FetchCopy(long term, Position windowStart) implements Message {}
 
-    /** The sender is alive, but takes no entries until it has a copy of the state. */
-    record Copying(long term) implements Message {}
+    /** The sender is alive, but takes no entries until it has a copy of the state at or after its commit index. */
+    record Copying(long term, long commit) implements Message {}
 
     /** The leader hands over: the receiver holds its whole log and should stand at once. */
     record TakeOver(long term) implements Message {}

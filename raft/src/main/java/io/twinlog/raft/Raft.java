@@ -138,8 +138,9 @@ public final class Raft {
      * silence. It succeeds only if a majority has lost the leader too, so one broken connection deposes nobody.
      */
     public void seatDisconnected(String seat) {
-        if (following != null && following.leader.seat().equals(seat)) {
-            election.leaderGone(following.leader, host.nowNanos());
+        Member leader = leader();
+        if (following != null && leader != null && leader.seat().equals(seat)) {
+            election.leaderGone(leader, host.nowNanos());
         }
     }
 
@@ -223,7 +224,7 @@ public final class Raft {
             case Append append -> {
                 Follower follower = follow(from, now);
                 if (copying) {
-                    host.send(from, new Copying(term()));
+                    host.send(from, new Copying(term(), log.commitIndex()));
                 } else {
                     follower.onAppend(append);
                 }
@@ -238,7 +239,7 @@ public final class Raft {
                 Follower follower = follow(from, now);
                 copying |= !log.matches(fetch.windowStart());
                 if (copying) {
-                    host.send(from, new Copying(term()));
+                    host.send(from, new Copying(term(), log.commitIndex()));
                 } else {
                     follower.report(fetch.windowStart().index());
                 }
@@ -298,13 +299,11 @@ public final class Raft {
         }
     }
 
-    /** A member that an uncommitted configuration removes may still be needed to commit it. */
     private boolean mayStand() {
         return willing
                 && !copying
                 && state.ballotDurable()
-                && (log.configuration().contains(self)
-                        || log.configurationAt(log.commitIndex()).contains(self));
+                && log.mayStillNeed(self);
     }
 
     private void stand(long now) {

@@ -91,6 +91,12 @@ public final class RaftLog {
         return configurations.lastKey() <= commitIndex;
     }
 
+    /** A member that an uncommitted configuration removes may still have to lead, to commit it. */
+    boolean mayStillNeed(Member member) {
+        return configurations.tailMap(configurationEntryAt(commitIndex).getKey()).values().stream()
+                .anyMatch(configuration -> configuration.contains(member));
+    }
+
     long termAt(long index) {
         return index == baseIndex ? baseTerm : entry(index).term();
     }

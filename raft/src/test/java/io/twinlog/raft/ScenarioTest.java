@@ -1,0 +1,98 @@
+package io.twinlog.raft;
+
+import static io.twinlog.raft.TestGroup.MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What the core promises beyond safety, on a simulated clock. */
+class ScenarioTest {
+    private final TestGroup group = new TestGroup(1, 5, 1);
+    private TestMember leader;
+    private List<TestMember> followers;
+    private long term;
+
+    @BeforeEach
+    void elect() {
+        group.run(1000 * MS);
+        leader = group.leader().orElseThrow();
+        term = leader.raft.term();
+        followers = group.members.stream().limit(5).filter(member -> member != leader).toList();
+    }
+
+    @Test
+    void closedConnectionsElectTheNextLeaderInOneTerm() {
+        leader.crash();
+        followers.forEach(member -> member.step(() -> member.raft.seatDisconnected(leader.id.seat())));
+        group.run(10 * MS);
+        assertThat(group.leader().orElseThrow().raft.term()).isEqualTo(term + 1);
+    }
+
+    @Test
+    void oneBrokenLinkDeposesNobody() {
+        TestMember estranged = followers.getFirst();
+        group.cut(leader, estranged);
+        estranged.step(() -> estranged.raft.seatDisconnected(leader.id.seat()));
+        group.run(5000 * MS);
+        group.heal();
+        group.run(1000 * MS);
+        assertThat(leader.raft.term()).isEqualTo(term);
+    }
+
+    @Test
+    void aCutOffLeaderIsReplacedAndStepsDown() {
+        group.isolate(leader);
+        group.run(800 * MS);
+        assertThat(leader.raft.isLeader()).isFalse();
+        assertThat(group.leader()).isPresent();
+    }
+
+    @Test
+    void stalledDisksStopCommitsButNotHeartbeats() {
+        group.members.forEach(member -> member.diskStalled = true);
+        int before = group.committed.size();
+        group.propose(leader);
+        group.run(5000 * MS);
+        assertThat(leader.raft.isLeader()).isTrue();
+        assertThat(group.committed).hasSize(before);
+        followers.forEach(TestMember::resumeDisk);
+        group.run(10 * MS);
+        assertThat(group.committed).hasSize(before + 1);
+    }
+
+    @Test
+    void handsOver() {
+        group.propose(leader);
+        leader.step(() -> leader.raft.handOver(followers.getLast().id));
+        group.run(15 * MS);
+        assertThat(group.leader()).contains(followers.getLast());
+    }
+
+    @Test
+    void aVoterBehindTheWindowStillVotesButDoesNotStand() {
+        List<TestMember> behind = followers.subList(0, 2);
+        behind.forEach(group::isolate);
+        for (int i = 0; i < 50; i++) {
+            group.propose(leader);
+        }
+        group.run(100 * MS);
+        leader.step(() -> leader.compact(true));
+        group.heal();
+        group.run(300 * MS);
+        assertThat(behind).allMatch(member -> member.raft.needsCopy());
+
+        leader.crash();
+        followers.get(2).crash();
+        group.run(1000 * MS);
+        assertThat(followers.getLast().raft.isLeader()).isTrue();
+    }
+
+    @Test
+    void anIdleGroupSendsOnlyHeartbeatsAndTheirReplies() {
+        long before = group.messages;
+        group.run(1000 * MS);
+        assertThat(group.messages - before).isEqualTo(10 * 4 * 2);
+    }
+}

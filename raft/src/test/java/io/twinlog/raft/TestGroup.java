@@ -1,0 +1,138 @@
+package io.twinlog.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+
+/** A group on a simulated network and clock, which checks Raft's safety properties after every step. */
+final class TestGroup {
+    static final long MS = 1_000_000;
+
+    private record Event(long at, long order, Runnable action) {}
+
+    private record Link(Member from, Member to) {}
+
+    final Tuning tuning = new Tuning(100 * MS, 400 * MS, 10 * MS, MS, 200, 1000);
+    final SplittableRandom random;
+    final List<TestMember> members = new ArrayList<>();
+    final List<Entry> committed = new ArrayList<>();
+    long now;
+    long messages;
+    int copies;
+    int archiveReads;
+    /** How often a message is lost, repeated or long delayed, and a write is slow. */
+    double mischief;
+
+    private final PriorityQueue<Event> events =
+            new PriorityQueue<>(Comparator.comparingLong(Event::at).thenComparingLong(Event::order));
+    private final Set<Link> cuts = new HashSet<>();
+    private final Map<Long, Member> leaders = new HashMap<>();
+    private long order;
+
+    TestGroup(long seed, int voters, int others) {
+        random = new SplittableRandom(seed);
+        List<Member> ids = IntStream.range(0, voters + others)
+                .mapToObj(i -> new Member("n" + i, i))
+                .toList();
+        for (Member id : ids) {
+            members.add(new TestMember(this, id, Configuration.of(ids.subList(0, voters))));
+        }
+        members.forEach(TestMember::start);
+    }
+
+    void run(long nanos) {
+        long end = now + nanos;
+        while (!events.isEmpty() && events.peek().at() <= end) {
+            Event event = events.remove();
+            now = event.at();
+            event.action().run();
+        }
+        now = end;
+    }
+
+    void after(long delay, Runnable action) {
+        events.add(new Event(now + delay, order++, action));
+    }
+
+    Optional<TestMember> leader() {
+        return members.stream()
+                .filter(member -> member.running && member.raft.isEstablishedLeader())
+                .max(Comparator.comparingLong(member -> member.raft.term()));
+    }
+
+    void propose(TestMember at) {
+        at.step(() -> {
+            if (at.raft.isLeader()) {
+                at.raft.propose(new byte[] {(byte) random.nextInt(), (byte) random.nextInt()});
+            }
+        });
+    }
+
+    void cut(TestMember from, TestMember to) {
+        cuts.add(new Link(from.id, to.id));
+    }
+
+    void isolate(TestMember member) {
+        for (TestMember other : members) {
+            cut(member, other);
+            cut(other, member);
+        }
+    }
+
+    void heal() {
+        cuts.clear();
+    }
+
+    long diskDelay() {
+        return mischievous() ? random.nextLong(300 * MS) : MS;
+    }
+
+    void send(Member from, Member to, Message message) {
+        messages++;
+        if (cuts.contains(new Link(from, to)) || mischievous()) {
+            return;
+        }
+        TestMember receiver = members.get((int) to.id());
+        do {
+            long delay = mischievous() ? random.nextLong(1000 * MS) : MS / 5;
+            after(delay, () -> receiver.step(() -> receiver.raft.receive(from, message)));
+        } while (mischievous());
+    }
+
+    void check(TestMember member) {
+        RaftLog log = member.raft.log();
+        if (member.raft.isLeader()) {
+            Member earlier = leaders.putIfAbsent(member.raft.term(), member.id);
+            if (earlier != null && !earlier.equals(member.id)) {
+                throw new AssertionError("two leaders in term " + member.raft.term());
+            }
+        }
+        for (; member.applied < log.commitIndex(); member.applied++) {
+            Entry entry = log.entry(member.applied + 1);
+            if (entry.index() > committed.size()) {
+                committed.add(entry);
+            }
+            assertThat(entry).isSameAs(committed.get((int) member.applied));
+            if (entry.index() == committed.size() && entry.index() == log.lastIndex() && member.raft.isLeader()) {
+                assertThat(log.configuration()
+                                .hasQuorum(voter -> members.get((int) voter.id()).holdsDurably(entry.position())))
+                        .as("a committed entry is on a majority of disks")
+                        .isTrue();
+            }
+        }
+    }
+
+    private boolean mischievous() {
+        return mischief > 0 && random.nextDouble() < mischief;
+    }
+}
