@@ -300,10 +300,7 @@ public final class Raft {
     }
 
     private boolean mayStand() {
-        return willing
-                && !copying
-                && state.ballotDurable()
-                && log.mayStillNeed(self);
+        return willing && !copying && state.ballotDurable() && log.mayStillNeed(self);
     }
 
     private void stand(long now) {

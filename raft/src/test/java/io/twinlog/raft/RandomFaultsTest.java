@@ -81,7 +81,9 @@ class RandomFaultsTest {
         for (int round = 0; round < 30; round++) {
             group.run(200 * MS);
             // A new leader may be unable to commit anything until its followers have their copies.
-            group.members.stream().filter(member -> member.raft.isLeader()).forEach(source -> group.members.forEach(member -> copy(member, source)));
+            group.members.stream()
+                    .filter(member -> member.raft.isLeader())
+                    .forEach(source -> group.members.forEach(member -> copy(member, source)));
         }
         TestMember leader = group.leader().orElseThrow();
         int before = group.committed.size();

@@ -19,7 +19,10 @@ class ScenarioTest {
         group.run(1000 * MS);
         leader = group.leader().orElseThrow();
         term = leader.raft.term();
-        followers = group.members.stream().limit(5).filter(member -> member != leader).toList();
+        followers = group.members.stream()
+                .limit(5)
+                .filter(member -> member != leader)
+                .toList();
     }
 
     @Test

@@ -125,7 +125,8 @@ final class TestGroup {
             assertThat(entry).isSameAs(committed.get((int) member.applied));
             if (entry.index() == committed.size() && entry.index() == log.lastIndex() && member.raft.isLeader()) {
                 assertThat(log.configuration()
-                                .hasQuorum(voter -> members.get((int) voter.id()).holdsDurably(entry.position())))
+                                .hasQuorum(
+                                        voter -> members.get((int) voter.id()).holdsDurably(entry.position())))
                         .as("a committed entry is on a majority of disks")
                         .isTrue();
             }

@@ -34,7 +34,8 @@ final class TestMember implements Host, Storage {
         running = true;
         applied = diskBase.index();
         wakeAt = Long.MAX_VALUE;
-        raft = new Raft(id, diskBallot, new RaftLog(diskBase, diskConfiguration, diskEntries), this, this, group.tuning);
+        raft = new Raft(
+                id, diskBallot, new RaftLog(diskBase, diskConfiguration, diskEntries), this, this, group.tuning);
         step(() -> {});
     }
 
