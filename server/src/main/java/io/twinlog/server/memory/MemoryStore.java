@@ -1,59 +1,68 @@
 package io.twinlog.server.memory;
 
-import java.util.ArrayList;
-import java.util.List;
-
-/** A set of memory tables and the memory that they share. One thread at a time may use it. */
+/**
+ * A set of memory tables and the memory that they share. One thread at a time may use it. It must be
+ * closed or released: the garbage collector does not free its memory.
+ */
 public final class MemoryStore implements AutoCloseable {
-    private final List<HeapTable> tables = new ArrayList<>();
+    private static final int CHUNKS_PER_RELEASE = 64;
 
-    public MemoryStore(long hashSeed) {}
+    private final TableSet tables = new TableSet();
+    private final SipHash hasher;
+
+    /** @param hashSeed decides the order of hashed tables; keep it from users, who could else choose keys that collide */
+    public MemoryStore(long hashSeed) {
+        hasher = SipHash.fromSeed(hashSeed);
+    }
 
     /** Makes a table that scans in key order. */
     public MemoryTable createOrdered() {
-        HeapTable table = new HeapTable();
-        tables.add(table);
-        return table;
+        return tables.add(owner -> new OrderedTable(tables, owner));
     }
 
     /** Makes a table that is hashed on the first key column. */
     public MemoryTable createHashed(GroupLength groupLength) {
-        return createOrdered();
+        return tables.add(owner -> new HashedTable(tables, owner, hasher, groupLength));
     }
 
     /** Makes a table that is hashed on the whole key. */
     public MemoryTable createHashed() {
-        return createOrdered();
+        return createHashed((key, offset, length) -> length);
     }
 
     /** Ends the table's life at once. Its space comes back through {@link #maintain}. */
     public void drop(MemoryTable table) {
-        tables.remove(table);
+        tables.drop(table);
     }
 
     /** Does a short step of freeing and compaction, and returns true if more is left. */
     public boolean maintain() {
-        return false;
+        return tables.mayCompact() && tables.compactor.step();
     }
 
     /** Ends the store's life and gives back a piece of its memory. Returns true if more is left. */
     public boolean releaseSome() {
-        tables.clear();
-        return false;
+        return release(CHUNKS_PER_RELEASE);
     }
 
-    /** The bytes that rows and indexes take. */
+    /** The bytes that rows and indexes take. Every delete of a row lowers it. */
     public long usedBytes() {
-        return tables.stream().mapToLong(table -> table.usedBytes).sum();
+        return tables.heap.usedBytes();
     }
 
-    /** The bytes taken from the operating system. */
+    /** The bytes taken from the operating system. The first 2 MiB cost memory only as they fill. */
     public long reservedBytes() {
-        return usedBytes();
+        return tables.heap.reservedBytes();
     }
 
     @Override
     public void close() {
-        tables.clear();
+        release(Integer.MAX_VALUE);
+    }
+
+    private boolean release(int chunkLimit) {
+        tables.close();
+        tables.heap.abandonChunks(chunkLimit);
+        return tables.heap.chunkCount() > 0;
     }
 }
