@@ -32,8 +32,9 @@ public final class ResultWriter {
 
     public static Json.Output transaction(
             Program program, Version version, List<StepResult> results, IntFunction<Table> tablesById) {
-        return answer(version, out -> new ResultWriter(out, version, results, tablesById)
-                .writeSteps("results", program.steps()));
+        return answer(
+                version,
+                out -> new ResultWriter(out, version, results, tablesById).writeSteps("results", program.steps()));
     }
 
     /** An object with the epoch, the version and any more fields. */
@@ -91,11 +92,12 @@ public final class ResultWriter {
     private void writeResult(Step step, StepResult result) throws IOException {
         out.writeStartObject();
         switch (result) {
-            case StepResult.OneRow(_, int tableId, StoredRow row) -> {
+            case StepResult.OneRow found -> {
+                StoredRow row = found.row();
                 if (row == null) {
                     out.writeNullField("row");
                 } else {
-                    writeRowFields(tablesById.apply(tableId), row, version.epoch(), out);
+                    writeRowFields(tablesById.apply(found.tableId()), row, version.epoch(), out);
                 }
             }
             case StepResult.Rows page -> writePage((Step.Scan) step, page);

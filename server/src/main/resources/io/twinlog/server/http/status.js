@@ -1,0 +1,124 @@
+import { plot, SPAN_MS } from "./plot.js";
+
+const PERIOD_MS = 1000;
+const byId = (id) => document.getElementById(id);
+const isUp = (role) => role === "voter" || role === "leader";
+const mebibytes = (bytes) => `${Math.round(bytes / 2 ** 20).toLocaleString("en")} MiB`;
+let token = "";
+let samples = [];
+let previous = null;
+
+// Everything from the node goes into the page as text, never as markup.
+function show(id, textContent, className) {
+  Object.assign(byId(id), { textContent }, className && { className });
+}
+
+async function get(path) {
+  const headers = token ? { Authorization: `Bearer ${token}` } : {};
+  const response = await fetch(path, { headers, cache: "no-store", signal: AbortSignal.timeout(3 * PERIOD_MS) });
+  const body = await response.json();
+  if (!response.ok) throw Object.assign(new Error(body.error.message), { status: response.status });
+  return body;
+}
+
+function seatRow(seat, status) {
+  const heard = seat.contact === "heard";
+  const group = (role, lag) => [
+    [role, role === "leader" ? "good" : isUp(role) ? "" : "warn"],
+    [heard ? lag.toLocaleString("en") : "–", "number"],
+  ];
+  const row = document.createElement("tr");
+  for (const [textContent, className] of [
+    [seat.name + (seat.name === status.node ? " (this node)" : ""), ""],
+    [seat.address, ""],
+    [seat.contact, heard ? "" : "bad"],
+    ...group(seat.disk, seat.diskLag),
+    ...group(seat.memory, seat.memoryLag),
+  ]) {
+    Object.assign(row.insertCell(), { textContent, className });
+  }
+  return row;
+}
+
+function showStatus(status) {
+  const up = status.seats.filter((seat) => seat.contact === "heard" && isUp(seat.disk) && isUp(seat.memory)).length;
+  document.title = `Twinlog ${status.node}`;
+  show("node", status.node + (status.replicaSource ? `, a read replica of ${status.replicaSource}` : ""));
+  if (!status.ready) show("verdict", "Not ready", "bad");
+  else if (up < status.seats.length) show("verdict", "Ready, with seats down", "warn");
+  else show("verdict", "Ready", "good");
+  show("waiting", status.waitingFor);
+  byId("waiting").hidden = !status.waitingFor;
+  show("lock-manager", status.lockManager?.node ?? "none");
+  show("registration", status.lockManager ? `registration ${status.lockManager.registration}` : "");
+  show("epoch", status.epoch);
+  show("reset", status.reset ? `since ${status.reset.at}: ${status.reset.cause}` : "");
+  show("may-lose", status.mayLoseOne ? "yes" : "no", status.mayLoseOne ? "good" : "bad");
+  const changing = status.outgoingSeats.length ? `; changing from ${status.outgoingSeats.join(", ")}` : "";
+  show("seats-up", `${up} of ${status.seats.length} seats up${changing}`);
+  show("memory", mebibytes(status.memory.tableBytes));
+  show("memory-note", `of ${mebibytes(status.memory.tableLimitBytes)}; the memory log takes ${mebibytes(status.memory.logBytes)}`);
+  byId("seats").replaceChildren(...status.seats.map((seat) => seatRow(seat, status)));
+}
+
+// Within a bucket the requests are taken to be spread evenly.
+function quantileMs(share, bounds, counts) {
+  let rank = share * counts.reduce((sum, count) => sum + count, 0);
+  for (const [i, count] of counts.entries()) {
+    if (count > 0 && rank <= count) {
+      const low = bounds[i - 1] ?? 0;
+      return (low + (((bounds[i] ?? low) - low) * rank) / count) / 1000;
+    }
+    rank -= count;
+  }
+  return null;
+}
+
+function sample(time, activity) {
+  const before = previous;
+  previous = activity && { time, ...activity };
+  // The counters of two lock managers have nothing to do with each other.
+  if (!activity || before?.registration !== activity.registration) return { time };
+  const perSecond = (name) => ((activity[name] - before[name]) * 1000) / (time - before.time);
+  const { boundsMicros, counts } = activity.latency;
+  const recent = counts.map((count, i) => count - before.latency.counts[i]);
+  return {
+    time,
+    succeeded: perSecond("succeeded"),
+    failed: perSecond("failed"),
+    p50: quantileMs(0.5, boundsMicros, recent),
+    p99: quantileMs(0.99, boundsMicros, recent),
+  };
+}
+
+async function refreshStatus() {
+  try {
+    showStatus(await get("v1/status"));
+    Object.assign(byId("facts"), { hidden: false, className: "" });
+    byId("login").hidden = true;
+  } catch (error) {
+    show("verdict", error.status ? error.message : "This node does not answer", "bad");
+    byId("facts").className = "stale";
+    byId("login").hidden = error.status !== 401;
+  }
+}
+
+async function refreshPlots() {
+  const activity = await get("v1/activity").catch(() => null);
+  const time = performance.now();
+  samples = [...samples.filter((old) => time - old.time < SPAN_MS), sample(time, activity)];
+  plot(byId("rate"), samples, ["succeeded", "failed"]);
+  plot(byId("latency"), samples, ["p50", "p99"]);
+}
+
+async function repeat(action) {
+  await action();
+  setTimeout(repeat, PERIOD_MS, action);
+}
+
+byId("login").addEventListener("submit", (event) => {
+  event.preventDefault();
+  token = byId("token").value.trim();
+});
+await repeat(refreshStatus);
+repeat(refreshPlots);
