@@ -6,7 +6,7 @@ import java.util.Map;
  * A request about leases or the table of leased rows. Leases are numbered from one. The verdict {@link
  * Verdict#CONDITION_FAILED} is the answer "the lease has ended".
  */
-public sealed interface LeaseEvent {
+public sealed interface LeaseEvent extends Evidence {
     int NO_LEASE = 0;
 
     Call call();

@@ -7,7 +7,7 @@ import java.util.List;
  *
  * @param style how it was sent
  */
-public record Transaction(int client, Style style, Call call, List<Operation> operations) {
+public record Transaction(int client, Style style, Call call, List<Operation> operations) implements Evidence {
     public enum Style {
         ONE_SHOT,
         INTERACTIVE,

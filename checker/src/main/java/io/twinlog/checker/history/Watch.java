@@ -9,5 +9,5 @@ import java.util.List;
  * @param through how far it claimed to be complete
  */
 public record Watch(Space space, Stamp after, Stamp through, List<Change> changes) {
-    public record Change(Stamp stamp, Key key, Elements before, Elements after) {}
+    public record Change(Stamp stamp, Key key, Elements before, Elements after) implements Evidence {}
 }
