@@ -1,0 +1,5 @@
+/** Measures the memory tables alone, on one thread, with no log or network. */
+@NullMarked
+package io.twinlog.bench.tables;
+
+import org.jspecify.annotations.NullMarked;
