@@ -88,7 +88,9 @@ final class CycleSearch {
 
     private static List<Hop> pathBack(int start, Map<Integer, Hop> reachedBy) {
         List<Hop> path = new ArrayList<>();
-        for (Hop hop = reachedBy.get(start); hop != null; hop = hop.from() == start ? null : reachedBy.get(hop.from())) {
+        for (Hop hop = reachedBy.get(start);
+                hop != null;
+                hop = hop.from() == start ? null : reachedBy.get(hop.from())) {
             path.add(hop);
         }
         return path.reversed();

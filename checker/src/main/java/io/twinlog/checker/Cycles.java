@@ -39,7 +39,8 @@ final class Cycles {
                 .map(hop -> new Link(transactions.get(hop.from()), graph.reason(hop.edge()), graph.key(hop.edge())))
                 .toList();
         if (!links.isEmpty()) {
-            findings.add(kindOf(links), "each of these must come before the next, and the last before the first", links);
+            findings.add(
+                    kindOf(links), "each of these must come before the next, and the last before the first", links);
         }
     }
 

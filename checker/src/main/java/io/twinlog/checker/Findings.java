@@ -18,7 +18,12 @@ final class Findings {
         count++;
         Anomaly known = smallest.get(kind);
         if (known == null || witness.size() < known.witness().size()) {
-            smallest.put(kind, new Anomaly(kind, summary, witness.stream().map(Evidence::toString).toList()));
+            smallest.put(
+                    kind,
+                    new Anomaly(
+                            kind,
+                            summary,
+                            witness.stream().map(Evidence::toString).toList()));
         }
     }
 

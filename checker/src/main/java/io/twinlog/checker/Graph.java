@@ -93,7 +93,8 @@ final class Graph {
         return reasons[edge];
     }
 
-    @Nullable Key key(int edge) {
+    @Nullable
+    Key key(int edge) {
         return keys[edge];
     }
 }

@@ -14,7 +14,9 @@ final class Resets {
     private record Span(Transaction firstAnswered, Transaction lastStarted) {
         Span and(Span other) {
             return new Span(
-                    firstAnswered.call().end() <= other.firstAnswered.call().end() ? firstAnswered : other.firstAnswered,
+                    firstAnswered.call().end() <= other.firstAnswered.call().end()
+                            ? firstAnswered
+                            : other.firstAnswered,
                     lastStarted.call().start() >= other.lastStarted.call().start() ? lastStarted : other.lastStarted);
         }
 

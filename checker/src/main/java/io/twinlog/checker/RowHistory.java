@@ -46,7 +46,8 @@ final class RowHistory {
         int longestSeenBy = NOBODY;
         int deleter = NOBODY;
         /** The lowest exact version at which it was seen, which orders it among the row's other lives. */
-        @Nullable Stamp anchor;
+        @Nullable
+        Stamp anchor;
     }
 
     private final Key key;

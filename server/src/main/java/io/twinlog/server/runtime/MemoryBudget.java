@@ -1,0 +1,57 @@
+package io.twinlog.server.runtime;
+
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Divides the one memory setting among the parts of a node. What no other part needs is for memory tables. */
+public record MemoryBudget(long totalBytes) {
+    /** The Java heap holds only work in flight, so it has the same size on every node. */
+    static final long HEAP_BYTES = 512 << 20;
+    /** Compiled code, classes, thread stacks, the collector's tables and socket buffers. */
+    private static final long PROCESS_BYTES = 192 << 20;
+
+    private static final long SMALLEST_BYTES = 1 << 30;
+    private static final Pattern SIZE = Pattern.compile("([0-9]{1,7})([kmg])(i?b)?");
+
+    public MemoryBudget {
+        if (totalBytes < SMALLEST_BYTES) {
+            throw new IllegalArgumentException("a node needs at least 1g of memory");
+        }
+    }
+
+    /** Parses a size such as {@code 1500m} or {@code 2g}, in powers of 1024. */
+    static long parseSize(String text) {
+        Matcher size = SIZE.matcher(text.toLowerCase(Locale.ROOT));
+        if (!size.matches()) {
+            throw new IllegalArgumentException("a size is a whole number and k, m or g, such as 2g");
+        }
+        return Long.parseLong(size.group(1)) << (10 * (1 + "kmg".indexOf(size.group(2))));
+    }
+
+    long logStoreBytes() {
+        return 32 << 20;
+    }
+
+    long tableStoreBytes() {
+        return totalBytes / 20;
+    }
+
+    long memoryLogBytes() {
+        return totalBytes / 16;
+    }
+
+    long watchBytes() {
+        return totalBytes / 32;
+    }
+
+    long memoryTableBytes() {
+        return totalBytes
+                - HEAP_BYTES
+                - PROCESS_BYTES
+                - logStoreBytes()
+                - tableStoreBytes()
+                - memoryLogBytes()
+                - watchBytes();
+    }
+}

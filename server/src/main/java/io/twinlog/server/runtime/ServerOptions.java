@@ -1,0 +1,209 @@
+package io.twinlog.server.runtime;
+
+import io.twinlog.server.cluster.ClusterSettings;
+import io.twinlog.server.cluster.Seat;
+import io.twinlog.server.security.Tls;
+import io.twinlog.server.security.Tokens;
+import io.twinlog.server.storage.DiskFaults;
+import io.twinlog.server.transport.Address;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The flags of {@code twinlog server}, and the rules that they must keep together. */
+final class ServerOptions {
+    @Option(
+            names = SettingsFile.OPTION,
+            paramLabel = "FILE",
+            preprocessor = SettingsFile.class,
+            description = "Read settings from lines of NAME = VALUE, with these flags' names. Give none twice.")
+    @Nullable
+    Path settingsFile;
+
+    @Option(names = "--name", paramLabel = "SEAT", required = true, description = "This node's seat.")
+    private String name = "";
+
+    @Option(names = "--data", paramLabel = "DIR", description = "This node's data folder, made if there is none.")
+    private @Nullable Path data;
+
+    @Option(
+            names = "--seats",
+            paramLabel = "n1=HOST:PORT,...",
+            required = true,
+            description = "The seats to found a cluster with, or to ask for it.")
+    private String seats = "";
+
+    @Option(names = "--http", paramLabel = "HOST:PORT", required = true, description = "Where to serve HTTP.")
+    private String http = "";
+
+    @Option(
+            names = "--listen",
+            paramLabel = "HOST:PORT",
+            description = "Where to listen for nodes and clients. Default: the seat's address.")
+    private @Nullable String listen;
+
+    @Option(
+            names = "--replica",
+            paramLabel = "HOST:PORT",
+            description = "Be a read replica that others reach at this address. It has no seat and no data folder.")
+    private @Nullable String replica;
+
+    @Option(
+            names = "--memory",
+            paramLabel = "SIZE",
+            description = "What the whole process may use. Give every node the same. Default: ${DEFAULT-VALUE}.")
+    private String memory = "2g";
+
+    @Option(
+            names = "--max-clients",
+            paramLabel = "N",
+            description = "Client connections that it accepts. Default: ${DEFAULT-VALUE}.")
+    private int maxClients = 10_000;
+
+    @Option(names = "--tls-cert", paramLabel = "FILE", description = "This node's certificate, from 'twinlog certs'.")
+    private @Nullable Path certificate;
+
+    @Option(names = "--tls-key", paramLabel = "FILE", description = "This node's private key.")
+    private @Nullable Path key;
+
+    @Option(names = "--tls-ca", paramLabel = "FILE", description = "The certificate that signed every node's.")
+    private @Nullable Path authority;
+
+    @Option(
+            names = "--root-hash",
+            paramLabel = "FILE",
+            description = "The hash of the root token, from 'twinlog certs'. With it, every client needs a credential.")
+    private @Nullable Path rootHash;
+
+    @Option(
+            names = "--insecure",
+            description = "Listen beyond loopback without TLS and credentials. Whoever can connect can do anything.")
+    private boolean insecure;
+
+    @Option(
+            names = "--disk-restored",
+            description = "The data folder is an old copy of this node's. It gives up its vote and joins afresh.")
+    private boolean diskRestored;
+
+    @Option(
+            names = "--silence-ms",
+            paramLabel = "N",
+            description = "How long a leader may be silent before it is replaced. Default: ${DEFAULT-VALUE}.")
+    private long silenceMs = ClusterSettings.Timing.DEFAULT.silence().toMillis();
+
+    @Option(
+            names = "--lost-after-refusing-ms",
+            paramLabel = "N",
+            description = "With no memory leader, a seat whose host refuses connections this long is lost. 0 is never,"
+                    + " for networks that forge refusals. Default: ${DEFAULT-VALUE}.")
+    private long lostAfterRefusingMs =
+            ClusterSettings.Loss.DEFAULT.afterRefusing().toMillis();
+
+    @Option(
+            names = "--lost-after-silence-ms",
+            paramLabel = "N",
+            description = "The same for a silent seat. This can empty memory tables that are only cut off."
+                    + " Default: 0, never.")
+    private long lostAfterSilenceMs;
+
+    // For fault tests, which need a disk that misbehaves and logs that are soon outrun.
+    @Option(names = "--disk-faults", hidden = true)
+    private @Nullable Path diskFaults;
+
+    @Option(names = "--memory-log", hidden = true)
+    private @Nullable String memoryLog;
+
+    @Option(names = "--disk-log", hidden = true)
+    private @Nullable String diskLog;
+
+    /** Throws {@link IllegalArgumentException} with the name of any flag that is wrong. */
+    ServerSettings toSettings() throws IOException {
+        MemoryBudget budget = check("--memory", () -> new MemoryBudget(MemoryBudget.parseSize(memory)));
+        ClusterSettings cluster = clusterSettings(budget);
+        require(data != null || replica != null, "--data is needed, unless this is a --replica");
+        require(data == null || replica == null, "--replica contradicts --data: a replica keeps nothing on disk");
+        require(!diskRestored || replica == null, "--replica contradicts --disk-restored");
+        require(maxClients > 0, "--max-clients must be at least 1");
+        InetSocketAddress seatAddress =
+                listen == null ? resolve("--seats", cluster.self().address()) : resolve("--listen", listen);
+        InetSocketAddress httpAddress = resolve("--http", http);
+        require(!seatAddress.equals(httpAddress), "--http needs a port of its own");
+        Tls tls = tls();
+        checkExposure(List.of(seatAddress, httpAddress), tls != null && rootHash != null);
+        return new ServerSettings(
+                cluster,
+                data,
+                seatAddress,
+                httpAddress,
+                budget,
+                maxClients,
+                tls,
+                rootHash == null ? null : Tokens.readHash(rootHash),
+                diskFaults == null ? DiskFaults.NONE : DiskFaults.from(diskFaults));
+    }
+
+    private ClusterSettings clusterSettings(MemoryBudget budget) {
+        require(silenceMs >= 50 && silenceMs <= 60_000, "--silence-ms must be from 50 to 60000");
+        require(lostAfterRefusingMs >= 0, "--lost-after-refusing-ms must not be negative");
+        require(lostAfterSilenceMs >= 0, "--lost-after-silence-ms must not be negative");
+        List<Seat> list = check("--seats", () -> Seat.parseList(seats));
+        list.forEach(seat -> check("--seats", () -> Address.parse(seat.address())));
+        String replicaAddress = replica;
+        ClusterSettings base = replicaAddress == null
+                ? check("--name", () -> ClusterSettings.defaults(name, list))
+                : check("--replica", () -> ClusterSettings.forReplica(new Seat(name, replicaAddress), list));
+        ClusterSettings.Sizes sizes = base.sizes()
+                .withWindowBytes(memoryLog == null ? budget.memoryLogBytes() : MemoryBudget.parseSize(memoryLog));
+        return base.withDiskRestored(diskRestored)
+                .with(diskLog == null ? sizes : sizes.withDiskLogBytes(MemoryBudget.parseSize(diskLog)))
+                .with(new ClusterSettings.Timing(
+                        Duration.ofMillis(silenceMs), base.timing().diskStall()))
+                .with(new ClusterSettings.Loss(
+                        Duration.ofMillis(lostAfterRefusingMs), Duration.ofMillis(lostAfterSilenceMs)));
+    }
+
+    private @Nullable Tls tls() throws IOException {
+        if (certificate != null && key != null && authority != null) {
+            return new Tls(certificate, key, authority);
+        }
+        require(
+                certificate == null && key == null && authority == null,
+                "--tls-cert, --tls-key and --tls-ca go together");
+        return null;
+    }
+
+    private void checkExposure(List<InetSocketAddress> addresses, boolean secured) {
+        require(!(secured && insecure), "--insecure contradicts --tls-cert and --root-hash");
+        for (InetSocketAddress address : addresses) {
+            require(
+                    secured || insecure || address.getAddress().isLoopbackAddress(),
+                    address.getHostString() + " is not a loopback address, so the node needs TLS and credentials"
+                            + " (--tls-cert, --tls-key, --tls-ca and --root-hash; see 'twinlog certs'), or --insecure");
+        }
+    }
+
+    private static InetSocketAddress resolve(String flag, String text) {
+        InetSocketAddress address = check(flag, () -> Address.parse(text)).resolve();
+        require(!address.isUnresolved(), flag + ": the host " + address.getHostString() + " is unknown");
+        return address;
+    }
+
+    private static <T> T check(String flag, Supplier<T> parser) {
+        try {
+            return parser.get();
+        } catch (IllegalArgumentException e) {
+            throw new IllegalArgumentException(flag + ": " + e.getMessage(), e);
+        }
+    }
+
+    private static void require(boolean holds, String otherwise) {
+        if (!holds) {
+            throw new IllegalArgumentException(otherwise);
+        }
+    }
+}

@@ -1,0 +1,25 @@
+package io.twinlog.server.runtime;
+
+import io.twinlog.server.cluster.ClusterSettings;
+import io.twinlog.server.security.Tls;
+import io.twinlog.server.storage.DiskFaults;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The settings of one process, checked.
+ *
+ * @param data null on a read replica
+ * @param rootHash the hash of the root token; null if clients need no credentials
+ */
+public record ServerSettings(
+        ClusterSettings cluster,
+        @Nullable Path data,
+        InetSocketAddress listen,
+        InetSocketAddress http,
+        MemoryBudget memory,
+        int maxClients,
+        @Nullable Tls tls,
+        @Nullable String rootHash,
+        DiskFaults diskFaults) {}

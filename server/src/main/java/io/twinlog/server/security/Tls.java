@@ -1,0 +1,86 @@
+package io.twinlog.server.security;
+
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.cert.Certificate;
+import java.security.cert.X509Certificate;
+import java.util.List;
+import javax.naming.InvalidNameException;
+import javax.naming.ldap.LdapName;
+import javax.naming.ldap.Rdn;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.net.ssl.SSLSession;
+
+/** A node's side of TLS. One certificate serves it as a server, and as a client of other nodes. */
+public final class Tls {
+    /** Only a certificate with this organizational unit is a node's, whatever else the authority has signed. */
+    public static final String NODE_UNIT = "twinlog-node";
+
+    private static final String PROTOCOL = "TLSv1.3";
+    private static final List<String> CIPHERS =
+            List.of("TLS_AES_128_GCM_SHA256", "TLS_AES_256_GCM_SHA384", "TLS_CHACHA20_POLY1305_SHA256");
+
+    private final Path authority;
+    private final SslContext seat;
+    private final SslContext http;
+    private final SslContext dialer;
+
+    /** All three files are PEM, the key in PKCS #8. */
+    public Tls(Path certificate, Path key, Path authority) throws IOException {
+        this.authority = authority;
+        seat = build(SslContextBuilder.forServer(certificate.toFile(), key.toFile())
+                .trustManager(authority.toFile())
+                .clientAuth(ClientAuth.OPTIONAL));
+        // HTTP asks for no certificate, or browsers would prompt for one.
+        http = build(SslContextBuilder.forServer(certificate.toFile(), key.toFile()));
+        dialer = build(SslContextBuilder.forClient()
+                .keyManager(certificate.toFile(), key.toFile())
+                .trustManager(authority.toFile())
+                .endpointIdentificationAlgorithm("HTTPS"));
+    }
+
+    private static SslContext build(SslContextBuilder builder) throws IOException {
+        return builder.protocols(PROTOCOL).ciphers(CIPHERS).build();
+    }
+
+    public Path authority() {
+        return authority;
+    }
+
+    public SslContext forHttp() {
+        return http;
+    }
+
+    public SslHandler accept(ByteBufAllocator allocator) {
+        return seat.newHandler(allocator);
+    }
+
+    public SslHandler dial(ByteBufAllocator allocator, String host, int port) {
+        return dialer.newHandler(allocator, host, port);
+    }
+
+    /** Whether the other side proved that it holds a node's certificate. */
+    public static boolean isNode(SSLSession session) {
+        try {
+            return isNode(session.getPeerCertificates()[0]);
+        } catch (SSLPeerUnverifiedException e) {
+            return false;
+        }
+    }
+
+    static boolean isNode(Certificate certificate) {
+        try {
+            return certificate instanceof X509Certificate x509
+                    && new LdapName(x509.getSubjectX500Principal().getName())
+                            .getRdns()
+                            .contains(new Rdn("OU", NODE_UNIT));
+        } catch (InvalidNameException e) {
+            return false;
+        }
+    }
+}

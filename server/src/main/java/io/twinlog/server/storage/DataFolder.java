@@ -1,0 +1,100 @@
+package io.twinlog.server.storage;
+
+import io.twinlog.protocol.Failure;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+
+/**
+ * A node's folder, locked for one process. Beside the two stores it holds an empty file whose name gives the format,
+ * and a file that names the seat whose disk this is. A folder that is refused is left as it was.
+ */
+public final class DataFolder implements AutoCloseable {
+    private static final String FORMAT_PREFIX = "twinlog-format-";
+    private static final String FORMAT_FILE = FORMAT_PREFIX + 1;
+    private static final String SEAT_FILE = "seat";
+
+    private final Path path;
+    private final FileChannel lock;
+
+    private DataFolder(Path path, FileChannel lock) {
+        this.path = path;
+        this.lock = lock;
+    }
+
+    /** Makes the folder if there is none. */
+    public static DataFolder lock(Path path) throws IOException {
+        if (Files.exists(path) && !Files.isDirectory(path)) {
+            throw new IOException(path + " is not a folder");
+        }
+        Folders.create(path);
+        checkFormat(path);
+        FileChannel lock =
+                FileChannel.open(path.resolve(FORMAT_FILE), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        if (!tryLock(lock)) {
+            lock.close();
+            throw new IOException("the data folder " + path + " is in use by another process");
+        }
+        Folders.sync(path);
+        return new DataFolder(path, lock);
+    }
+
+    private static void checkFormat(Path path) throws IOException {
+        List<String> names = Folders.list(path).stream()
+                .map(entry -> entry.getFileName().toString())
+                .filter(name -> !name.equals("lost+found") && !name.startsWith("."))
+                .toList();
+        for (String name : names) {
+            if (name.startsWith(FORMAT_PREFIX) && !name.equals(FORMAT_FILE)) {
+                throw new IOException("the data folder " + path + " is marked " + name
+                        + ", a newer format than this version's " + FORMAT_FILE);
+            }
+        }
+        if (!names.isEmpty() && !names.contains(FORMAT_FILE)) {
+            throw new IOException(path + " is neither empty nor a Twinlog data folder: it holds " + names.getFirst());
+        }
+    }
+
+    private static boolean tryLock(FileChannel file) throws IOException {
+        try {
+            return file.tryLock() != null;
+        } catch (OverlappingFileLockException heldByThisProcess) {
+            return false;
+        }
+    }
+
+    public Path path() {
+        return path;
+    }
+
+    /** Ties a new folder to a seat, given as {@code name=host:port}, and refuses one that is tied to another. */
+    public void claimFor(String seat) throws IOException {
+        Path file = path.resolve(SEAT_FILE);
+        if (!Files.exists(file)) {
+            Path draft = Files.writeString(path.resolve(SEAT_FILE + ".new"), seat + "\n");
+            Folders.sync(draft);
+            Folders.rename(draft, file);
+        }
+        String owner = new String(Files.readAllBytes(file), StandardCharsets.UTF_8).strip();
+        if (!owner.equals(seat)) {
+            throw new IOException("the data folder " + path + " belongs to " + Failure.quote(owner) + ", not to " + seat
+                    + ": it is another seat's, or another cluster's");
+        }
+    }
+
+    /** Frees the folder for any seat of a new cluster. */
+    void dropClaim() throws IOException {
+        Files.deleteIfExists(path.resolve(SEAT_FILE));
+        Folders.sync(path);
+    }
+
+    @Override
+    public void close() throws IOException {
+        lock.close();
+    }
+}

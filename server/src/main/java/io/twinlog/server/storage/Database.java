@@ -1,0 +1,162 @@
+package io.twinlog.server.storage;
+
+import io.twinlog.protocol.StoredRow;
+import io.twinlog.server.port.Store.Page;
+import io.twinlog.server.port.WriteBatch;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import org.rocksdb.Checkpoint;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.Options;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
+import org.rocksdb.WriteOptions;
+
+/** One open RocksDB folder. Every call blocks. One thread writes, and any number read. */
+final class Database implements AutoCloseable {
+    private final StoreKind kind;
+    private final RocksOptions options;
+    private final SyncMark mark;
+    private final RocksDB rocks;
+
+    private Database(StoreKind kind, RocksOptions options, SyncMark mark, RocksDB rocks) {
+        this.kind = kind;
+        this.options = options;
+        this.mark = mark;
+        this.rocks = rocks;
+    }
+
+    static void create(Path folder, StoreKind kind, long memoryBytes) throws IOException {
+        RocksLibrary.load();
+        try (RocksOptions options = new RocksOptions(kind, memoryBytes)) {
+            RocksDB.open(options.options().setCreateIfMissing(true), folder.toString())
+                    .closeE();
+        } catch (RocksDBException e) {
+            throw new IOException(e.getMessage(), e);
+        }
+    }
+
+    static Database open(Path folder, StoreKind kind, long memoryBytes) throws IOException {
+        RocksLibrary.load();
+        SyncMark mark = new SyncMark(folder);
+        RocksOptions options = new RocksOptions(kind, memoryBytes);
+        try {
+            return new Database(kind, options, mark, recover(folder.toString(), options.options(), mark));
+        } catch (IOException e) {
+            options.close();
+            mark.close();
+            throw e;
+        }
+    }
+
+    /** Replays the write-ahead log up to its first bad record, after a dry run that leaves damaged files as they are. */
+    private static RocksDB recover(String folder, Options options, SyncMark mark) throws IOException {
+        try {
+            try (RocksDB dryRun = RocksDB.openReadOnly(options, folder)) {
+                mark.checkReached(dryRun.getLatestSequenceNumber());
+            }
+            return RocksDB.open(options, folder);
+        } catch (RocksDBException e) {
+            throw DamageException.from(e);
+        }
+    }
+
+    void write(List<WriteBatch> batches, boolean sync) throws IOException {
+        try (org.rocksdb.WriteBatch joined = new org.rocksdb.WriteBatch();
+                WriteOptions how = new WriteOptions()) {
+            for (WriteBatch batch : batches) {
+                for (WriteBatch.Change change : batch.changes()) {
+                    add(change, joined);
+                }
+            }
+            rocks.write(kind == StoreKind.LOG ? how.setSync(sync) : how.setDisableWAL(true), joined);
+            if (sync && kind == StoreKind.TABLES) {
+                try (FlushOptions flush = new FlushOptions()) {
+                    rocks.flush(flush.setWaitForFlush(true).setAllowWriteStall(true));
+                }
+            }
+        } catch (RocksDBException e) {
+            throw DamageException.from(e);
+        }
+        if (sync) {
+            mark.advance(rocks.getLatestSequenceNumber());
+        }
+    }
+
+    private static void add(WriteBatch.Change change, org.rocksdb.WriteBatch to) throws RocksDBException {
+        switch (change) {
+            case WriteBatch.Put put -> to.put(put.key(), put.value());
+            case WriteBatch.Delete delete -> to.delete(delete.key());
+            case WriteBatch.DeleteRange range -> {
+                // RocksDB takes a backward range for an error, and only finds it after it is in the log.
+                if (Arrays.compareUnsigned(range.from(), range.to()) < 0) {
+                    to.deleteRange(range.from(), range.to());
+                }
+            }
+        }
+    }
+
+    /** Key by key, because RocksJava's {@code multiGetAsList} reports a failed checksum as an absent key. */
+    List<Optional<byte[]>> get(List<byte[]> keys) throws IOException {
+        List<Optional<byte[]>> values = new ArrayList<>(keys.size());
+        try {
+            for (byte[] key : keys) {
+                values.add(Optional.ofNullable(rocks.get(key)));
+            }
+        } catch (RocksDBException e) {
+            throw DamageException.from(e);
+        }
+        return values;
+    }
+
+    Page scan(byte[] from, byte[] to, int maxRows, int maxBytes) throws IOException {
+        List<StoredRow> rows = new ArrayList<>();
+        try (Slice end = new Slice(to);
+                ReadOptions bounded = new ReadOptions();
+                RocksIterator cursor = rocks.newIterator(bounded.setIterateUpperBound(end))) {
+            long bytes = 0;
+            for (cursor.seek(from); cursor.isValid() && rows.size() < maxRows && bytes < maxBytes; cursor.next()) {
+                StoredRow row = new StoredRow(cursor.key(), cursor.value());
+                rows.add(row);
+                bytes += row.key().length + row.value().length;
+            }
+            // An iterator that meets an error just ends.
+            cursor.status();
+            return new Page(rows, cursor.isValid());
+        } catch (RocksDBException e) {
+            throw DamageException.from(e);
+        }
+    }
+
+    /** Flushes, then links the live files into a new folder. */
+    void checkpoint(Path folder) throws IOException {
+        try (Checkpoint checkpoint = Checkpoint.create(rocks)) {
+            checkpoint.createCheckpoint(folder.toString());
+        } catch (RocksDBException e) {
+            throw DamageException.from(e);
+        }
+    }
+
+    /** Reads every block of every file. */
+    void verify() throws IOException {
+        try {
+            rocks.verifyChecksum();
+        } catch (RocksDBException e) {
+            throw DamageException.from(e);
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        rocks.close();
+        options.close();
+        mark.close();
+    }
+}

@@ -1,0 +1,64 @@
+package io.twinlog.server.storage;
+
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.Cache;
+import org.rocksdb.CompressionType;
+import org.rocksdb.Filter;
+import org.rocksdb.IndexType;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.LRUCache;
+import org.rocksdb.Options;
+import org.rocksdb.WALRecoveryMode;
+
+/** RocksDB's settings for one store. Half of its memory is block cache, and half is two memtables. */
+final class RocksOptions implements AutoCloseable {
+    private static final int FILTER_BITS_PER_KEY = 10;
+    private static final long MAX_MEMTABLE_BYTES = 64 << 20;
+
+    private final Cache cache;
+    private final Filter filter = new BloomFilter(FILTER_BITS_PER_KEY);
+    private final Options options = new Options();
+
+    RocksOptions(StoreKind kind, long memoryBytes) {
+        long memtableBytes = Math.min(memoryBytes / 4, MAX_MEMTABLE_BYTES);
+        cache = new LRUCache(memoryBytes - 2 * memtableBytes, -1, false, 0.5);
+        // Indexes and filters come in small parts through the cache, so memory does not grow with the data.
+        BlockBasedTableConfig tables = new BlockBasedTableConfig()
+                .setBlockCache(cache)
+                .setIndexType(IndexType.kTwoLevelIndexSearch)
+                .setCacheIndexAndFilterBlocks(true)
+                .setCacheIndexAndFilterBlocksWithHighPriority(true)
+                .setPinTopLevelIndexAndFilter(true);
+        if (kind == StoreKind.TABLES) {
+            tables.setFilterPolicy(filter).setPartitionFilters(true);
+        }
+        options.setTableFormatConfig(tables)
+                .setCompressionType(
+                        kind == StoreKind.TABLES ? CompressionType.LZ4_COMPRESSION : CompressionType.NO_COMPRESSION)
+                .setOptimizeFiltersForHits(true)
+                .setWriteBufferSize(memtableBytes)
+                .setMaxWriteBufferNumber(2)
+                .setMaxBackgroundJobs(kind == StoreKind.TABLES ? 4 : 2)
+                // Without this, a large file's last sync holds up the disk log's on the same device.
+                .setBytesPerSync(1 << 20)
+                .setWalRecoveryMode(WALRecoveryMode.PointInTimeRecovery)
+                .setAvoidFlushDuringShutdown(true)
+                .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+                .setMaxLogFileSize(1 << 20)
+                .setKeepLogFileNum(3)
+                .setStatsDumpPeriodSec(0)
+                .setStatsPersistPeriodSec(0);
+    }
+
+    Options options() {
+        return options;
+    }
+
+    @Override
+    public void close() {
+        options.close();
+        filter.close();
+        cache.close();
+    }
+}

@@ -1,0 +1,279 @@
+package io.twinlog.server.storage;
+
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.twinlog.server.port.Store;
+import io.twinlog.server.port.WriteBatch;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A {@link Store} on RocksDB. One thread writes, and takes all the writes that wait as one group with one flush. A pool
+ * reads, and another thread moves the files of checkpoints. The database opens in the background, behind the first
+ * calls.
+ */
+public final class RocksStore implements Store, AutoCloseable {
+    private static final int KEYS_PER_READER = 64;
+    private static final long GROUP_BYTES = 8 << 20;
+    private static final Runnable NOTHING = () -> {};
+
+    private final StoreKind kind;
+    private final StoreFolder folder;
+    private final DiskFaults diskFaults;
+    private final Executor loop;
+    private final Listener listener;
+    private final DatabaseSlot slot = new DatabaseSlot();
+    private final ExecutorService writer;
+    private final ExecutorService readers;
+    private final ExecutorService copier;
+
+    private Completions completions;
+    private @Nullable WriteGroup openGroup;
+    private @Nullable Installation installation;
+
+    /** @param loop runs every callback, on the one thread that makes every call */
+    public RocksStore(
+            Path data, StoreKind kind, long memoryBytes, DiskFaults diskFaults, Executor loop, Listener listener) {
+        this.kind = kind;
+        this.folder = new StoreFolder(data, kind, memoryBytes);
+        this.diskFaults = diskFaults;
+        this.loop = loop;
+        this.listener = listener;
+        int cores = Runtime.getRuntime().availableProcessors();
+        writer = threads(kind.label() + "-writer", 1);
+        readers = threads(kind.label() + "-reader", kind == StoreKind.LOG ? 2 : Math.clamp(cores / 2, 4, 16));
+        copier = threads(kind.label() + "-copier", 1);
+        completions = newCompletions();
+        onWriter(() -> {
+            slot.swap(() -> {
+                folder.clean();
+                return folder.open();
+            });
+            return NOTHING;
+        });
+    }
+
+    private static ExecutorService threads(String name, int count) {
+        return Executors.newFixedThreadPool(count, new DefaultThreadFactory(name, true));
+    }
+
+    private Completions newCompletions() {
+        return new Completions(
+                loop, (fault, detail) -> listener.onStoreFault(this, fault, kind.label() + " store: " + detail));
+    }
+
+    /** Queues work behind every write so far, and before every later one. */
+    private void onWriter(Completions.Work work) {
+        openGroup = null;
+        completions.submit(writer, work);
+    }
+
+    @Override
+    public void write(WriteBatch batch, boolean sync, Runnable done) {
+        if (completions.failed() || (openGroup != null && openGroup.add(batch, sync, done))) {
+            return;
+        }
+        WriteGroup group = new WriteGroup();
+        group.add(batch, sync, done);
+        onWriter(group::commit);
+        openGroup = group;
+    }
+
+    /** Writes that share a flush. The loop adds to it until the writer takes it. */
+    private final class WriteGroup {
+        private final List<WriteBatch> batches = new ArrayList<>();
+        private final List<Runnable> callbacks = new ArrayList<>();
+        private long bytes;
+        private boolean anySync;
+        private boolean taken;
+
+        synchronized boolean add(WriteBatch batch, boolean sync, Runnable done) {
+            if (taken || bytes >= GROUP_BYTES) {
+                return false;
+            }
+            batches.add(batch);
+            callbacks.add(done);
+            bytes += batch.bytes();
+            anySync |= sync;
+            return true;
+        }
+
+        Runnable commit() throws IOException {
+            synchronized (this) {
+                taken = true;
+            }
+            return slot.use(database -> {
+                diskFaults.beforeWrite();
+                database.write(batches, anySync);
+                return () -> callbacks.forEach(Runnable::run);
+            });
+        }
+    }
+
+    @Override
+    public void get(List<byte[]> keys, Consumer<List<Optional<byte[]>>> done) {
+        List<Optional<byte[]>> values = new ArrayList<>(Collections.nCopies(keys.size(), Optional.empty()));
+        int[] missing = {keys.size()};
+        for (int start = 0; start == 0 || start < keys.size(); start += KEYS_PER_READER) {
+            int first = start;
+            List<byte[]> share = List.copyOf(keys.subList(first, Math.min(keys.size(), first + KEYS_PER_READER)));
+            read(database -> database.get(share), found -> {
+                Collections.copy(values.subList(first, first + found.size()), found);
+                missing[0] -= found.size();
+                if (missing[0] == 0) {
+                    done.accept(values);
+                }
+            });
+        }
+    }
+
+    @Override
+    public void scan(byte[] from, byte[] to, int maxRows, int maxBytes, Consumer<Page> done) {
+        read(database -> database.scan(from, to, maxRows, maxBytes), done);
+    }
+
+    private <T> void read(DatabaseSlot.Use<T> read, Consumer<T> done) {
+        completions.submit(readers, () -> {
+            T result = slot.use(read);
+            return () -> done.accept(result);
+        });
+    }
+
+    @Override
+    public void checkpoint(Consumer<Checkpoint> done) {
+        Path files = folder.newScratch();
+        onWriter(() -> slot.use(database -> {
+            diskFaults.beforeWrite();
+            database.checkpoint(files);
+            Checkpoint checkpoint = new FrozenFiles(files, new CheckpointReader(files));
+            return () -> done.accept(checkpoint);
+        }));
+    }
+
+    private final class FrozenFiles implements Checkpoint {
+        private final Path files;
+        private final CheckpointReader reader;
+        private boolean released;
+
+        FrozenFiles(Path files, CheckpointReader reader) {
+            this.files = files;
+            this.reader = reader;
+        }
+
+        @Override
+        public long totalBytes() {
+            return reader.totalBytes();
+        }
+
+        @Override
+        public void read(int part, Consumer<byte[]> done) {
+            if (released) {
+                throw new IllegalStateException("the checkpoint was released");
+            }
+            completions.submit(copier, () -> {
+                byte[] content = reader.read(part);
+                return () -> done.accept(content);
+            });
+        }
+
+        @Override
+        public void release() {
+            released = true;
+            completions.submit(copier, () -> {
+                Folders.delete(files);
+                return NOTHING;
+            });
+        }
+    }
+
+    @Override
+    public Installation install() {
+        if (installation != null) {
+            installation.abandon();
+        }
+        installation = new IncomingFiles();
+        return installation;
+    }
+
+    /** Uses the writer thread, which has little else to do while the store is about to be replaced. */
+    private final class IncomingFiles implements Installation {
+        private final CheckpointWriter files = new CheckpointWriter(folder.newScratch());
+        private boolean ended;
+
+        @Override
+        public void write(byte[] part, Runnable done) {
+            if (!ended) {
+                onWriter(() -> {
+                    diskFaults.beforeWrite();
+                    files.write(part);
+                    return done;
+                });
+            }
+        }
+
+        @Override
+        public void finish(Runnable done) {
+            end(() -> {
+                diskFaults.beforeWrite();
+                folder.replaceWith(files.finish());
+                slot.swap(folder::open);
+                folder.discardSetAside();
+                return done;
+            });
+        }
+
+        @Override
+        public void abandon() {
+            end(() -> {
+                files.abandon();
+                return NOTHING;
+            });
+        }
+
+        private void end(Completions.Work work) {
+            if (!ended) {
+                ended = true;
+                onWriter(work);
+            }
+        }
+    }
+
+    @Override
+    public void setAside(Runnable done) {
+        completions.supersede();
+        completions = newCompletions();
+        onWriter(() -> {
+            slot.swap(() -> {
+                diskFaults.beforeWrite();
+                folder.setAside();
+                return folder.open();
+            });
+            return done;
+        });
+    }
+
+    @Override
+    public void discardSetAside() {
+        onWriter(() -> {
+            folder.discardSetAside();
+            return NOTHING;
+        });
+    }
+
+    /** Waits for the work that is queued. Like a crash, it syncs nothing more. */
+    @Override
+    public void close() throws IOException {
+        readers.close();
+        copier.close();
+        writer.close();
+        slot.swap(() -> null);
+    }
+}

@@ -1,0 +1,78 @@
+package io.twinlog.server.storage;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/**
+ * The folders of one store. Its database is {@code current}. A whole replacement is renamed to {@code next}, which
+ * decides the matter: from then on a crash only delays the swap. A folder named {@code scratch-*} is worthless once
+ * its process has ended.
+ */
+final class StoreFolder {
+    private static final String SCRATCH = "scratch-";
+
+    private final Path root;
+    private final Path current;
+    private final Path next;
+    private final Path aside;
+    private final StoreKind kind;
+    private final long memoryBytes;
+    private int scratchCount;
+
+    StoreFolder(Path data, StoreKind kind, long memoryBytes) {
+        this.root = data.resolve(kind.label());
+        this.current = root.resolve("current");
+        this.next = root.resolve("next");
+        this.aside = root.resolve("set-aside");
+        this.kind = kind;
+        this.memoryBytes = memoryBytes;
+    }
+
+    /** Opens the database, after finishing a swap if one was decided, or making an empty one if there is none. */
+    Database open() throws IOException {
+        if (!Files.exists(current) && !Files.exists(next)) {
+            Path empty = newScratch();
+            Database.create(empty, kind, memoryBytes);
+            replaceWith(empty);
+        }
+        if (Files.exists(next)) {
+            Folders.delete(current);
+            Folders.rename(next, current);
+        }
+        return Database.open(current, kind, memoryBytes);
+    }
+
+    /** The next {@link #open} finds this database, whose files must be synced. */
+    void replaceWith(Path database) throws IOException {
+        Folders.sync(database);
+        Folders.rename(database, next);
+    }
+
+    /** The next {@link #open} finds an empty database. */
+    void setAside() throws IOException {
+        if (Files.exists(current)) {
+            discardSetAside();
+            Folders.rename(current, aside);
+        }
+    }
+
+    void discardSetAside() throws IOException {
+        Folders.delete(aside);
+    }
+
+    /** A new name for a folder that does not exist yet. */
+    synchronized Path newScratch() {
+        return root.resolve(SCRATCH + scratchCount++);
+    }
+
+    /** Comes before the first {@link #open}. */
+    void clean() throws IOException {
+        Folders.create(root);
+        for (Path entry : Folders.list(root)) {
+            if (entry.getFileName().toString().startsWith(SCRATCH)) {
+                Folders.delete(entry);
+            }
+        }
+    }
+}

@@ -1,0 +1,96 @@
+package io.twinlog.server.transport;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.twinlog.server.security.Tls;
+import java.net.ConnectException;
+import java.net.InetSocketAddress;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Makes connections to other nodes. */
+final class Dialer implements AutoCloseable {
+    /** Under the second that TCP waits before it tries again, so that a healed cut is found sooner. */
+    private static final int CONNECT_MILLIS = 500;
+
+    enum Result {
+        ACCEPTED,
+        REFUSED,
+        NO_ANSWER
+    }
+
+    private final @Nullable Tls tls;
+    private final CloseOnError errors = new CloseOnError();
+    /** A look-up may block, so each has a thread. A link waits for one look-up before it starts another. */
+    private final ExecutorService resolvers = Executors.newCachedThreadPool(new DefaultThreadFactory("resolver", true));
+
+    Dialer(@Nullable Tls tls) {
+        this.tls = tls;
+    }
+
+    void dial(String seat, EventLoop thread, Function<Channel, ChannelHandler> handler, Consumer<Result> done) {
+        resolvers.execute(() -> {
+            Address address;
+            try {
+                address = Address.parse(seat);
+            } catch (IllegalArgumentException e) {
+                done.accept(Result.NO_ANSWER);
+                return;
+            }
+            InetSocketAddress resolved = address.resolve();
+            if (resolved.isUnresolved() || thread.isShuttingDown()) {
+                done.accept(Result.NO_ANSWER);
+                return;
+            }
+            bootstrap(address, thread, handler)
+                    .connect(resolved)
+                    .addListener(attempt -> done.accept(resultOf(attempt.cause())));
+        });
+    }
+
+    private Bootstrap bootstrap(Address address, EventLoop thread, Function<Channel, ChannelHandler> handler) {
+        return new Bootstrap()
+                .group(thread)
+                .channel(Sockets.channel())
+                .disableResolver()
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
+                // A close then drops what is unsent, and does not leave it to arrive late on a healed path.
+                .option(ChannelOption.SO_LINGER, 0)
+                .handler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        if (tls != null) {
+                            SslHandler encryption = tls.dial(channel.alloc(), address.host(), address.port());
+                            encryption.setCloseNotifyFlushTimeoutMillis(1);
+                            channel.pipeline().addLast(encryption);
+                        }
+                        channel.pipeline().addLast(handler.apply(channel), errors);
+                    }
+                });
+    }
+
+    /** Timeouts are {@link ConnectException}s too, and only the text tells them from a refusal. */
+    private static Result resultOf(@Nullable Throwable failure) {
+        if (failure == null) {
+            return Result.ACCEPTED;
+        }
+        return failure instanceof ConnectException
+                        && String.valueOf(failure.getMessage()).contains("Connection refused")
+                ? Result.REFUSED
+                : Result.NO_ANSWER;
+    }
+
+    @Override
+    public void close() {
+        resolvers.shutdown();
+    }
+}

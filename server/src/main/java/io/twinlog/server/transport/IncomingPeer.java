@@ -1,0 +1,91 @@
+package io.twinlog.server.transport;
+
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.twinlog.protocol.MalformedException;
+import io.twinlog.protocol.wire.Wire;
+import io.twinlog.server.port.PeerNetwork;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** A connection that another node made. After its hello it moves to the loop, which reads it. */
+final class IncomingPeer extends FrameReader {
+    /** Whatever arrives is receipted within this time, so that the sender can tell a dead path from a quiet one. */
+    static final long RECEIPT_MILLIS = 300;
+
+    private static final int BYTES_PER_READ = 256 << 10;
+
+    private final Peers peers;
+    private final Loop loop;
+    private final Runnable onOpen;
+    private @Nullable PeerHello hello;
+    private boolean receiptDue;
+
+    IncomingPeer(Channel channel, Peers peers, Loop loop, Runnable onOpen) {
+        super(channel);
+        this.peers = peers;
+        this.loop = loop;
+        this.onOpen = onOpen;
+        Sockets.boundReads(channel, BYTES_PER_READ);
+    }
+
+    private boolean onLoop() {
+        return loop.events().inEventLoop();
+    }
+
+    @Override
+    protected boolean admit(int frameLength) {
+        if (hello != null && !onLoop()) {
+            throw new MalformedException("a node sent a message before its hello was answered");
+        }
+        Wire.checkFrameLength(frameLength, hello == null ? PeerHello.MAX_BYTES : PeerNetwork.MAX_MESSAGE_BYTES);
+        return true;
+    }
+
+    @Override
+    protected void onFrame(byte[] frame) {
+        if (hello == null) {
+            greet(PeerHello.decode(frame));
+        } else {
+            loop.guard(() -> deliver(frame));
+        }
+    }
+
+    private void deliver(byte[] message) {
+        try {
+            peers.listener().onMessage(message);
+        } catch (MalformedException e) {
+            channel.pipeline().fireExceptionCaught(e);
+        }
+    }
+
+    private void greet(PeerHello received) {
+        hello = received;
+        if (!received.compatible()) {
+            channel.writeAndFlush(Unpooled.wrappedBuffer(new byte[] {0})).addListener(ChannelFutureListener.CLOSE);
+            return;
+        }
+        onOpen.run();
+        Sockets.move(channel, loop.events(), () -> {
+            peers.adopt(received.link(), channel);
+            sendReceipt();
+        });
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        if (!receiptDue && onLoop()) {
+            receiptDue = true;
+            var _ = context.executor().schedule(this::sendReceipt, RECEIPT_MILLIS, TimeUnit.MILLISECONDS);
+        }
+    }
+
+    private void sendReceipt() {
+        receiptDue = false;
+        if (channel.isWritable()) {
+            var _ = channel.writeAndFlush(channel.alloc().ioBuffer(1).writeByte(PeerHello.VERSION));
+        }
+    }
+}

@@ -1,0 +1,89 @@
+package io.twinlog.server.transport;
+
+import io.netty.channel.EventLoop;
+import io.netty.channel.ManualIoEventLoop;
+import io.netty.util.concurrent.FastThreadLocalThread;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+
+/**
+ * The one thread that runs a node. It sleeps on the sockets from other nodes itself, so a follower takes an append and
+ * answers it with a single wake-up. Each pass reads those sockets, runs the tasks from other threads, and then calls
+ * the node.
+ */
+public final class Loop implements Executor, AutoCloseable {
+    private static final long TASK_NANOS_PER_PASS = TimeUnit.MILLISECONDS.toNanos(5);
+
+    private final Thread thread = new FastThreadLocalThread(this::run, "loop");
+    private final ManualIoEventLoop events = new ManualIoEventLoop(thread, Sockets.ioHandlers());
+    private final Consumer<Throwable> onBug;
+    private LongSupplier pass = () -> Long.MAX_VALUE;
+    private boolean broken;
+
+    /** @param onBug gets whatever the node throws; the node is never called again */
+    public Loop(Consumer<Throwable> onBug) {
+        this.onBug = onBug;
+    }
+
+    /** @param pass ends a pass, and returns the nanoseconds until it wants the next */
+    public void start(LongSupplier pass) {
+        this.pass = pass;
+        thread.start();
+    }
+
+    private void run() {
+        while (!events.isTerminated()) {
+            long sleepNanos = TimeUnit.SECONDS.toNanos(1);
+            try {
+                if (!broken && !events.isShuttingDown()) {
+                    sleepNanos = Math.min(sleepNanos, pass.getAsLong());
+                }
+                // To Netty, zero means for ever and a negative time means not at all.
+                events.run(sleepNanos > 0 ? sleepNanos : -1, TASK_NANOS_PER_PASS);
+            } catch (Throwable bug) {
+                halt(bug);
+            }
+        }
+    }
+
+    /** From any thread. Does nothing once the loop has ended. */
+    @Override
+    public void execute(Runnable task) {
+        try {
+            events.execute(() -> guard(task));
+        } catch (RejectedExecutionException ended) {
+            // The node is gone, and with it whoever waited for this.
+        }
+    }
+
+    /** Calls the node from a Netty handler or timer, which would otherwise log a bug and carry on. */
+    void guard(Runnable call) {
+        try {
+            if (!broken && !events.isShuttingDown()) {
+                call.run();
+            }
+        } catch (Throwable bug) {
+            halt(bug);
+        }
+    }
+
+    private void halt(Throwable bug) {
+        broken = true;
+        onBug.accept(bug);
+    }
+
+    EventLoop events() {
+        return events;
+    }
+
+    @Override
+    public void close() {
+        var ended = events.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+        if (thread.isAlive()) {
+            ended.awaitUninterruptibly();
+        }
+    }
+}

@@ -1,0 +1,133 @@
+package io.twinlog.server.transport;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.ssl.SslHandler;
+import io.twinlog.protocol.MalformedException;
+import io.twinlog.server.security.Tls;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * A connection that this node made. It gives up when what it sends gets no receipt: after a cut, TCP would wait out its
+ * back-off, which can be minutes, while a new connection works as soon as the path does.
+ */
+final class OutgoingPeer extends SimpleChannelInboundHandler<ByteBuf> {
+    private static final long SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(IncomingPeer.RECEIPT_MILLIS + 900);
+    /** A first TLS handshake, between two JVMs that have just started, is slow. */
+    private static final long TLS_HELLO_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+    /** Called on the connection's thread. */
+    interface Events {
+        void onOpen(OutgoingPeer connection);
+
+        void onEnded(boolean closedByPeer);
+    }
+
+    private final Channel channel;
+    private final PeerHello hello;
+    private final EventLoop home;
+    private final Events events;
+    private final AtomicLong unsentBytes = new AtomicLong();
+
+    private boolean greeted;
+    private boolean abandoned;
+    private boolean awaitingReceipt;
+    private long receiptDeadline;
+    private boolean timerSet;
+
+    /** @param home the thread that writes to it once it is open */
+    OutgoingPeer(Channel channel, PeerHello hello, EventLoop home, Events events) {
+        this.channel = channel;
+        this.hello = hello;
+        this.home = home;
+        this.events = events;
+    }
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+        var _ = channel.writeAndFlush(Unpooled.wrappedBuffer(hello.encode()));
+        long limit = channel.pipeline().get(SslHandler.class) == null ? SILENCE_NANOS : TLS_HELLO_NANOS;
+        var _ = context.executor().schedule(this::abandonUnlessGreeted, limit, TimeUnit.NANOSECONDS);
+    }
+
+    private void abandonUnlessGreeted() {
+        if (!greeted) {
+            abandon();
+        }
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, ByteBuf receipts) {
+        awaitingReceipt = false;
+        if (greeted || !receipts.isReadable()) {
+            return;
+        }
+        SslHandler tls = channel.pipeline().get(SslHandler.class);
+        if (tls != null && !Tls.isNode(tls.engine().getSession())) {
+            throw new MalformedException("its certificate lacks OU=" + Tls.NODE_UNIT);
+        }
+        if (receipts.readByte() != PeerHello.VERSION) {
+            throw new MalformedException("it does not speak version " + PeerHello.VERSION + " of the nodes' protocol");
+        }
+        greeted = true;
+        if (home.inEventLoop()) {
+            events.onOpen(this);
+        } else {
+            Sockets.move(channel, home, () -> events.onOpen(this));
+        }
+    }
+
+    /** From any thread. */
+    AtomicLong unsentBytes() {
+        return unsentBytes;
+    }
+
+    /** Takes over the buffers, which hold {@code messageBytes} of what {@link #unsentBytes} counts. */
+    void write(List<ByteBuf> buffers, long messageBytes) {
+        for (ByteBuf buffer : buffers.subList(0, buffers.size() - 1)) {
+            var _ = channel.write(buffer);
+        }
+        channel.writeAndFlush(buffers.getLast()).addListener(_ -> unsentBytes.addAndGet(-messageBytes));
+        if (!awaitingReceipt) {
+            awaitingReceipt = true;
+            receiptDeadline = System.nanoTime() + SILENCE_NANOS;
+            setTimer();
+        }
+    }
+
+    private void setTimer() {
+        if (!timerSet) {
+            timerSet = true;
+            var _ = home.schedule(this::checkReceipt, receiptDeadline - System.nanoTime(), TimeUnit.NANOSECONDS);
+        }
+    }
+
+    private void checkReceipt() {
+        timerSet = false;
+        if (awaitingReceipt && System.nanoTime() - receiptDeadline >= 0) {
+            abandon();
+        } else if (awaitingReceipt) {
+            setTimer();
+        }
+    }
+
+    private void abandon() {
+        abandoned = true;
+        close();
+    }
+
+    void close() {
+        Sockets.close(channel);
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        events.onEnded(greeted && !abandoned);
+    }
+}

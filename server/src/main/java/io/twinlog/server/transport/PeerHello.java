@@ -1,0 +1,38 @@
+package io.twinlog.server.transport;
+
+import io.twinlog.protocol.ByteSink;
+import io.twinlog.protocol.ByteSource;
+import io.twinlog.protocol.wire.Wire;
+import io.twinlog.server.port.Lane;
+
+/**
+ * Opens a connection between nodes: the magic, then this as a frame. The answer is one byte, the version that both will
+ * speak, or zero if there is none. From then on the caller sends frames, and the other side only receipts.
+ *
+ * @param link random, and the same for each connection that a process makes to one address on one lane
+ */
+record PeerHello(int lowestVersion, int highestVersion, Lane lane, long link) {
+    /** 0xFF, then "TWN" in ASCII. */
+    static final int MAGIC = 0xFF54574E;
+
+    static final int VERSION = 1;
+    static final int MAX_BYTES = 1 << 10;
+
+    byte[] encode() {
+        ByteSink out = new ByteSink().writeInt(MAGIC);
+        int header = out.reserve(Wire.LENGTH_BYTES);
+        out.writeByte(lowestVersion).writeByte(highestVersion);
+        out.writeByte(lane.ordinal()).writeLong(link);
+        out.setInt(header, out.size() - header - Wire.LENGTH_BYTES);
+        return out.toByteArray();
+    }
+
+    static PeerHello decode(byte[] frame) {
+        ByteSource in = new ByteSource(frame);
+        return new PeerHello(in.readByte(), in.readByte(), in.readEnum(Lane.values()), in.readLong());
+    }
+
+    boolean compatible() {
+        return lowestVersion <= VERSION && VERSION <= highestVersion;
+    }
+}

@@ -1,0 +1,151 @@
+package io.twinlog.server.transport;
+
+import io.netty.channel.EventLoop;
+import io.twinlog.server.port.Lane;
+import io.twinlog.server.port.PeerNetwork;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** One lane to one address: its queue, and its connection, made again whenever there is something to send. */
+final class PeerLink {
+    private static final long REDIAL_MILLIS = 20;
+    private static final int CONTROL_QUEUE_BYTES = 2 << 20;
+    private static final int QUEUE_BYTES = 24 << 20;
+
+    /** What every link of a node shares. A connection is made on {@code dialThread}, then moves to its writer's. */
+    record Shared(Loop loop, Dialer dialer, EventLoop dialThread, PeerNetwork.Listener listener) {}
+
+    private final Shared shared;
+    private final String address;
+    private final PeerHello hello;
+    private final PeerWriter writer;
+
+    private List<byte[][]> queue = new ArrayList<>();
+    private long queuedBytes;
+    private @Nullable OutgoingPeer connection;
+    private boolean dialing;
+    private boolean forgotten;
+
+    PeerLink(Shared shared, String address, Lane lane, PeerWriter writer) {
+        this.shared = shared;
+        this.address = address;
+        this.writer = writer;
+        long id = ThreadLocalRandom.current().nextLong();
+        this.hello = new PeerHello(PeerHello.VERSION, PeerHello.VERSION, lane, id);
+    }
+
+    /** Returns true if the message is the first in the queue, so that the link now needs a flush. */
+    boolean add(byte[][] message) {
+        long backlog =
+                queuedBytes + (connection == null ? 0 : connection.unsentBytes().get());
+        if (backlog >= (hello.lane() == Lane.CONTROL ? CONTROL_QUEUE_BYTES : QUEUE_BYTES)) {
+            return false;
+        }
+        queue.add(message);
+        queuedBytes += PeerWriter.length(message);
+        return queue.size() == 1;
+    }
+
+    void flush() {
+        if (connection == null) {
+            connect();
+        } else if (!queue.isEmpty()) {
+            writer.add(connection, queue, queuedBytes);
+            clearQueue();
+        }
+    }
+
+    private void clearQueue() {
+        queue = new ArrayList<>();
+        queuedBytes = 0;
+    }
+
+    void connect() {
+        if (connection == null && !dialing && !forgotten) {
+            dialing = true;
+            Attempt attempt = new Attempt();
+            shared.dialer()
+                    .dial(
+                            address,
+                            shared.dialThread(),
+                            channel -> new OutgoingPeer(channel, hello, writer.thread(), attempt),
+                            attempt::onDialed);
+        }
+    }
+
+    void forget() {
+        forgotten = true;
+        clearQueue();
+        if (connection != null) {
+            connection.close();
+        }
+    }
+
+    /** Brings the events of one connection to the loop. */
+    private final class Attempt implements OutgoingPeer.Events {
+        private boolean ended;
+
+        void onDialed(Dialer.Result result) {
+            shared.loop().execute(() -> {
+                if (result != Dialer.Result.ACCEPTED) {
+                    end();
+                }
+                if (!forgotten && result == Dialer.Result.ACCEPTED) {
+                    shared.listener().onConnected(address);
+                } else if (!forgotten && result == Dialer.Result.REFUSED) {
+                    shared.listener().onRefused(address);
+                }
+            });
+        }
+
+        @Override
+        public void onOpen(OutgoingPeer opened) {
+            shared.loop().execute(() -> {
+                if (forgotten || ended) {
+                    opened.close();
+                } else {
+                    connection = opened;
+                    dialing = false;
+                    flush();
+                }
+            });
+        }
+
+        @Override
+        public void onEnded(boolean closedByPeer) {
+            shared.loop().execute(() -> {
+                end();
+                if (closedByPeer && !forgotten && hello.lane() == Lane.CONTROL) {
+                    shared.listener().onClosed(address);
+                }
+            });
+        }
+
+        private void end() {
+            if (ended) {
+                return;
+            }
+            ended = true;
+            clearQueue();
+            if (connection != null) {
+                connection = null;
+                // At once, because a refusal is how the node learns that the other's process has gone.
+                if (hello.lane() == Lane.CONTROL) {
+                    connect();
+                }
+            } else {
+                var _ = shared.loop().events().schedule(this::allowRedial, REDIAL_MILLIS, TimeUnit.MILLISECONDS);
+            }
+        }
+
+        private void allowRedial() {
+            dialing = false;
+            if (!queue.isEmpty()) {
+                connect();
+            }
+        }
+    }
+}

@@ -1,0 +1,90 @@
+package io.twinlog.server.transport;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.EventLoop;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Gathers one pass's messages for the connections of one thread, and hands them over with one wake-up. */
+final class PeerWriter {
+    /** A part of this size is copied off the heap once, for all the connections that send it. */
+    private static final int SHARED_PART_BYTES = 2 << 10;
+
+    private record Delivery(OutgoingPeer connection, List<byte[][]> messages, long bytes) {}
+
+    private final EventLoop thread;
+    private List<Delivery> deliveries = new ArrayList<>();
+
+    PeerWriter(EventLoop thread) {
+        this.thread = thread;
+    }
+
+    EventLoop thread() {
+        return thread;
+    }
+
+    static int length(byte[][] message) {
+        int length = 0;
+        for (byte[] part : message) {
+            length = Math.addExact(length, part.length);
+        }
+        return length;
+    }
+
+    void add(OutgoingPeer connection, List<byte[][]> messages, long bytes) {
+        connection.unsentBytes().addAndGet(bytes);
+        deliveries.add(new Delivery(connection, messages, bytes));
+    }
+
+    void flush() {
+        if (deliveries.isEmpty()) {
+            return;
+        }
+        List<Delivery> batch = deliveries;
+        deliveries = new ArrayList<>();
+        if (thread.inEventLoop()) {
+            write(batch);
+        } else {
+            thread.execute(() -> write(batch));
+        }
+    }
+
+    private static void write(List<Delivery> batch) {
+        Map<byte[], ByteBuf> shared = new IdentityHashMap<>(4);
+        for (Delivery delivery : batch) {
+            delivery.connection().write(encode(delivery.messages(), shared), delivery.bytes());
+        }
+        shared.values().forEach(ByteBuf::release);
+    }
+
+    private static List<ByteBuf> encode(List<byte[][]> messages, Map<byte[], ByteBuf> shared) {
+        List<ByteBuf> buffers = new ArrayList<>();
+        ByteBuf own = null;
+        for (byte[][] message : messages) {
+            own = own == null ? addBuffer(buffers) : own;
+            own.writeInt(length(message));
+            for (byte[] part : message) {
+                if (part.length >= SHARED_PART_BYTES) {
+                    buffers.add(shared.computeIfAbsent(part, PeerWriter::copy).retainedDuplicate());
+                    own = null;
+                } else {
+                    own = own == null ? addBuffer(buffers) : own;
+                    own.writeBytes(part);
+                }
+            }
+        }
+        return buffers;
+    }
+
+    private static ByteBuf addBuffer(List<ByteBuf> buffers) {
+        buffers.add(ByteBufAllocator.DEFAULT.ioBuffer());
+        return buffers.getLast();
+    }
+
+    private static ByteBuf copy(byte[] part) {
+        return ByteBufAllocator.DEFAULT.ioBuffer(part.length).writeBytes(part);
+    }
+}

@@ -1,0 +1,119 @@
+package io.twinlog.server.transport;
+
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoopGroup;
+import io.twinlog.server.port.Lane;
+import io.twinlog.server.port.PeerNetwork;
+import io.twinlog.server.security.Tls;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The {@link PeerNetwork} over TCP. Each connection carries messages one way, on one lane. The loop writes the control
+ * lane itself. The others can carry a gigabyte a second from a leader, so they have threads of their own.
+ */
+public final class Peers implements PeerNetwork, AutoCloseable {
+    private static final Lane[] LANES = Lane.values();
+
+    private final Loop loop;
+    private final Dialer dialer;
+    private final EventLoopGroup threads;
+    private final PeerWriter controlWriter;
+    private final PeerWriter diskWriter;
+    private final PeerWriter bulkWriter;
+    private final List<PeerWriter> memoryWriters = new ArrayList<>();
+    private final List<PeerWriter> writers = new ArrayList<>();
+
+    private final Map<String, PeerLink[]> links = new HashMap<>();
+    private final List<PeerLink> unflushed = new ArrayList<>();
+    private final Map<Long, Channel> incoming = new HashMap<>();
+    private PeerLink.@Nullable Shared shared;
+
+    public Peers(Loop loop, @Nullable Tls tls) {
+        this.loop = loop;
+        this.dialer = new Dialer(tls);
+        int memoryThreads = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, tls == null ? 2 : 4);
+        threads = Sockets.threads("peer-writer", memoryThreads + 2);
+        controlWriter = new PeerWriter(loop.events());
+        diskWriter = new PeerWriter(threads.next());
+        bulkWriter = new PeerWriter(threads.next());
+        while (memoryWriters.size() < memoryThreads) {
+            memoryWriters.add(new PeerWriter(threads.next()));
+        }
+        // Waking a thread takes a while, so the loop does its own writing last.
+        writers.addAll(memoryWriters);
+        writers.addAll(List.of(diskWriter, bulkWriter, controlWriter));
+    }
+
+    /** Comes before the loop starts. */
+    public void deliverTo(Listener listener) {
+        shared = new PeerLink.Shared(loop, dialer, bulkWriter.thread(), listener);
+    }
+
+    Listener listener() {
+        return Objects.requireNonNull(shared).listener();
+    }
+
+    @Override
+    public void send(String address, Lane lane, byte[]... parts) {
+        int length = PeerWriter.length(parts);
+        if (length == 0 || length > MAX_MESSAGE_BYTES) {
+            throw new IllegalArgumentException("a message of " + length + " bytes");
+        }
+        PeerLink[] lanes = links.computeIfAbsent(address, this::newLinks);
+        PeerLink link = lanes[lane.ordinal()];
+        if (link.add(parts)) {
+            unflushed.add(link);
+            // The control lane's connection is the one whose end is reported.
+            lanes[Lane.CONTROL.ordinal()].connect();
+        }
+    }
+
+    private PeerLink[] newLinks(String address) {
+        PeerLink[] lanes = new PeerLink[LANES.length];
+        for (Lane lane : LANES) {
+            PeerWriter writer = switch (lane) {
+                case CONTROL -> controlWriter;
+                case MEMORY_LOG -> memoryWriters.get(links.size() % memoryWriters.size());
+                case DISK_LOG -> diskWriter;
+                case BULK -> bulkWriter;
+            };
+            lanes[lane.ordinal()] = new PeerLink(Objects.requireNonNull(shared), address, lane, writer);
+        }
+        return lanes;
+    }
+
+    @Override
+    public void forget(String address) {
+        PeerLink[] lanes = links.remove(address);
+        if (lanes != null) {
+            List.of(lanes).forEach(PeerLink::forget);
+        }
+    }
+
+    /** Ends a pass of the loop. */
+    public void flush() {
+        unflushed.forEach(PeerLink::flush);
+        unflushed.clear();
+        writers.forEach(PeerWriter::flush);
+    }
+
+    /** Closes the connection that this one replaces. Its maker gave it up during a cut, which hid that from us. */
+    void adopt(long link, Channel channel) {
+        Channel replaced = incoming.put(link, channel);
+        if (replaced != null) {
+            Sockets.close(replaced);
+        }
+        channel.closeFuture().addListener(_ -> incoming.remove(link, channel));
+    }
+
+    @Override
+    public void close() {
+        dialer.close();
+        Sockets.stop(threads);
+    }
+}

@@ -1,0 +1,146 @@
+package io.twinlog.server.transport;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.ssl.SslHandler;
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.MalformedException;
+import io.twinlog.protocol.wire.Wire;
+import io.twinlog.server.security.Authenticator;
+import io.twinlog.server.security.Tls;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/** Listens on a seat's address, and tells nodes from clients by the first four bytes that they send. */
+public final class SeatPort implements AutoCloseable {
+    private static final long HELLO_SECONDS = 10;
+    /** Connections that have not yet said who they are. Past this the oldest goes, so strangers lock nobody out. */
+    private static final int UNKNOWN_CONNECTIONS = 2048;
+
+    /** Who may come in. */
+    public record Guard(@Nullable Tls tls, Authenticator authenticator, int maxClients) {}
+
+    private final Loop loop;
+    private final Peers peers;
+    private final Clients clients;
+    private final Guard guard;
+    private final RequestMemory requestMemory = new RequestMemory();
+    private final CloseOnError errors = new CloseOnError();
+    private final AtomicInteger clientCount = new AtomicInteger();
+    private final SequencedSet<Channel> unknown = new LinkedHashSet<>();
+    private @Nullable Channel listener;
+
+    public SeatPort(Loop loop, Peers peers, Clients clients, Guard guard) {
+        this.loop = loop;
+        this.peers = peers;
+        this.clients = clients;
+        this.guard = guard;
+    }
+
+    /** Returns the address that it listens on. */
+    public InetSocketAddress listen(InetSocketAddress address, EventLoopGroup ioThreads) throws IOException {
+        var bound = new ServerBootstrap()
+                .group(ioThreads)
+                .channel(Sockets.serverChannel())
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .childOption(ChannelOption.SO_KEEPALIVE, true)
+                .childHandler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        accept(channel);
+                    }
+                })
+                .bind(address)
+                .awaitUninterruptibly();
+        if (!bound.isSuccess()) {
+            throw new IOException(
+                    "cannot listen on " + address.getHostString() + ":" + address.getPort() + ": "
+                            + bound.cause().getMessage(),
+                    bound.cause());
+        }
+        listener = bound.channel();
+        return (InetSocketAddress) listener.localAddress();
+    }
+
+    private void accept(Channel channel) {
+        synchronized (unknown) {
+            unknown.add(channel);
+            if (unknown.size() > UNKNOWN_CONNECTIONS) {
+                Sockets.close(unknown.removeFirst());
+            }
+        }
+        var timeout = channel.eventLoop().schedule(() -> Sockets.close(channel), HELLO_SECONDS, TimeUnit.SECONDS);
+        Runnable settled = () -> {
+            timeout.cancel(false);
+            synchronized (unknown) {
+                unknown.remove(channel);
+            }
+        };
+        channel.closeFuture().addListener(_ -> settled.run());
+        if (guard.tls() != null) {
+            channel.pipeline().addLast(guard.tls().accept(channel.alloc()));
+        }
+        channel.pipeline().addLast(new MagicReader(settled), errors);
+    }
+
+    private final class MagicReader extends ByteToMessageDecoder {
+        private final Runnable onOpen;
+
+        MagicReader(Runnable onOpen) {
+            this.onOpen = onOpen;
+        }
+
+        @Override
+        protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) {
+            if (in.readableBytes() < Integer.BYTES) {
+                return;
+            }
+            FrameReader reader = switch (in.readInt()) {
+                case Wire.MAGIC -> clientReader(context.channel());
+                case PeerHello.MAGIC -> peerReader(context.channel());
+                default -> throw new MalformedException("it is no Twinlog client or node, or it expects TLS");
+            };
+            context.pipeline().replace(this, null, reader);
+        }
+
+        private FrameReader peerReader(Channel channel) {
+            SslHandler tls = channel.pipeline().get(SslHandler.class);
+            if (tls != null && !Tls.isNode(tls.engine().getSession())) {
+                throw new MalformedException("it claims to be a node, but has no node's certificate");
+            }
+            return new IncomingPeer(channel, peers, loop, onOpen);
+        }
+
+        private FrameReader clientReader(Channel channel) {
+            Authenticator counting = (token, onRevoked) -> {
+                if (clientCount.incrementAndGet() > guard.maxClients()) {
+                    clientCount.decrementAndGet();
+                    throw ErrorCode.OVERLOADED.failure(
+                            "the node has its limit of " + guard.maxClients() + " client connections");
+                }
+                channel.closeFuture().addListener(_ -> clientCount.decrementAndGet());
+                return guard.authenticator().admit(token, onRevoked);
+            };
+            return new ClientReader(channel, clients, requestMemory, counting, onOpen);
+        }
+    }
+
+    @Override
+    public void close() {
+        if (listener != null) {
+            listener.close().awaitUninterruptibly();
+        }
+    }
+}

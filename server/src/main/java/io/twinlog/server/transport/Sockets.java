@@ -1,0 +1,68 @@
+package io.twinlog.server.transport;
+
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.ServerSocketChannel;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.concurrent.TimeUnit;
+
+/** Netty on epoll where there is one, since its timers are finer than a millisecond, and on NIO elsewhere. */
+public final class Sockets {
+    private static final boolean EPOLL = Epoll.isAvailable();
+
+    private Sockets() {}
+
+    static IoHandlerFactory ioHandlers() {
+        return EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+    }
+
+    public static EventLoopGroup threads(String name, int count) {
+        return new MultiThreadIoEventLoopGroup(count, new DefaultThreadFactory(name, true), ioHandlers());
+    }
+
+    public static void stop(EventLoopGroup threads) {
+        threads.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    }
+
+    public static Class<? extends ServerSocketChannel> serverChannel() {
+        return EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
+    }
+
+    static Class<? extends SocketChannel> channel() {
+        return EPOLL ? EpollSocketChannel.class : NioSocketChannel.class;
+    }
+
+    /** Large reads, and few of them a turn, so that one busy connection cannot keep its thread from the others. */
+    static void boundReads(Channel channel, int bytesPerRead) {
+        channel.config()
+                .setRecvByteBufAllocator(
+                        new AdaptiveRecvByteBufAllocator(1 << 10, 16 << 10, bytesPerRead).maxMessagesPerRead(4));
+    }
+
+    /** Hands an open connection to another thread, on which {@code then} runs before any later read. */
+    static void move(Channel channel, EventLoop thread, Runnable then) {
+        channel.deregister()
+                .addListener(_ -> thread.register(channel).addListener(moved -> {
+                    if (moved.isSuccess()) {
+                        then.run();
+                    }
+                }));
+    }
+
+    /** Netty's futures need no reader when the connection's own events tell the outcome. */
+    static void close(Channel channel) {
+        var _ = channel.close();
+    }
+}
