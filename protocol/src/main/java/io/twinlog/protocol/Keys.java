@@ -113,6 +113,11 @@ public final class Keys {
         return end;
     }
 
+    /** The least bound above this key. */
+    public static byte[] successor(byte[] key) {
+        return Arrays.copyOf(key, key.length + 1);
+    }
+
     /** Eight bytes at a time: keys are built several times in every transaction. */
     private static int nextZero(byte[] array, int from, int end) {
         int at = from;

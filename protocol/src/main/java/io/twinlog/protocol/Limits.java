@@ -8,7 +8,7 @@ public final class Limits {
     public static final int KEY_COLUMNS = 16;
     public static final int INDEXES_PER_TABLE = 16;
     /** Encoded, a NUL in a key takes two bytes. An index entry holds its columns and the row's key. */
-    public static final int KEY_BYTES = 4 << 10;
+    public static final int KEY_BYTES = 8 << 10;
     /** The encoded columns outside the key: one MiB, with room for the columns' own headers and a few more. */
     public static final int ROW_BYTES = (1 << 20) + (64 << 10);
 
@@ -24,6 +24,11 @@ public final class Limits {
     public static final int READ_ROWS = 100_000;
 
     public static final int READ_BYTES = 32 << 20;
+    /** Arguments, rows found and computed values of one request, together. */
+    public static final int WORKING_BYTES = 64 << 20;
+
+    public static final int SCHEMA_BYTES = 2 << 20;
+    public static final int REASON_LENGTH = 4096;
     public static final int RESULT_BYTES = 16 << 20;
     /** A scan step returns at most this many rows and about this many bytes, then says that there are more. */
     public static final int SCAN_ROWS = 10_000;

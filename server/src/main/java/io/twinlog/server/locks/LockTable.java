@@ -1,0 +1,120 @@
+package io.twinlog.server.locks;
+
+import io.twinlog.protocol.Failure;
+import io.twinlog.protocol.Limits;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Every lock of one registration. An owner that meets a conflict wounds the younger holders, unless they are
+ * committing, and waits for the others; so waits run only from young to old or to a commit, and never in a circle.
+ * A waiter keeps a place in line that younger owners respect, or a stream of readers could starve it.
+ */
+public final class LockTable {
+    /** Ranges that are not prefixes are searched one by one, so they have a lower limit. */
+    private static final int RANGES_PER_TRANSACTION = 1_000;
+
+    private final Int2ObjectHashMap<TableLocks> tables = new Int2ObjectHashMap<>();
+    private int count;
+
+    public int count() {
+        return count;
+    }
+
+    /** Returns null if the lock is granted; otherwise the owner to wait for before trying again. */
+    public @Nullable LockOwner acquire(LockOwner owner, int tableId, Span span, boolean exclusive) {
+        List<Lock> overlapping = overlapping(tableId, span);
+        for (Lock lock : overlapping) {
+            if (lock.owner() == owner
+                    && lock.granted()
+                    && (lock.exclusive() || !exclusive)
+                    && lock.span().covers(span)) {
+                return null;
+            }
+        }
+        Failure.checkLimit(owner.held.size() + 1L, Limits.LOCKS_PER_TRANSACTION, "locks in a transaction");
+        Failure.checkLimit(owner.ranges + (span.isPrefix() ? 0L : 1L), RANGES_PER_TRANSACTION, "ranges locked");
+        LockOwner blocker = null;
+        for (Lock lock : overlapping) {
+            LockOwner other = lock.owner();
+            if (other == owner || !(exclusive || lock.exclusive())) {
+                continue;
+            }
+            if (other.committing || other.isOlderThan(owner)) {
+                // Behind the youngest, so that the waiters for a hot row form a chain and each release wakes one.
+                blocker = blocker == null || blocker.isOlderThan(other) ? other : blocker;
+            } else if (lock.granted() && !other.held.isEmpty()) {
+                release(other);
+                other.wounded();
+            }
+        }
+        Lock lock = new Lock(owner, tableId, span, exclusive, blocker == null);
+        tables.computeIfAbsent(tableId, (int _) -> new TableLocks()).add(lock);
+        count++;
+        if (blocker == null) {
+            owner.held.add(lock);
+            owner.ranges += span.isPrefix() ? 0 : 1;
+        } else {
+            owner.wanted = lock;
+        }
+        return blocker;
+    }
+
+    /** For a write that takes no locks because it happens in one step: who holds any lock on this row, if anyone. */
+    public @Nullable LockOwner holderOf(int tableId, byte[] key, int keyLength) {
+        if (count == 0 || !tables.containsKey(tableId)) {
+            return null;
+        }
+        for (Lock lock : overlapping(tableId, Span.prefix(Arrays.copyOf(key, keyLength)))) {
+            if (lock.granted()) {
+                return lock.owner();
+            }
+        }
+        return null;
+    }
+
+    /** Gives up the owner's place in line, just before it tries again. */
+    public void stopWaiting(LockOwner owner) {
+        if (owner.wanted != null) {
+            remove(owner.wanted);
+            owner.wanted = null;
+        }
+    }
+
+    /** Waiters that take no locks are woken first: they finish in one step and so delay nobody. */
+    public void release(LockOwner owner) {
+        stopWaiting(owner);
+        owner.held.forEach(this::remove);
+        owner.held.clear();
+        owner.ranges = 0;
+        owner.waitersWithoutLocks.forEach(Runnable::run);
+        owner.waitersWithoutLocks.clear();
+        owner.waitersWithLocks.forEach(Runnable::run);
+        owner.waitersWithLocks.clear();
+    }
+
+    /** Locks held and waited for, up to a limit. */
+    public List<Lock> list(int limit) {
+        return tables.values().stream()
+                .flatMap(locks -> locks.overlapping(Span.TABLE).stream())
+                .limit(limit)
+                .toList();
+    }
+
+    private List<Lock> overlapping(int tableId, Span span) {
+        TableLocks locks = tables.get(tableId);
+        return locks == null ? List.of() : locks.overlapping(span);
+    }
+
+    private void remove(Lock lock) {
+        TableLocks locks = Objects.requireNonNull(tables.get(lock.tableId()));
+        locks.remove(lock);
+        count--;
+        if (locks.isEmpty()) {
+            tables.remove(lock.tableId());
+        }
+    }
+}

@@ -1,0 +1,17 @@
+package io.twinlog.server.transactions;
+
+import io.twinlog.protocol.ByteSink;
+import io.twinlog.protocol.Failure;
+import io.twinlog.protocol.Limits;
+
+/** A compiled {@link Step}. */
+interface Action {
+    void run(Frame frame, Workspace workspace, ByteSink result);
+
+    static void runAll(Action[] actions, Frame frame, Workspace workspace, ByteSink result) {
+        for (Action action : actions) {
+            action.run(frame, workspace, result);
+            Failure.checkLimit(result.size(), Limits.RESULT_BYTES, "bytes of results");
+        }
+    }
+}

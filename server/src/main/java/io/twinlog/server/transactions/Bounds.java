@@ -1,0 +1,41 @@
+package io.twinlog.server.transactions;
+
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Keys;
+import io.twinlog.protocol.Table;
+import java.util.Arrays;
+
+/** The compiled bounds of a scan, each a run of leading columns and empty if not given. */
+record Bounds(
+        Table table, boolean ordered, ColumnValue[] prefix, ColumnValue[] from, ColumnValue[] to, ColumnValue[] after) {
+    Bounds {
+        if (!ordered && prefix.length == 0 && from.length + to.length > 0) {
+            throw ErrorCode.BAD_REQUEST.failure("table " + table.name() + " was created with ordered set to false, so a"
+                    + " range needs a prefix that fixes column "
+                    + table.columnAt(0).name());
+        }
+    }
+
+    KeyRange range(Frame frame) {
+        if (!ordered && prefix.length == 0) {
+            return KeyRange.whole(table, after.length == 0 ? null : ColumnValue.key(after, frame));
+        }
+        byte[] low = ColumnValue.key(prefix, frame);
+        byte[] high = Keys.endOfPrefix(low);
+        if (from.length > 0) {
+            low = higher(low, ColumnValue.key(from, frame));
+        }
+        if (after.length > 0) {
+            low = higher(low, Keys.successor(ColumnValue.key(after, frame)));
+        }
+        if (to.length > 0) {
+            byte[] given = ColumnValue.key(to, frame);
+            high = Arrays.compareUnsigned(given, high) < 0 ? given : high;
+        }
+        return KeyRange.ordered(low, high);
+    }
+
+    private static byte[] higher(byte[] a, byte[] b) {
+        return Arrays.compareUnsigned(a, b) < 0 ? b : a;
+    }
+}

@@ -1,0 +1,91 @@
+package io.twinlog.server.transactions;
+
+import io.twinlog.protocol.ByteSink;
+import io.twinlog.protocol.ByteSource;
+import io.twinlog.server.disk.DiskRows;
+import io.twinlog.server.locks.LockOwner;
+import io.twinlog.server.locks.LockTable;
+import io.twinlog.server.state.MemoryEntry;
+import io.twinlog.server.state.MemoryState;
+import io.twinlog.server.state.TableRef;
+import io.twinlog.server.state.Writes;
+import java.util.List;
+
+/**
+ * The fast path, for a one-shot transaction that writes only memory tables. It runs in one step, so it takes no locks:
+ * it writes straight into the tables and the open log entry. Its reads never wait, since others keep their writes
+ * private; its writes wait for any lock on the row.
+ */
+public final class DirectWorkspace extends WritingWorkspace {
+    private final ByteSink entry;
+    private final ByteSink undo;
+    private int entryStart;
+    private int writesStart;
+    private int undoStart;
+
+    public DirectWorkspace(MemoryState state, DiskRows diskRows, LockTable locks, ByteSink entry, ByteSink undo) {
+        super(state, diskRows, locks);
+        this.entry = entry;
+        this.undo = undo;
+    }
+
+    @Override
+    void begin() {
+        super.begin();
+        writeCount = 0;
+        writeBytes = 0;
+        growthBytes = 0;
+    }
+
+    @Override
+    int write(TableRef table, byte[] key, int keyLength, byte[] value, int valueLength, ByteSink old) {
+        if (table.onDisk()) {
+            throw suspend(null);
+        }
+        LockOwner holder = locks.holderOf(table.id(), key, keyLength);
+        if (holder != null) {
+            throw suspend(holder);
+        }
+        int imageAt = undo.size();
+        int oldLength = state.tables().write(table.id(), key, 0, keyLength, value, 0, valueLength, undo);
+        if (oldLength != Writes.NONE) {
+            old.writeRaw(undo.array(), imageAt + Integer.BYTES, oldLength);
+        } else if (valueLength == Writes.NONE) {
+            undo.truncate(imageAt);
+            return Writes.NONE;
+        }
+        if (writeCount == 0) {
+            undoStart = imageAt;
+            entryStart = entry.size();
+            writesStart = MemoryEntry.beginCommit(entry);
+        }
+        Writes.appendMemory(entry, table.id(), key, keyLength, value, valueLength);
+        countWrite(table, keyLength, valueLength, oldLength);
+        return oldLength;
+    }
+
+    @Override
+    LockingWorkspace withLocks() {
+        throw suspend(null);
+    }
+
+    @Override
+    public void discard() {
+        if (writeCount > 0) {
+            Writes writes = new Writes(new ByteSource(entry.array(), writesStart, entry.size() - writesStart));
+            state.tables().undo(List.of(writes), new ByteSource(undo.array(), undoStart, undo.size() - undoStart));
+            entry.truncate(entryStart);
+            undo.truncate(undoStart);
+            writeCount = 0;
+        }
+    }
+
+    /** Keeps what the last run wrote, if anything, and returns its position. */
+    public long commit(long clientId, long sequence, byte[] result) {
+        if (writeCount == 0) {
+            return state.position();
+        }
+        MemoryEntry.endCommit(entry, writesStart, clientId, sequence, result);
+        return state.takePosition();
+    }
+}

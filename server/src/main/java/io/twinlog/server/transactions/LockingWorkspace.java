@@ -1,0 +1,202 @@
+package io.twinlog.server.transactions;
+
+import io.twinlog.protocol.ByteSink;
+import io.twinlog.protocol.Keys;
+import io.twinlog.protocol.StoredRow;
+import io.twinlog.server.disk.DiskRows;
+import io.twinlog.server.disk.RowChanges;
+import io.twinlog.server.locks.LockOwner;
+import io.twinlog.server.locks.LockTable;
+import io.twinlog.server.locks.Span;
+import io.twinlog.server.state.MemoryState;
+import io.twinlog.server.state.SchemaChange;
+import io.twinlog.server.state.TableRef;
+import io.twinlog.server.state.Writes;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Strict two-phase locking, for interactive, disk and mixed transactions. Writes stay private until the commit. */
+public final class LockingWorkspace extends WritingWorkspace {
+    /** @param original the row before the transaction; an empty stand-in if it was overwritten unread */
+    private record Pending(byte @Nullable [] value, byte @Nullable [] original) {}
+
+    private final LockOwner owner;
+    private final Map<TableRef, NavigableMap<byte[], Pending>> pending = new LinkedHashMap<>();
+    private final Deque<Runnable> undoOfRun = new ArrayDeque<>();
+    private @Nullable SchemaChange schemaChange;
+
+    public LockingWorkspace(MemoryState state, DiskRows diskRows, LockTable locks, LockOwner owner) {
+        super(state, diskRows, locks);
+        this.owner = owner;
+    }
+
+    public LockOwner owner() {
+        return owner;
+    }
+
+    @Override
+    void begin() {
+        super.begin();
+        locks.stopWaiting(owner);
+        undoOfRun.clear();
+        int count = writeCount;
+        long bytes = writeBytes;
+        long growth = growthBytes;
+        undoOfRun.push(() -> {
+            writeCount = count;
+            writeBytes = bytes;
+            growthBytes = growth;
+            schemaChange = null;
+        });
+    }
+
+    /** The locks stay, and so do the writes of an interactive transaction's earlier parts. */
+    @Override
+    public void discard() {
+        while (!undoOfRun.isEmpty()) {
+            undoOfRun.pop().run();
+        }
+    }
+
+    private void lock(TableRef table, Span span, boolean exclusive) {
+        LockOwner blocker = locks.acquire(owner, table.id(), span, exclusive);
+        if (blocker != null) {
+            throw suspend(blocker);
+        }
+    }
+
+    @Override
+    void lockTable(TableRef table, boolean exclusive) {
+        lock(table, Span.TABLE, exclusive);
+    }
+
+    @Override
+    int get(TableRef table, byte[] key, int keyLength, boolean forWrite, ByteSink out) {
+        byte[] exactKey = Arrays.copyOf(key, keyLength);
+        lock(table, Span.prefix(exactKey), forWrite);
+        Pending own = pendingIn(table).get(exactKey);
+        if (own == null) {
+            return super.get(table, key, keyLength, forWrite, out);
+        }
+        if (own.value != null) {
+            out.writeRaw(own.value);
+        }
+        countRead(lengthOf(own.value));
+        return lengthOf(own.value);
+    }
+
+    /** The lock follows the scan, in the same step, so that it covers only what was seen. */
+    @Override
+    void scan(TableRef table, KeyRange range, int rows, boolean forWrite, Predicate<StoredRow> consumer) {
+        if (range.isEmpty()) {
+            return;
+        }
+        List<StoredRow> refused = new ArrayList<>(1);
+        Predicate<StoredRow> notingEnd = row -> consumer.test(row) || !refused.add(row);
+        byte[] to = range.to();
+        NavigableMap<byte[], Pending> own = pendingIn(table);
+        own = to == null ? own.tailMap(range.from(), true) : own.subMap(range.from(), true, to, false);
+        boolean complete = range.inHashOrder()
+                ? scanInHashOrder(table, own, source(table, range, rows), notingEnd)
+                : RowChanges.scan(source(table, range, rows), own, Pending::value, notingEnd);
+        if (complete || range.inHashOrder()) {
+            lock(table, Span.range(range.from(), to), forWrite);
+        } else if (!refused.isEmpty()) {
+            lock(
+                    table,
+                    Span.range(range.from(), Keys.successor(refused.getFirst().key())),
+                    forWrite);
+        }
+    }
+
+    /** Only the table knows where a key falls in hash order, so the private rows are put in for the length of the scan. */
+    private boolean scanInHashOrder(
+            TableRef table, Map<byte[], Pending> own, RowChanges.Source source, Predicate<StoredRow> consumer) {
+        own.forEach((key, write) -> state.tables().overwrite(table.id(), key, write.value));
+        try {
+            return source.scan(consumer);
+        } finally {
+            own.forEach((key, write) -> state.tables().overwrite(table.id(), key, write.original));
+        }
+    }
+
+    @Override
+    int write(TableRef table, byte[] key, int keyLength, byte[] value, int valueLength, ByteSink old) {
+        int oldAt = old.size();
+        int oldLength = get(table, key, keyLength, true, old);
+        keep(
+                table,
+                Arrays.copyOf(key, keyLength),
+                valueLength == Writes.NONE ? null : Arrays.copyOf(value, valueLength),
+                oldLength == Writes.NONE ? null : old.copy(oldAt, oldLength));
+        return oldLength;
+    }
+
+    @Override
+    void overwrite(TableRef table, byte[] key, byte @Nullable [] value, byte[] old) {
+        if (table.onDisk()) {
+            lock(table, Span.prefix(key), true);
+            keep(table, key, value, old);
+        } else {
+            super.overwrite(table, key, value, old);
+        }
+    }
+
+    private void keep(TableRef table, byte[] key, byte @Nullable [] value, byte @Nullable [] old) {
+        NavigableMap<byte[], Pending> own = pendingIn(table);
+        Pending earlier = own.get(key);
+        byte[] original = earlier == null ? old : earlier.original;
+        if (value == null && original == null) {
+            own.remove(key);
+        } else {
+            own.put(key, new Pending(value, original));
+        }
+        undoOfRun.push(() -> own.compute(key, (_, _) -> earlier));
+        countWrite(table, key.length, lengthOf(value), lengthOf(old));
+    }
+
+    private NavigableMap<byte[], Pending> pendingIn(TableRef table) {
+        return pending.computeIfAbsent(table, _ -> new TreeMap<>(Arrays::compareUnsigned));
+    }
+
+    @Override
+    LockingWorkspace withLocks() {
+        return this;
+    }
+
+    void changeSchema(SchemaChange change) {
+        schemaChange = change;
+    }
+
+    public @Nullable SchemaChange schemaChange() {
+        return schemaChange;
+    }
+
+    public long privateBytes() {
+        return writeBytes;
+    }
+
+    public boolean commitsOnDisk() {
+        return schemaChange != null
+                || pending.entrySet().stream()
+                        .anyMatch(
+                                own -> own.getKey().onDisk() && !own.getValue().isEmpty());
+    }
+
+    /** The private rows, as {@link Writes}. */
+    public byte[] writes() {
+        ByteSink out = new ByteSink(Math.toIntExact(Math.max(writeBytes, 0) + 16L * writeCount + 16));
+        pending.forEach((table, own) ->
+                own.forEach((key, write) -> Writes.append(out, table, key, write.value, write.original)));
+        return out.toByteArray();
+    }
+}

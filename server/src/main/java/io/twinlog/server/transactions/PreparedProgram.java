@@ -1,0 +1,58 @@
+package io.twinlog.server.transactions;
+
+import io.twinlog.protocol.Schema;
+import io.twinlog.protocol.program.Program;
+import io.twinlog.protocol.program.Step;
+import io.twinlog.server.state.TableRef;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** A program with its plan, which is made again whenever the schema has changed. */
+public final class PreparedProgram {
+    private final Program program;
+    private @Nullable Plan plan;
+
+    public PreparedProgram(Program program) {
+        this.program = program;
+    }
+
+    public Program program() {
+        return program;
+    }
+
+    /** The frame is the calling thread's one. */
+    public Operation bind(byte[] arguments, String principal, Frame frame) {
+        return (workspace, result) -> {
+            Plan current = planFor(workspace.schema());
+            frame.begin(arguments, current.steps(), principal);
+            Action.runAll(current.actions(), frame, workspace, result);
+        };
+    }
+
+    @SuppressWarnings("ReferenceEquality") // A schema is never changed in place, and comparing two is slow.
+    Plan planFor(Schema schema) {
+        if (plan == null || plan.schema() != schema) {
+            plan = Compiler.compile(program, schema);
+        }
+        return plan;
+    }
+
+    /** Whether it could commit with writes to memory tables alone, and so leave no trace in the disk log. */
+    public boolean mayCommitInMemory(Schema schema) {
+        Predicate<Step.OnTable> onDisk = step -> schema.find(step.table())
+                .filter(table -> TableRef.of(table).onDisk())
+                .isPresent();
+        boolean alwaysWritesDisk = program.steps().stream()
+                .anyMatch(step -> step instanceof Step.Row row && alwaysWrites(row.operation()) && onDisk.test(row));
+        return !alwaysWritesDisk
+                && program.allSteps().stream()
+                        .anyMatch(step -> step instanceof Step.OnTable on && on.writes() && !onDisk.test(on));
+    }
+
+    private static boolean alwaysWrites(Step.RowOperation operation) {
+        return switch (operation) {
+            case PUT, INSERT, UPSERT -> true;
+            case GET, GET_FOR_UPDATE, UPDATE, DELETE -> false;
+        };
+    }
+}

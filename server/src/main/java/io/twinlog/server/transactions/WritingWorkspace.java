@@ -1,0 +1,71 @@
+package io.twinlog.server.transactions;
+
+import io.twinlog.protocol.Failure;
+import io.twinlog.protocol.Limits;
+import io.twinlog.server.disk.DiskRows;
+import io.twinlog.server.locks.LockOwner;
+import io.twinlog.server.locks.LockTable;
+import io.twinlog.server.state.MemoryState;
+import io.twinlog.server.state.TableRef;
+import io.twinlog.server.state.Writes;
+import org.jspecify.annotations.Nullable;
+
+/** A workspace on the lock manager, where a run may write and may have to wait. */
+public abstract sealed class WritingWorkspace extends Workspace permits DirectWorkspace, LockingWorkspace {
+    /** What a memory table spends on a row beside its key and value. */
+    private static final int ROW_OVERHEAD = 16;
+
+    final LockTable locks;
+    private boolean suspended;
+    private @Nullable LockOwner blocker;
+    int writeCount;
+    long writeBytes;
+    long growthBytes;
+
+    WritingWorkspace(MemoryState state, DiskRows diskRows, LockTable locks) {
+        super(state, diskRows);
+        this.locks = locks;
+    }
+
+    @Override
+    void begin() {
+        suspended = false;
+        blocker = null;
+    }
+
+    /** Takes back what the last run wrote. */
+    public abstract void discard();
+
+    public final boolean isSuspended() {
+        return suspended;
+    }
+
+    /** Whom a suspended run waits for; null if it only has to be run again with locks. */
+    public final @Nullable LockOwner blocker() {
+        return blocker;
+    }
+
+    /** By how much the writes would make the memory tables grow. */
+    public final long growthBytes() {
+        return growthBytes;
+    }
+
+    final Suspended suspend(@Nullable LockOwner waitFor) {
+        suspended = true;
+        blocker = waitFor;
+        return new Suspended();
+    }
+
+    final void countWrite(TableRef table, int keyLength, int valueLength, int oldLength) {
+        if (!table.onDisk()) {
+            growthBytes += footprint(keyLength, valueLength) - footprint(keyLength, oldLength);
+        }
+        writeBytes += (long) keyLength + valueLength + oldLength;
+        Failure.checkLimit(++writeCount, Limits.WRITES, "rows and index entries written by a transaction");
+        Failure.checkLimit(writeBytes, Limits.WRITE_BYTES, "bytes of old and new rows written by a transaction");
+    }
+
+    private static long footprint(int keyLength, int valueLength) {
+        return valueLength == Writes.NONE ? 0 : (long) keyLength + valueLength + ROW_OVERHEAD;
+    }
+}
