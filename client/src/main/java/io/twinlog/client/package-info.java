@@ -1,4 +1,4 @@
-/** The Java client. */
+/** The Java client. Start at {@link io.twinlog.client.Twinlog}. */
 @NullMarked
 package io.twinlog.client;
 

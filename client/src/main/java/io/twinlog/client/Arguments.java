@@ -1,0 +1,78 @@
+package io.twinlog.client;
+
+import io.twinlog.protocol.ByteSink;
+import io.twinlog.protocol.Failure;
+import io.twinlog.protocol.Value;
+import io.twinlog.protocol.Values;
+import io.twinlog.protocol.wire.Texts;
+import java.util.List;
+
+/** The values of a program's arguments, in order. Each is encoded as it is added. */
+public final class Arguments {
+    private final ByteSink encoded = new ByteSink(256);
+
+    public static Arguments none() {
+        return new Arguments();
+    }
+
+    public static Arguments of(String... values) {
+        Arguments arguments = new Arguments();
+        for (String value : values) {
+            arguments.add(value);
+        }
+        return arguments;
+    }
+
+    public static Arguments of(List<Value> values) {
+        Arguments arguments = new Arguments();
+        values.forEach(arguments::add);
+        return arguments;
+    }
+
+    public Arguments add(Value value) {
+        if (value instanceof Value.Text text) {
+            try {
+                Texts.requireWellFormed(text.value());
+            } catch (Failure failure) {
+                throw TwinlogException.of(failure.code(), failure.getMessage());
+            }
+        }
+        Values.write(value, encoded);
+        return this;
+    }
+
+    public Arguments add(String value) {
+        return add(Value.of(value));
+    }
+
+    public Arguments add(byte[] value) {
+        return add(Value.of(value));
+    }
+
+    public Arguments add(long value) {
+        return add(Value.of(value));
+    }
+
+    public Arguments add(double value) {
+        return add(Value.of(value));
+    }
+
+    public Arguments add(boolean value) {
+        return add(Value.of(value));
+    }
+
+    /** For a step that takes its lease from an argument. */
+    public Arguments add(Lease lease) {
+        return add(lease.id().toValue());
+    }
+
+    /** Empties this for another call. A call copies its arguments before it returns. */
+    public Arguments clear() {
+        encoded.truncate(0);
+        return this;
+    }
+
+    byte[] encode() {
+        return encoded.toByteArray();
+    }
+}

@@ -1,0 +1,116 @@
+package io.twinlog.client;
+
+import io.twinlog.client.core.Call;
+import io.twinlog.protocol.ErrorCode;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a transaction's function until it commits, fails for good, or runs out of time. */
+final class Attempts<T extends @Nullable Object> {
+    private final Calls calls;
+    private final AtomicLong transactionIds;
+    private final boolean retryRefusals;
+    private final Call.Terms terms;
+    /** Kept across attempts, so that a transaction which keeps losing becomes the oldest and wins. */
+    private final long age;
+
+    private int retries;
+
+    Attempts(Calls calls, AtomicLong transactionIds, boolean retryRefusals) {
+        this.calls = calls;
+        this.transactionIds = transactionIds;
+        this.retryRefusals = retryRefusals;
+        this.terms = calls.terms();
+        this.age = calls.driver().wallMicros();
+    }
+
+    Committed<T> runHere(Function<Transaction, T> function) {
+        Promise.requireMayBlock(calls.driver());
+        Optional<Committed<T>> committed;
+        do {
+            committed = Promise.await(attempt(tx -> CompletableFuture.completedFuture(function.apply(tx))));
+        } while (committed.isEmpty());
+        return committed.get();
+    }
+
+    CompletableFuture<Committed<T>> runAsync(Function<Transaction, ? extends CompletionStage<T>> function) {
+        CompletableFuture<Committed<T>> outcome = calls.promise();
+        attemptUntilSettled(function, outcome);
+        return outcome;
+    }
+
+    private void attemptUntilSettled(
+            Function<Transaction, ? extends CompletionStage<T>> function, CompletableFuture<Committed<T>> outcome) {
+        var unused = attempt(function).whenComplete((committed, error) -> {
+            if (error != null) {
+                outcome.completeExceptionally(TwinlogException.unwrap(error));
+            } else if (committed.isPresent()) {
+                outcome.complete(committed.get());
+            } else {
+                attemptUntilSettled(function, outcome);
+            }
+        });
+    }
+
+    /** Ends empty when it is time for the next attempt. */
+    private CompletableFuture<Optional<Committed<T>>> attempt(
+            Function<Transaction, ? extends CompletionStage<T>> function) {
+        Transaction tx = new Transaction(calls, terms, transactionIds.incrementAndGet(), age);
+        CompletableFuture<Transaction> start = calls.promise();
+        start.complete(tx);
+        return start.thenCompose(function)
+                .thenApply(value -> commit(tx, value))
+                .exceptionally(thrown -> rollBack(tx, TwinlogException.unwrap(thrown)))
+                .thenCompose(Function.identity());
+    }
+
+    private CompletableFuture<Optional<Committed<T>>> commit(Transaction tx, T value) {
+        return tx.commit()
+                .thenApply(result -> Optional.of(new Committed<>(value, result.version())))
+                .exceptionallyCompose(error -> retryOrFail(tx, TwinlogException.unwrap(error)));
+    }
+
+    /** The function may have thrown because it saw rows from different moments, if it had lost its locks. */
+    private CompletableFuture<Optional<Committed<T>>> rollBack(Transaction tx, Throwable thrown) {
+        CompletableFuture<Result> confirmation = tx.rollBack();
+        if (confirmation == null) {
+            return CompletableFuture.failedFuture(thrown);
+        }
+        return confirmation
+                .handle((confirmed, error) -> error == null
+                        ? CompletableFuture.<Optional<Committed<T>>>failedFuture(thrown)
+                        : unconfirmed(tx, thrown, TwinlogException.unwrap(error)))
+                .thenCompose(Function.identity());
+    }
+
+    /** A failed condition is itself a confirmed answer, so the function's own word for it stands. */
+    private CompletableFuture<Optional<Committed<T>>> unconfirmed(Transaction tx, Throwable thrown, Throwable error) {
+        return error instanceof TwinlogException.ConditionFailed
+                ? CompletableFuture.failedFuture(thrown)
+                : retryOrFail(tx, error);
+    }
+
+    private CompletableFuture<Optional<Committed<T>>> retryOrFail(Transaction tx, Throwable error) {
+        if (error instanceof TwinlogException failure && worthRetrying(tx, failure.code())) {
+            long pause = retries == 0 ? 0 : calls.timing().backoff(retries - 1);
+            retries++;
+            if (calls.timing().now() + pause < terms.deadline() && !calls.core().isClosed()) {
+                return calls.after(pause).thenApply(due -> Optional.empty());
+            }
+        }
+        return CompletableFuture.failedFuture(error);
+    }
+
+    private boolean worthRetrying(Transaction tx, ErrorCode code) {
+        return switch (code) {
+            case CONFLICT -> true;
+            case OVERLOADED, UNAVAILABLE -> retryRefusals;
+            case ERASED -> tx.resetProvesNotApplied(calls.core().catalog().newest());
+            default -> false;
+        };
+    }
+}

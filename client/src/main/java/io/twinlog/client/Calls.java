@@ -1,0 +1,185 @@
+package io.twinlog.client;
+
+import io.twinlog.client.core.Call;
+import io.twinlog.client.core.ClientCore;
+import io.twinlog.client.core.Statement;
+import io.twinlog.client.core.Timing;
+import io.twinlog.client.port.Driver;
+import io.twinlog.protocol.Command;
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Limits;
+import io.twinlog.protocol.Reply;
+import io.twinlog.protocol.wire.RequestEncoder;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries calls from any thread to the core, on one set of terms.
+ *
+ * @param backlog the weight of the calls that have no answer yet, shared by every view of a client
+ */
+record Calls(
+        Driver driver,
+        ClientCore core,
+        AtomicLong backlog,
+        long timeoutNanos,
+        long epoch,
+        @Nullable String node) {
+    private static final long BACKLOG_BYTES = 256 << 20;
+    private static final int CALL_OVERHEAD_BYTES = 256;
+
+    static Duration checkTimeout(Duration timeout) {
+        if (timeout.isNegative()
+                || timeout.isZero()
+                || timeout.compareTo(Duration.ofMillis(Limits.CALL_TIMEOUT_MS)) > 0) {
+            throw new IllegalArgumentException(
+                    "a timeout must be above zero and at most " + Limits.CALL_TIMEOUT_MS + " ms, not " + timeout);
+        }
+        return timeout;
+    }
+
+    Calls withTimeout(Duration timeout) {
+        return new Calls(driver, core, backlog, checkTimeout(timeout).toNanos(), epoch, node);
+    }
+
+    Calls inEpoch(long tiedTo) {
+        return new Calls(driver, core, backlog, timeoutNanos, tiedTo, node);
+    }
+
+    Calls onNode(String address) {
+        return new Calls(driver, core, backlog, timeoutNanos, epoch, address);
+    }
+
+    Timing timing() {
+        return core.timing();
+    }
+
+    /** The terms of a call that starts now. */
+    Call.Terms terms() {
+        return new Call.Terms(timing().now() + timeoutNanos, epoch, node);
+    }
+
+    void submit(
+            Command command, @Nullable Statement statement, boolean hasEffect, Call.Terms terms, Callback callback) {
+        new Submission(command, statement, hasEffect, terms, callback).start();
+    }
+
+    CompletableFuture<Result> call(
+            Command command, @Nullable Statement statement, boolean hasEffect, Call.Terms terms) {
+        CompletableFuture<Result> future = promise();
+        submit(command, statement, hasEffect, terms, (result, error) -> {
+            if (error == null) {
+                future.complete(result);
+            } else {
+                future.completeExceptionally(error);
+            }
+        });
+        return future;
+    }
+
+    /** For a command that carries no program. */
+    CompletableFuture<Result> call(Command command) {
+        try {
+            check(command);
+        } catch (TwinlogException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+        boolean hasEffect = !(command instanceof Command.ReadSchema || command instanceof Command.RenewLease);
+        return call(command, null, hasEffect, terms());
+    }
+
+    static void check(Command command) {
+        TwinlogException.translating(() -> {
+            RequestEncoder.check(command);
+            return command;
+        });
+    }
+
+    <T> CompletableFuture<T> promise() {
+        return new Promise<>(driver);
+    }
+
+    /** Starts the work only if this thread may wait for it, so that a refusal leaves nothing running. */
+    <T> T await(Supplier<CompletableFuture<T>> work) {
+        Promise.requireMayBlock(driver);
+        return Promise.await(work.get());
+    }
+
+    /** Completes on the event thread. */
+    CompletableFuture<Boolean> after(long delayNanos) {
+        CompletableFuture<Boolean> due = promise();
+        driver.execute(() -> driver.schedule(delayNanos, () -> due.complete(true)));
+        return due;
+    }
+
+    /** An application's mistake in a callback must not break the client for its other calls. */
+    static void report(Throwable error) {
+        Thread thread = Thread.currentThread();
+        thread.getUncaughtExceptionHandler().uncaughtException(thread, error);
+    }
+
+    private final class Submission implements Runnable, Call.Answer {
+        private final Call call;
+        private final Callback callback;
+        private final boolean countsAsBacklog;
+
+        Submission(
+                Command command,
+                @Nullable Statement statement,
+                boolean hasEffect,
+                Call.Terms terms,
+                Callback callback) {
+            this.call = new Call(command, statement, hasEffect, terms, this);
+            this.callback = callback;
+            this.countsAsBacklog = !(command instanceof Command.RenewLease);
+        }
+
+        private long weight() {
+            return (long) call.bytes() + CALL_OVERHEAD_BYTES;
+        }
+
+        void start() {
+            long total = backlog.addAndGet(weight());
+            if (call.bytes() > Limits.REQUEST_BYTES) {
+                refuse(ErrorCode.TOO_LARGE, call.bytes() + " bytes in a request; the limit is " + Limits.REQUEST_BYTES);
+            } else if (total > BACKLOG_BYTES && countsAsBacklog) {
+                refuse(
+                        ErrorCode.OVERLOADED,
+                        "this client's unanswered calls hold " + BACKLOG_BYTES + " bytes, the limit");
+            } else {
+                driver.execute(this);
+            }
+        }
+
+        private void refuse(ErrorCode code, String message) {
+            driver.execute(() -> failed(new Reply.Failed(0, 0, code, message)));
+        }
+
+        @Override
+        public void run() {
+            core.submit(call);
+        }
+
+        @Override
+        public void done(Reply.Done done) {
+            answer(new Result(done, core.catalog()), null);
+        }
+
+        @Override
+        public void failed(Reply.Failed failed) {
+            answer(null, TwinlogException.of(failed));
+        }
+
+        private void answer(@Nullable Result result, @Nullable TwinlogException error) {
+            backlog.addAndGet(-weight());
+            try {
+                callback.onAnswer(result, error);
+            } catch (RuntimeException | Error e) {
+                report(e);
+            }
+        }
+    }
+}

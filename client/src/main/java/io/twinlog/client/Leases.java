@@ -1,0 +1,44 @@
+package io.twinlog.client;
+
+import io.twinlog.protocol.ByteSource;
+import io.twinlog.protocol.Command;
+import io.twinlog.protocol.LeaseId;
+import io.twinlog.protocol.Version;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** Grants leases. Most callers want {@link #hold}; the calls by id are for those who renew on another's behalf. */
+public final class Leases {
+    private final Calls calls;
+
+    Leases(Calls calls) {
+        this.calls = calls;
+    }
+
+    /** A new lease that renews itself. The listener hears each change of its state, and may block. */
+    public Lease hold(Duration ttl, Consumer<Lease.State> listener) {
+        return calls.await(() -> holdAsync(ttl, listener));
+    }
+
+    public CompletableFuture<Lease> holdAsync(Duration ttl, Consumer<Lease.State> listener) {
+        long requestedAt = calls.timing().now();
+        return grantAsync(ttl).thenApply(id -> new Lease(calls, id, ttl, requestedAt, listener).start());
+    }
+
+    /** A lease that ends after its TTL unless it is renewed. */
+    public CompletableFuture<LeaseId> grantAsync(Duration ttl) {
+        int ttlMs = (int) Math.max(-1, Math.min(ttl.toMillis(), Integer.MAX_VALUE));
+        return calls.call(new Command.GrantLease(ttlMs)).thenApply(result -> new LeaseId(result.version()));
+    }
+
+    /** Yields the TTL. The lease lasts at least that long from the moment of this call. */
+    public CompletableFuture<Duration> renewAsync(LeaseId id) {
+        return calls.call(new Command.RenewLease(id))
+                .thenApply(result -> Duration.ofMillis(new ByteSource(result.encoded()).readVarLong()));
+    }
+
+    public CompletableFuture<Version> endAsync(LeaseId id) {
+        return calls.call(new Command.EndLease(id)).thenApply(Result::version);
+    }
+}

@@ -1,0 +1,79 @@
+package io.twinlog.client;
+
+import io.twinlog.client.core.ClientCore;
+import io.twinlog.client.core.Settings;
+import io.twinlog.client.port.Driver;
+import io.twinlog.client.socket.Addresses;
+import io.twinlog.client.socket.SocketDriver;
+import io.twinlog.protocol.wire.Wire;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
+
+/** How to connect. Start from {@link Twinlog#options}. */
+public final class Options {
+    private final List<String> addresses;
+    private List<String> readFrom = List.of();
+    private String token = "";
+    private @Nullable SSLContext tls;
+    private Duration timeout = Duration.ofSeconds(10);
+    private boolean retryRefusals = true;
+
+    Options(List<String> addresses) {
+        if (addresses.isEmpty()) {
+            throw new IllegalArgumentException("give the address of at least one node");
+        }
+        this.addresses = checked(addresses);
+    }
+
+    private static List<String> checked(List<String> addresses) {
+        addresses.forEach(Addresses::parse);
+        return List.copyOf(addresses);
+    }
+
+    /** The nodes or replicas for reads and watches, best first. By default, one of the addresses at random. */
+    public Options readFrom(List<String> nodes) {
+        readFrom = checked(nodes);
+        return this;
+    }
+
+    public Options token(String credential) {
+        if (credential.length() > Wire.TOKEN_BYTES) {
+            throw new IllegalArgumentException("a token has at most " + Wire.TOKEN_BYTES + " characters");
+        }
+        token = credential;
+        return this;
+    }
+
+    /** Encrypts every connection, and checks that each node's certificate names its host. Null for no TLS. */
+    public Options tls(@Nullable SSLContext context) {
+        tls = context;
+        return this;
+    }
+
+    /** How long a call may take, failovers and retries included. Ten seconds by default. */
+    public Options timeout(Duration limit) {
+        timeout = Calls.checkTimeout(limit);
+        return this;
+    }
+
+    /** Whether to retry, with backoff, what a busy node refuses. On by default. Failovers are ridden out either way. */
+    public Options retryRefusals(boolean retry) {
+        retryRefusals = retry;
+        return this;
+    }
+
+    /** Returns at once. Calls wait, up to their deadlines, for the lock manager to be found. */
+    public Twinlog connect() {
+        return connect(new SocketDriver(tls));
+    }
+
+    /** Runs the client on another clock and network, such as a simulator's. */
+    public Twinlog connect(Driver driver) {
+        ClientCore core = new ClientCore(driver, new Settings(addresses, readFrom, token, retryRefusals));
+        Calls calls = new Calls(driver, core, new AtomicLong(), timeout.toNanos(), 0, null);
+        return new Twinlog(calls, new AtomicLong(), retryRefusals);
+    }
+}

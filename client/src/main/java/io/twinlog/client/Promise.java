@@ -1,0 +1,59 @@
+package io.twinlog.client;
+
+import io.twinlog.client.port.Driver;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+
+/** A future that refuses to be waited for on an event thread, where the wait would never end. */
+final class Promise<T> extends CompletableFuture<T> {
+    private final Driver driver;
+
+    Promise(Driver driver) {
+        this.driver = driver;
+    }
+
+    static void requireMayBlock(Driver driver) {
+        if (!driver.mayBlock()) {
+            throw new IllegalStateException(
+                    "a callback must not wait for Twinlog: use the async form, or move to another thread");
+        }
+    }
+
+    /** Throws the future's own exception. An interrupt is kept for later: every call ends by its deadline. */
+    static <T> T await(CompletableFuture<T> future) {
+        try {
+            return future.join();
+        } catch (CompletionException e) {
+            if (e.getCause() instanceof TwinlogException cause) {
+                // Its trace is that of the event thread, which tells the caller nothing.
+                cause.fillInStackTrace();
+            }
+            if (e.getCause() instanceof Error cause) {
+                throw cause;
+            }
+            throw e.getCause() instanceof RuntimeException cause ? cause : e;
+        }
+    }
+
+    @Override
+    public <U> CompletableFuture<U> newIncompleteFuture() {
+        return new Promise<>(driver);
+    }
+
+    @Override
+    public T join() {
+        if (!isDone()) {
+            requireMayBlock(driver);
+        }
+        return super.join();
+    }
+
+    @Override
+    public T get() throws InterruptedException, ExecutionException {
+        if (!isDone()) {
+            requireMayBlock(driver);
+        }
+        return super.get();
+    }
+}

@@ -1,0 +1,113 @@
+package io.twinlog.client;
+
+import io.twinlog.protocol.Column;
+import io.twinlog.protocol.ColumnType;
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.StoredRow;
+import io.twinlog.protocol.Table;
+import io.twinlog.protocol.Value;
+import java.util.Arrays;
+import java.util.List;
+import java.util.StringJoiner;
+import org.jspecify.annotations.Nullable;
+
+/** One row. A typed getter throws a {@link TwinlogException} if the column is unknown, of another type, or null. */
+public final class Row {
+    private final Table table;
+    private final StoredRow stored;
+    /** Decoded on first use. Threads may race to do it, and get equal immutable lists. */
+    private @Nullable List<Value> columns;
+
+    Row(Table table, StoredRow stored) {
+        this.table = table;
+        this.stored = stored;
+    }
+
+    public Table table() {
+        return table;
+    }
+
+    public StoredRow stored() {
+        return stored;
+    }
+
+    public Value value(String column) {
+        return columns().get(TwinlogException.translating(() -> table.slotOf(column)));
+    }
+
+    public boolean isNull(String column) {
+        return value(column) instanceof Value.Null;
+    }
+
+    public String getString(String column) {
+        return typed(column, Value.Text.class, ColumnType.STRING).value();
+    }
+
+    public byte[] getBytes(String column) {
+        return typed(column, Value.Bytes.class, ColumnType.BYTES).value().clone();
+    }
+
+    public long getLong(String column) {
+        return typed(column, Value.Int64.class, ColumnType.INT64).value();
+    }
+
+    public double getDouble(String column) {
+        return typed(column, Value.Float64.class, ColumnType.DOUBLE).value();
+    }
+
+    public boolean getBoolean(String column) {
+        return typed(column, Value.Bool.class, ColumnType.BOOL).value();
+    }
+
+    /** The key columns, as a get or a delete takes them. */
+    public Columns key() {
+        Columns key = Columns.NONE;
+        for (String column : table.definition().key()) {
+            key = key.and(column, value(column));
+        }
+        return key;
+    }
+
+    private List<Value> columns() {
+        List<Value> decoded = columns;
+        if (decoded == null) {
+            decoded = List.copyOf(stored.columns());
+            columns = decoded;
+        }
+        return decoded;
+    }
+
+    private <T extends Value> T typed(String column, Class<T> kind, ColumnType wanted) {
+        Value value = value(column);
+        if (!kind.isInstance(value)) {
+            String found = value instanceof Value.Null
+                    ? "null"
+                    : table.definition().column(column).type().label();
+            throw TwinlogException.of(
+                    ErrorCode.WRONG_TYPE, table.name() + "." + column + " is " + found + ", not " + wanted.label());
+        }
+        return kind.cast(value);
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof Row row
+                && table.id() == row.table.id()
+                && Arrays.equals(stored.key(), row.stored.key())
+                && Arrays.equals(stored.value(), row.stored.value());
+    }
+
+    @Override
+    public int hashCode() {
+        return Arrays.hashCode(stored.key());
+    }
+
+    @Override
+    public String toString() {
+        StringJoiner text = new StringJoiner(", ", table.name() + "{", "}");
+        for (Column column : table.definition().columns()) {
+            text.add(column.name() + "=" + value(column.name()));
+        }
+        return text.toString();
+    }
+}

@@ -1,0 +1,73 @@
+package io.twinlog.client;
+
+import io.twinlog.protocol.LeaseId;
+import io.twinlog.protocol.program.Condition;
+import io.twinlog.protocol.program.Expression;
+import io.twinlog.protocol.program.Step;
+import org.jspecify.annotations.Nullable;
+
+/** A step on one row. It takes options, feeds later steps, and finds the row as it was in a {@link Result}. */
+public final class RowStep {
+    final int number;
+    private final Step.RowOperation operation;
+    private final String table;
+    private final Columns values;
+    private @Nullable Columns expected;
+    private @Nullable Expression lease;
+    private boolean quiet;
+
+    RowStep(int number, Step.RowOperation operation, String table, Columns values) {
+        this.number = number;
+        this.operation = operation;
+        this.table = table;
+        this.values = values;
+    }
+
+    /** Fails the transaction unless the row exists with these values. {@link Columns#NONE} asks only that it exists. */
+    public RowStep expect(Columns columns) {
+        expected = expected == null ? columns : expected.and(columns);
+        return this;
+    }
+
+    /** The written row goes when the lease ends. */
+    public RowStep lease(Expression id) {
+        lease = id;
+        return this;
+    }
+
+    public RowStep lease(LeaseId id) {
+        return lease(Terms.value(id.toValue()));
+    }
+
+    public RowStep lease(Lease held) {
+        return lease(held.id());
+    }
+
+    /** Leaves the row out of the result, which saves every node from keeping it until the answer has arrived. */
+    public RowStep quiet() {
+        quiet = true;
+        return this;
+    }
+
+    /** A column of the row that this step found, or null. */
+    public Expression column(String name) {
+        return new Expression.ColumnOf(number, name);
+    }
+
+    public Condition found() {
+        return new Condition.Found(number);
+    }
+
+    public Condition missing() {
+        return Terms.not(found());
+    }
+
+    boolean isQuiet() {
+        return quiet;
+    }
+
+    Step toStep() {
+        return new Step.Row(
+                operation, table, values.values(), expected == null ? null : expected.values(), lease, quiet);
+    }
+}

@@ -1,0 +1,150 @@
+package io.twinlog.client;
+
+import io.twinlog.protocol.program.Condition;
+import io.twinlog.protocol.program.Expression;
+import io.twinlog.protocol.program.Program;
+import io.twinlog.protocol.program.Step;
+import io.twinlog.protocol.program.Step.RowOperation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * Builds a one-shot transaction: steps that run in order, in one round trip. A row step returns the row as it was
+ * before the step. Not thread-safe; what it {@linkplain #prepare prepares} is.
+ */
+public final class Steps {
+    /** The branch being written. Steps are made last, since their handles take options after they are added. */
+    private List<Supplier<Step>> block = new ArrayList<>();
+
+    private int count;
+
+    public RowStep get(String table, Columns key) {
+        return row(RowOperation.GET, table, key);
+    }
+
+    /** A get that takes the lock of a write. Only of use in an interactive transaction. */
+    public RowStep getForUpdate(String table, Columns key) {
+        return row(RowOperation.GET_FOR_UPDATE, table, key);
+    }
+
+    /** Replaces the whole row. Columns left out are null. */
+    public RowStep put(String table, Columns row) {
+        return row(RowOperation.PUT, table, row);
+    }
+
+    /** Fails the transaction if the row exists. */
+    public RowStep insert(String table, Columns row) {
+        return row(RowOperation.INSERT, table, row);
+    }
+
+    /** Sets the given columns if the row exists, and keeps the others. */
+    public RowStep update(String table, Columns keyAndChanges) {
+        return row(RowOperation.UPDATE, table, keyAndChanges);
+    }
+
+    /** An update that makes the row if there is none. */
+    public RowStep upsert(String table, Columns keyAndChanges) {
+        return row(RowOperation.UPSERT, table, keyAndChanges);
+    }
+
+    /** Adds to a number. A missing row or a null counts as zero. */
+    public RowStep add(String table, Columns key, String column, Expression amount) {
+        return upsert(table, key.and(column, Terms.sum(new Expression.ColumnOf(count, column), amount)));
+    }
+
+    public RowStep delete(String table, Columns key) {
+        return row(RowOperation.DELETE, table, key);
+    }
+
+    /**
+     * A put that displaces nobody: it fails the transaction if the row exists with other values in the owner's columns.
+     * Unlike an insert it may be repeated.
+     */
+    public RowStep claim(String table, Columns key, Columns owner) {
+        when(
+                get(table, key).quiet().found(),
+                () -> get(table, key).expect(owner).quiet());
+        return put(table, key.and(owner));
+    }
+
+    public RangeStep scan(Scan scan) {
+        return range(scan::toStep);
+    }
+
+    /** Deletes every row whose leading key columns have these values. */
+    public RangeStep deletePrefix(String table, Columns prefix) {
+        return range(quiet -> new Step.DeletePrefix(table, prefix.values(), quiet));
+    }
+
+    /** The steps that {@code then} adds run only if the condition holds. */
+    public void when(Condition condition, Runnable then) {
+        when(condition, then, () -> {});
+    }
+
+    public void when(Condition condition, Runnable then, Runnable otherwise) {
+        count++;
+        List<Supplier<Step>> thenBlock = branch(then);
+        List<Supplier<Step>> otherwiseBlock = branch(otherwise);
+        block.add(() -> new Step.If(condition, build(thenBlock), build(otherwiseBlock)));
+    }
+
+    /** Fails the transaction with {@link TwinlogException.ConditionFailed}, whose detail is the reason. */
+    public void abort(Expression reason) {
+        append(() -> new Step.Abort(reason));
+    }
+
+    public void abort(String reason) {
+        abort(Terms.value(reason));
+    }
+
+    void lockTable(String table, boolean exclusive) {
+        append(() -> new Step.LockTable(table, exclusive));
+    }
+
+    /** For a program that runs many times: it is sent once, and each call then carries only its arguments. */
+    public Prepared prepare() {
+        return Prepared.of(toProgram());
+    }
+
+    public Program toProgram() {
+        return new Program(build(block));
+    }
+
+    int count() {
+        return count;
+    }
+
+    private RowStep row(RowOperation operation, String table, Columns values) {
+        RowStep step = new RowStep(count, operation, table, values);
+        append(step::toStep);
+        return step;
+    }
+
+    private RangeStep range(Function<Boolean, Step> stepIfQuiet) {
+        RangeStep step = new RangeStep(count, stepIfQuiet);
+        append(step::toStep);
+        return step;
+    }
+
+    private void append(Supplier<Step> step) {
+        count++;
+        block.add(step);
+    }
+
+    private List<Supplier<Step>> branch(Runnable writer) {
+        List<Supplier<Step>> outer = block;
+        block = new ArrayList<>();
+        try {
+            writer.run();
+            return block;
+        } finally {
+            block = outer;
+        }
+    }
+
+    private static List<Step> build(List<Supplier<Step>> steps) {
+        return steps.stream().map(Supplier::get).toList();
+    }
+}

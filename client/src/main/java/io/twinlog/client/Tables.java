@@ -1,0 +1,120 @@
+package io.twinlog.client;
+
+import io.twinlog.client.core.Timing;
+import io.twinlog.protocol.ByteSource;
+import io.twinlog.protocol.Command;
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Index;
+import io.twinlog.protocol.IndexDefinition;
+import io.twinlog.protocol.Schema;
+import io.twinlog.protocol.TableDefinition;
+import io.twinlog.protocol.Version;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Creates, lists and drops tables and indexes. Definitions are kept on disk, for memory tables too. */
+public final class Tables {
+    private static final long INDEX_POLL_NANOS = 20 * Timing.MS;
+
+    private final Calls calls;
+
+    Tables(Calls calls) {
+        this.calls = calls;
+    }
+
+    /** Succeeds too if the table exists with the same definition. */
+    public Version create(TableBuilder table) {
+        return create(table.build());
+    }
+
+    public Version create(TableDefinition table) {
+        return calls.await(() -> createAsync(table));
+    }
+
+    public CompletableFuture<Version> createAsync(TableDefinition table) {
+        return change(new Command.CreateTable(table));
+    }
+
+    public Version drop(String table) {
+        return calls.await(() -> dropAsync(table));
+    }
+
+    public CompletableFuture<Version> dropAsync(String table) {
+        return change(new Command.DropTable(table));
+    }
+
+    /** Waits until scans can use the index, however long the build takes. Writes go on meanwhile. */
+    public Index createIndex(String table, IndexDefinition index) {
+        return calls.await(() -> createIndexAsync(table, index));
+    }
+
+    public CompletableFuture<Index> createIndexAsync(String table, IndexDefinition index) {
+        return startIndexAsync(table, index).thenCompose(started -> {
+            CompletableFuture<Index> ready = calls.promise();
+            pollIndex(table, index.name(), ready);
+            return ready;
+        });
+    }
+
+    /** Completes once the build has begun. The schema then tells how it stands. */
+    public CompletableFuture<Version> startIndexAsync(String table, IndexDefinition index) {
+        return change(new Command.CreateIndex(table, index));
+    }
+
+    private void pollIndex(String table, String name, CompletableFuture<Index> ready) {
+        var unused = calls.after(INDEX_POLL_NANOS)
+                .thenCompose(due -> schemaAsync())
+                .thenApply(schema -> ifBuilt(schema, table, name))
+                .whenComplete((index, error) -> {
+                    if (error != null) {
+                        ready.completeExceptionally(TwinlogException.unwrap(error));
+                    } else if (index.isPresent()) {
+                        ready.complete(index.get());
+                    } else if (!ready.isDone()) {
+                        pollIndex(table, name, ready);
+                    }
+                });
+    }
+
+    private static Optional<Index> ifBuilt(Schema schema, String table, String name) {
+        Index index = schema.find(table)
+                .flatMap(found -> found.index(name))
+                .orElseThrow(() -> TwinlogException.of(
+                        ErrorCode.NO_SUCH_INDEX, "the index " + name + " was dropped while it was being built"));
+        if (index.state() == Index.State.FAILED) {
+            ErrorCode code = index.definition().unique() ? ErrorCode.UNIQUE_VIOLATION : ErrorCode.BAD_REQUEST;
+            throw TwinlogException.of(code, "the index " + name + " could not be built: " + index.problem());
+        }
+        return index.state() == Index.State.READY ? Optional.of(index) : Optional.empty();
+    }
+
+    public Version dropIndex(String table, String index) {
+        return calls.await(() -> dropIndexAsync(table, index));
+    }
+
+    public CompletableFuture<Version> dropIndexAsync(String table, String index) {
+        return change(new Command.DropIndex(table, index));
+    }
+
+    /** Every table, with every change acknowledged before this call. */
+    public Schema schema() {
+        return calls.await(this::schemaAsync);
+    }
+
+    public CompletableFuture<Schema> schemaAsync() {
+        return calls.call(new Command.ReadSchema()).thenApply(result -> {
+            Schema schema = Schema.read(new ByteSource(result.encoded()));
+            calls.core().catalog().learn(schema);
+            return schema;
+        });
+    }
+
+    /** The newest schema that this client has heard of, without asking. */
+    public Schema lastKnownSchema() {
+        return calls.core().catalog().newest();
+    }
+
+    private CompletableFuture<Version> change(Command command) {
+        return calls.call(command).thenApply(Result::version);
+    }
+}

@@ -1,0 +1,209 @@
+package io.twinlog.client;
+
+import io.twinlog.client.core.ClientCore;
+import io.twinlog.client.socket.Addresses;
+import io.twinlog.protocol.Command;
+import io.twinlog.protocol.Value;
+import io.twinlog.protocol.Version;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A client of one cluster. It is thread-safe, and one is enough for a process.
+ *
+ * <p>Each call runs at most once, whatever fails, and ends by its deadline with a result or a {@link TwinlogException}.
+ * Calls in flight together may commit in any order. Futures complete on the client's event thread, where nothing may
+ * block; listeners run elsewhere, and may.
+ */
+public final class Twinlog implements AutoCloseable {
+    private final Calls calls;
+    private final AtomicLong transactionIds;
+    private final boolean retryRefusals;
+
+    Twinlog(Calls calls, AtomicLong transactionIds, boolean retryRefusals) {
+        this.calls = calls;
+        this.transactionIds = transactionIds;
+        this.retryRefusals = retryRefusals;
+    }
+
+    /** Takes {@code HOST:PORT,...}. One node that is up is enough: the client learns the others from it. */
+    public static Twinlog connect(String addresses) {
+        return options(addresses).connect();
+    }
+
+    public static Options options(String addresses) {
+        return options(
+                Arrays.stream(addresses.split(",", -1)).map(String::strip).toList());
+    }
+
+    public static Options options(List<String> addresses) {
+        return new Options(addresses);
+    }
+
+    /** A view of this client whose calls have another timeout. Views are cheap, and share the connections. */
+    public Twinlog withTimeout(Duration timeout) {
+        return view(calls.withTimeout(timeout));
+    }
+
+    /** A view whose calls fail with {@link TwinlogException.WrongEpoch} in any other epoch. Zero stands for any. */
+    public Twinlog inEpoch(long epoch) {
+        return view(calls.inEpoch(epoch));
+    }
+
+    /** A view whose reads, watches and admin requests go to this node and no other. */
+    public Twinlog onNode(String address) {
+        Addresses.parse(address);
+        return view(calls.onNode(address));
+    }
+
+    private Twinlog view(Calls terms) {
+        return new Twinlog(terms, transactionIds, retryRefusals);
+    }
+
+    public Tables tables() {
+        return new Tables(calls);
+    }
+
+    public Leases leases() {
+        return new Leases(calls);
+    }
+
+    /** Reads that see every transaction acknowledged before they began. */
+    public Reads reads() {
+        return new Reads(calls, false);
+    }
+
+    /** Reads of what one node has now, which may be old. Each result's version says how old. */
+    public Reads staleReads() {
+        return new Reads(calls, true);
+    }
+
+    /** Runs a one-shot transaction on the lock manager. */
+    public Result run(Prepared program, Arguments arguments) {
+        return calls.await(() -> runAsync(program, arguments));
+    }
+
+    public CompletableFuture<Result> runAsync(Prepared program, Arguments arguments) {
+        return calls.call(command(program, arguments), program.statement, program.mayWrite(), calls.terms());
+    }
+
+    public void run(Prepared program, Arguments arguments, Callback callback) {
+        calls.submit(command(program, arguments), program.statement, program.mayWrite(), calls.terms(), callback);
+    }
+
+    /** Runs steps that take no arguments, without preparing them. */
+    public Result run(Steps steps) {
+        return calls.await(() -> runAsync(steps));
+    }
+
+    public CompletableFuture<Result> runAsync(Steps steps) {
+        return runAsync(Prepared.once(steps.toProgram()), Arguments.none());
+    }
+
+    private static Command command(Prepared program, Arguments arguments) {
+        return new Command.Run(program.statement.inline(), arguments.encode());
+    }
+
+    public Optional<Row> get(String table, Columns key) {
+        return reads().get(table, key);
+    }
+
+    /** Returns the row that it replaced. */
+    public Optional<Row> put(String table, Columns row) {
+        return runOne(steps -> steps.put(table, row));
+    }
+
+    /** Returns the row that it deleted. */
+    public Optional<Row> delete(String table, Columns key) {
+        return runOne(steps -> steps.delete(table, key));
+    }
+
+    private Optional<Row> runOne(Function<Steps, RowStep> writer) {
+        Steps steps = new Steps();
+        RowStep step = writer.apply(steps);
+        return run(steps).row(step);
+    }
+
+    /**
+     * Runs a function as one serializable transaction. After a conflict or a failover the function runs again, so it
+     * should have no other effects. Its own exception is passed on, and nothing applied, if what it read was true.
+     */
+    public <T extends @Nullable Object> Committed<T> transact(Function<Transaction, T> function) {
+        return new Attempts<T>(calls, transactionIds, retryRefusals).runHere(function);
+    }
+
+    /** Like {@link #transact}. The function must not block: attempts after the first start on the event thread. */
+    public <T extends @Nullable Object> CompletableFuture<Committed<T>> transactAsync(
+            Function<Transaction, ? extends CompletionStage<T>> function) {
+        return new Attempts<T>(calls, transactionIds, retryRefusals).runAsync(function);
+    }
+
+    /** Watches a whole table, from now on. */
+    public Watch watch(String table, Consumer<WatchEvent> listener) {
+        return watch(table, List.of(), null, listener);
+    }
+
+    /**
+     * Watches the rows whose leading key columns have the prefix's values.
+     *
+     * @param after null for the changes that follow every transaction acknowledged before this call
+     */
+    public Watch watch(String table, List<Value> prefix, @Nullable Version after, Consumer<WatchEvent> listener) {
+        return calls.await(() -> watchAsync(table, prefix, after, listener));
+    }
+
+    public CompletableFuture<Watch> watchAsync(
+            String table, List<Value> prefix, @Nullable Version after, Consumer<WatchEvent> listener) {
+        return Watch.open(calls, table, prefix, after, new Mailbox(calls.driver()), listener);
+    }
+
+    /** The newest epoch that any node has told of, or zero before the first has. */
+    public long epoch() {
+        return calls.core().epoch();
+    }
+
+    /** Tells the listener of each reset from now on, even while this client is idle. It may block. */
+    public void onNewEpoch(LongConsumer listener) {
+        Mailbox mailbox = new Mailbox(calls.driver());
+        ClientCore.Observer observer = epoch -> mailbox.execute(() -> listener.accept(epoch));
+        calls.driver().execute(() -> calls.core().observe(observer));
+    }
+
+    /** The addresses of the cluster's seats, as last heard. */
+    public List<String> seats() {
+        return calls.core().seats();
+    }
+
+    /** An operator's request, such as {@code status}, to one node. The argument and the result are JSON. */
+    public String admin(String action, String argument) {
+        return calls.await(() -> adminAsync(action, argument));
+    }
+
+    public CompletableFuture<String> adminAsync(String action, String argument) {
+        return calls.call(new Command.Admin(action, argument))
+                .thenApply(result -> new String(result.encoded(), StandardCharsets.UTF_8));
+    }
+
+    /** Closes the client and all its views. Calls in flight fail, watches end, and leases are left to expire. */
+    @Override
+    public void close() {
+        CompletableFuture<Boolean> closed = calls.promise();
+        calls.driver().execute(() -> {
+            calls.core().close();
+            closed.complete(true);
+        });
+        if (calls.driver().mayBlock()) {
+            closed.join();
+        }
+    }
+}

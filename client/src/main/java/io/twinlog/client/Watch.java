@@ -1,0 +1,144 @@
+package io.twinlog.client;
+
+import io.twinlog.client.core.Subscription;
+import io.twinlog.protocol.Command;
+import io.twinlog.protocol.Reply;
+import io.twinlog.protocol.StoredRow;
+import io.twinlog.protocol.Table;
+import io.twinlog.protocol.Value;
+import io.twinlog.protocol.Version;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A stream of a table's changes that outlives any node. Its listener gets one event at a time and may block: the
+ * stream then pauses, and goes on where it stopped or with a {@link WatchEvent.Gap}.
+ */
+public final class Watch implements AutoCloseable {
+    private static final long PAUSE_AT_BYTES = 16 << 20;
+    private static final long RESUME_AT_BYTES = PAUSE_AT_BYTES / 2;
+    private static final int OVERHEAD_BYTES = 128;
+
+    private final Calls calls;
+    private final Mailbox mailbox;
+    private final Consumer<WatchEvent> listener;
+    private final Subscription subscription;
+    private final CompletableFuture<Watch> started;
+    private final AtomicLong unreadBytes = new AtomicLong();
+    private volatile Version start = Version.ZERO;
+    private volatile boolean closed;
+
+    private Watch(Calls calls, Command.Watch what, Mailbox mailbox, Consumer<WatchEvent> listener) {
+        this.calls = calls;
+        this.mailbox = mailbox;
+        this.listener = listener;
+        this.started = calls.promise();
+        this.subscription = new Subscription(what.table(), what.prefix(), what.after(), calls.terms(), new Feed());
+    }
+
+    static CompletableFuture<Watch> open(
+            Calls calls,
+            String table,
+            List<Value> prefix,
+            @Nullable Version after,
+            Mailbox mailbox,
+            Consumer<WatchEvent> listener) {
+        Command.Watch what = new Command.Watch(table, List.copyOf(prefix), after);
+        Calls.check(what);
+        Watch watch = new Watch(calls, what, mailbox, listener);
+        calls.driver().execute(() -> calls.core().watch(watch.subscription));
+        return watch.started;
+    }
+
+    /** The version after which the stream began. */
+    public Version start() {
+        return start;
+    }
+
+    /** The listener gets no more events, except one that it may be handling now. */
+    @Override
+    public void close() {
+        closed = true;
+        calls.driver().execute(() -> calls.core().watches().cancel(subscription));
+    }
+
+    private void tell(WatchEvent event) {
+        if (!closed) {
+            listener.accept(event);
+        }
+    }
+
+    private WatchEvent decode(Reply.Changes batch) {
+        List<WatchEvent.Change> changes = new ArrayList<>(batch.changes().size());
+        for (Reply.Change change : batch.changes()) {
+            Table table = calls.core().catalog().table(batch.tableId());
+            changes.add(new WatchEvent.Change(
+                    new Version(batch.through().epoch(), change.position()),
+                    row(table, change.key(), change.oldValue()),
+                    row(table, change.key(), change.newValue())));
+        }
+        return new WatchEvent.Changes(changes, batch.through());
+    }
+
+    private static @Nullable Row row(Table table, byte[] key, byte @Nullable [] value) {
+        return value == null ? null : new Row(table, new StoredRow(key, value));
+    }
+
+    private static long weight(Reply.Changes batch) {
+        long bytes = OVERHEAD_BYTES;
+        for (Reply.Change change : batch.changes()) {
+            bytes += OVERHEAD_BYTES + change.key().length + length(change.oldValue()) + length(change.newValue());
+        }
+        return bytes;
+    }
+
+    private static int length(byte @Nullable [] value) {
+        return value == null ? 0 : value.length;
+    }
+
+    private final class Feed implements Subscription.Listener {
+        @Override
+        public void onStarted(Version after) {
+            start = after;
+            if (!started.complete(Watch.this)) {
+                close();
+            }
+        }
+
+        @Override
+        public boolean onChanges(Reply.Changes batch) {
+            long bytes = weight(batch);
+            boolean room = unreadBytes.addAndGet(bytes) < PAUSE_AT_BYTES;
+            mailbox.execute(() -> {
+                long left = unreadBytes.addAndGet(-bytes);
+                if (left < RESUME_AT_BYTES && left + bytes >= RESUME_AT_BYTES) {
+                    calls.driver().execute(() -> calls.core().watches().resume(subscription));
+                }
+                tell(decode(batch));
+            });
+            return room;
+        }
+
+        @Override
+        public void onReset(Version epochStart) {
+            mailbox.execute(() -> tell(new WatchEvent.Reset(epochStart)));
+        }
+
+        @Override
+        public void onGap(Version resumesAfter) {
+            mailbox.execute(() -> tell(new WatchEvent.Gap(resumesAfter)));
+        }
+
+        @Override
+        public void onEnded(Reply.Failed why) {
+            TwinlogException cause = TwinlogException.of(why);
+            if (!started.completeExceptionally(cause)) {
+                mailbox.execute(() -> tell(new WatchEvent.Ended(cause)));
+            }
+        }
+    }
+}

@@ -1,0 +1,37 @@
+package io.twinlog.client;
+
+import io.twinlog.protocol.Version;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** What a {@link Watch} tells its listener. */
+public sealed interface WatchEvent {
+    /**
+     * Whole transactions, in commit order. The list is empty when only the version has moved.
+     *
+     * @param through no change up to this version is still to come, so another watch can resume after it
+     */
+    record Changes(List<Change> changes, Version through) implements WatchEvent {}
+
+    /**
+     * The epoch changed, and changes from the end of the old one may have been missed. A memory table is now empty; a
+     * disk table keeps its rows. The watch goes on from the start of the new epoch.
+     */
+    record Reset(Version start) implements WatchEvent {}
+
+    /** The watcher fell too far behind, and changes up to this version were missed. The watch goes on after it. */
+    record Gap(Version resumesAfter) implements WatchEvent {}
+
+    /** The watch cannot go on: its table was dropped, its rights were taken away, or the client was closed. */
+    record Ended(TwinlogException cause) implements WatchEvent {}
+
+    /** One row's change. There is no old row for an insert, and no new one for a delete. */
+    record Change(
+            Version version, @Nullable Row oldRow, @Nullable Row newRow) {
+        /** The new row, or for a delete the old one. */
+        public Row row() {
+            return newRow != null ? newRow : Objects.requireNonNull(oldRow);
+        }
+    }
+}

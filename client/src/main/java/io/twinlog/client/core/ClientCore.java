@@ -1,0 +1,319 @@
+package io.twinlog.client.core;
+
+import io.twinlog.client.port.Driver;
+import io.twinlog.protocol.Command;
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Reply;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Routes calls and replies between the parts of a client. Only the getters may be used off the event thread. */
+public final class ClientCore {
+    private static final String CLOSED = "the client was closed";
+
+    /** Hears of what affects more than one call. */
+    public interface Observer {
+        /** Not called for the first epoch that the client sees. */
+        void onNewEpoch(long epoch);
+
+        default void onClientClosed() {}
+    }
+
+    private final Driver driver;
+    private final Timing timing;
+    private final boolean retryRefusals;
+    private final Catalog catalog = new Catalog();
+    private final Nodes nodes;
+    private final Locator locator;
+    private final Session session;
+    private final LocalCalls localCalls;
+    private final Watches watches;
+    private final Alarm ticker;
+    private final Alarm retryAlarm;
+    private final PriorityQueue<Call> backingOff = new PriorityQueue<>(Comparator.comparingLong(call -> call.retryAt));
+    private final List<Observer> observers = new ArrayList<>();
+
+    private long lastSequence;
+    /** No call's deadline is earlier, so calls need no timers of their own. */
+    private long earliestDeadline = Timing.NEVER;
+
+    private boolean idle = true;
+    private volatile boolean closed;
+    private volatile long epoch;
+
+    public ClientCore(Driver driver, Settings settings) {
+        this.driver = driver;
+        this.retryRefusals = settings.retryRefusals();
+        timing = new Timing(driver);
+        nodes = new Nodes(driver, timing, settings, new Replies());
+        locator = new Locator(nodes, driver.randomLong() | 1);
+        session = new Session(timing, locator, this::nextSequence, this::onRefused);
+        localCalls = new LocalCalls(timing, nodes, this::nextSequence, session::submit, this::onRefused);
+        watches = new Watches(timing, nodes, this::nextSequence);
+        ticker = new Alarm(driver, timing, this::tick);
+        retryAlarm = new Alarm(driver, timing, this::retryDue);
+        driver.execute(this::tick);
+    }
+
+    public Timing timing() {
+        return timing;
+    }
+
+    public Catalog catalog() {
+        return catalog;
+    }
+
+    public Watches watches() {
+        return watches;
+    }
+
+    public long epoch() {
+        return epoch;
+    }
+
+    public boolean isClosed() {
+        return closed;
+    }
+
+    public List<String> seats() {
+        return nodes.seats();
+    }
+
+    private long nextSequence() {
+        return ++lastSequence;
+    }
+
+    public void submit(Call call) {
+        if (closed) {
+            call.abandon(false, CLOSED);
+            return;
+        }
+        earliestDeadline = Math.min(earliestDeadline, call.terms.deadline());
+        wake();
+        if (call.command instanceof Command.Local) {
+            localCalls.submit(call);
+        } else {
+            session.submit(call);
+        }
+    }
+
+    public void watch(Subscription watch) {
+        watches.add(watch);
+        if (closed) {
+            close();
+        }
+        wake();
+    }
+
+    public void observe(Observer observer) {
+        if (closed) {
+            observer.onClientClosed();
+        } else {
+            observers.add(observer);
+        }
+    }
+
+    public void forget(Observer observer) {
+        observers.remove(observer);
+    }
+
+    private void wake() {
+        if (idle) {
+            idle = false;
+            ticker.ringBy(timing.now() + Timing.TICK_BUSY);
+        }
+    }
+
+    private void onRefused(Call call, Reply.Failed failed) {
+        ErrorCode code = failed.code();
+        boolean passing = code == ErrorCode.OVERLOADED || code == ErrorCode.UNAVAILABLE || code == ErrorCode.CONFLICT;
+        // A failed part has ended its transaction, which must start again from the top.
+        if (passing && retryRefusals && !closed && !(call.command instanceof Command.Part)) {
+            call.retryAt = timing.now() + timing.backoff(call.retries++);
+            if (call.retryAt < call.terms.deadline()) {
+                call.lastRefusal = failed;
+                backingOff.add(call);
+                retryAlarm.ringBy(call.retryAt);
+                return;
+            }
+        }
+        call.answer.failed(failed);
+    }
+
+    private void retryDue() {
+        long now = timing.now();
+        while (!backingOff.isEmpty() && backingOff.element().retryAt <= now) {
+            submit(backingOff.remove());
+        }
+        if (!backingOff.isEmpty()) {
+            retryAlarm.ringBy(backingOff.element().retryAt);
+        }
+    }
+
+    private void tick() {
+        if (closed) {
+            return;
+        }
+        long now = timing.now();
+        boolean busy = false;
+        for (Connection connection : nodes.connections()) {
+            busy |= tend(connection, now);
+        }
+        locator.tick(now);
+        busy |= watches.tick(now);
+        if (now >= earliestDeadline) {
+            expire(now);
+        }
+        refuseIfRejected();
+        session.confirm();
+        idle = !(busy || session.waiting() || localCalls.waiting() || locator.searching());
+        long period =
+                locator.searchingEagerly(now) ? Timing.TICK_SEARCHING : idle ? Timing.TICK_IDLE : Timing.TICK_BUSY;
+        ticker.ringBy(now + period);
+    }
+
+    /** Returns whether the connection needs another look soon. */
+    private boolean tend(Connection connection, long now) {
+        boolean isManager = connection == locator.manager();
+        boolean unused = !isManager && connection.localCalls == 0 && connection.watches == 0;
+        if (connection.silence(now) >= Timing.GIVE_UP) {
+            disconnect(connection, "it did not answer", null);
+        } else if (connection.welcomed() && !connection.founded() && connection.localCalls == 0) {
+            disconnect(connection, connection.node.problem, null);
+        } else if (unused && now - connection.lastUsed >= Timing.CLOSE_UNUSED) {
+            disconnect(connection, null, null);
+        } else {
+            if (connection.suspect(now)) {
+                localCalls.onSuspect(connection);
+                watches.onTrouble(connection, false);
+            }
+            connection.pingIfDue(now, connection.localCalls > 0 || (isManager && session.waiting()));
+            return !unused && connection.pingUnanswered();
+        }
+        return false;
+    }
+
+    private void expire(long now) {
+        earliestDeadline = Timing.NEVER;
+        Predicate<Call> late = call -> {
+            long deadline = call.terms.deadline();
+            if (deadline > now) {
+                earliestDeadline = Math.min(earliestDeadline, deadline);
+            }
+            return deadline <= now;
+        };
+        localCalls.abandon(late, "the node did not answer in time");
+        session.abandon(late, locator.trouble());
+    }
+
+    private void refuseIfRejected() {
+        Reply.Rejected rejection = locator.manager() == null ? nodes.finalRejection() : null;
+        if (rejection != null) {
+            session.refuseUnsent(rejection);
+        }
+    }
+
+    /** The problem is null when the connection was merely not needed. */
+    private void disconnect(Connection connection, @Nullable String problem, Reply.@Nullable Rejected rejection) {
+        connection.close();
+        nodes.onClosed(connection, problem, rejection);
+        if (problem != null) {
+            long now = timing.now();
+            locator.onClosed(connection, now);
+            localCalls.onClosed(connection, problem, rejection);
+            watches.onTrouble(connection, true);
+            ticker.ringBy(now + Timing.TICK_SEARCHING);
+        }
+    }
+
+    private void sawEpoch(long seen) {
+        long before = epoch;
+        if (seen > before) {
+            epoch = seen;
+            if (before != 0) {
+                List.copyOf(observers).forEach(observer -> observer.onNewEpoch(seen));
+            }
+        }
+    }
+
+    public void close() {
+        boolean first = !closed;
+        closed = true;
+        watches.endAll(CLOSED);
+        localCalls.abandon(call -> true, CLOSED);
+        Session.take(backingOff, call -> true).forEach(call -> call.abandon(false, CLOSED));
+        session.abandon(call -> true, CLOSED);
+        session.confirm();
+        for (Connection connection : nodes.connections()) {
+            disconnect(connection, null, null);
+        }
+        List.copyOf(observers).forEach(Observer::onClientClosed);
+        observers.clear();
+        if (first) {
+            driver.release();
+        }
+    }
+
+    private final class Replies implements Connection.Listener {
+        @Override
+        public void onReply(Connection connection, Reply reply) {
+            if (reply instanceof Reply.Done done) {
+                sawEpoch(done.epoch());
+                if (!localCalls.onDone(done) && !watches.onDone(done) && connection == locator.manager()) {
+                    session.onDone(done);
+                }
+            } else if (reply instanceof Reply.Failed failed) {
+                sawEpoch(failed.epoch());
+                if (!localCalls.onFailed(failed) && !watches.onFailed(failed) && connection == locator.manager()) {
+                    session.onFailed(failed);
+                }
+            } else if (reply instanceof Reply.Changes changes) {
+                watches.onChanges(changes);
+            } else if (reply instanceof Reply.WatchEnded ended) {
+                sawEpoch(ended.version().epoch());
+                watches.onEnded(ended);
+                wake();
+            } else if (reply instanceof Reply.SchemaChanged changed) {
+                catalog.learn(changed.schema());
+            } else {
+                onConnectionState(connection, reply, timing.now());
+            }
+        }
+
+        private void onConnectionState(Connection connection, Reply reply, long now) {
+            if (reply instanceof Reply.Pong pong) {
+                sawEpoch(connection.founded() ? pong.epoch() : 0);
+                if (connection == locator.manager()) {
+                    session.onPong(pong);
+                }
+            } else if (reply instanceof Reply.Welcome welcome) {
+                Reply.Rejected rejection = nodes.onWelcome(connection, welcome);
+                if (rejection != null) {
+                    disconnect(connection, rejection.message(), rejection);
+                } else {
+                    locator.onWelcome(connection, now);
+                }
+            } else if (reply instanceof Reply.Rejected rejection) {
+                disconnect(connection, rejection.message(), rejection);
+            } else if (reply instanceof Reply.Attached attached) {
+                sawEpoch(attached.session().epoch());
+                if (locator.onAttached(connection, attached, now)) {
+                    session.onAttached(connection, attached);
+                }
+            } else if (reply instanceof Reply.Detached detached && connection.founded()) {
+                sawEpoch(detached.epoch());
+                locator.onDetached(connection, detached, now);
+                ticker.ringBy(now + Timing.TICK_SEARCHING);
+            }
+        }
+
+        @Override
+        public void onBroken(Connection connection, String reason) {
+            disconnect(connection, reason, null);
+        }
+    }
+}

@@ -1,0 +1,153 @@
+package io.twinlog.client.core;
+
+import io.twinlog.client.port.Driver;
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Reply;
+import io.twinlog.protocol.Request;
+import io.twinlog.protocol.wire.Wire;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The addresses that the client knows, its connections to them, and the cluster that they must belong to. */
+final class Nodes {
+    private final Driver driver;
+    private final Timing timing;
+    private final String token;
+    private final Connection.Listener listener;
+    private final Map<String, Node> byAddress = new LinkedHashMap<>();
+    private final List<Node> preferredReaders = new ArrayList<>();
+    private volatile List<String> seats = List.of();
+    private long clusterId;
+
+    Nodes(Driver driver, Timing timing, Settings settings, Connection.Listener listener) {
+        this.driver = driver;
+        this.timing = timing;
+        this.token = settings.token();
+        this.listener = listener;
+        settings.addresses().forEach(address -> byAddress.putIfAbsent(address, new Node(address, true)));
+        List<Node> given = new ArrayList<>(byAddress.values());
+        Collections.rotate(given, Math.floorMod(driver.randomLong(), given.size()));
+        for (String address : settings.readFrom()) {
+            preferredReaders.add(byAddress.computeIfAbsent(address, unused -> new Node(address, true)));
+        }
+        preferredReaders.addAll(given);
+    }
+
+    Node at(String address) {
+        return byAddress.computeIfAbsent(address, unused -> new Node(address, false));
+    }
+
+    List<Node> all() {
+        return new ArrayList<>(byAddress.values());
+    }
+
+    List<Connection> connections() {
+        List<Connection> connections = new ArrayList<>();
+        for (Node node : byAddress.values()) {
+            if (node.connection != null) {
+                connections.add(node.connection);
+            }
+        }
+        return connections;
+    }
+
+    List<String> seats() {
+        return seats;
+    }
+
+    Connection connect(Node node) {
+        if (node.connection == null) {
+            Request.Hello hello = new Request.Hello(Wire.LOWEST_VERSION, Wire.HIGHEST_VERSION, clusterId, token);
+            node.connection = new Connection(node, driver, timing, hello, listener);
+        }
+        return node.connection;
+    }
+
+    /** Null if the last connection ended only a moment ago. */
+    @Nullable
+    Connection connectIfRested(Node node, long now) {
+        return node.connection != null || now >= node.reconnectAt ? connect(node) : null;
+    }
+
+    /** The best node for a read or a watch, or null if none looks well. */
+    @Nullable
+    Connection reader(long now) {
+        Connection preferred = firstWell(preferredReaders, now);
+        return preferred != null ? preferred : firstWell(byAddress.values(), now);
+    }
+
+    /** A node that has failed gets no reads until it has welcomed a new connection, which is started here. */
+    private @Nullable Connection firstWell(Iterable<Node> candidates, long now) {
+        for (Node node : candidates) {
+            Connection connection = now < node.avoidForReadsUntil ? null : connectIfRested(node, now);
+            if (connection != null && node.problem == null && !connection.suspect(now)) {
+                return connection;
+            }
+        }
+        return null;
+    }
+
+    /** Returns the reason if this client must not use the node. */
+    Reply.@Nullable Rejected onWelcome(Connection connection, Reply.Welcome welcome) {
+        if (welcome.version() < Wire.LOWEST_VERSION || welcome.version() > Wire.HIGHEST_VERSION) {
+            return new Reply.Rejected(ErrorCode.INCOMPATIBLE, "it speaks protocol version " + welcome.version());
+        }
+        boolean founded = welcome.clusterId() != 0;
+        if (founded && clusterId != 0 && welcome.clusterId() != clusterId) {
+            return new Reply.Rejected(ErrorCode.INCOMPATIBLE, "it belongs to another cluster");
+        }
+        connection.node.rejection = null;
+        connection.node.problem = founded ? null : "it has not yet founded or joined a cluster";
+        if (founded) {
+            clusterId = welcome.clusterId();
+        }
+        if (founded || clusterId == 0) {
+            seats = welcome.seatAddresses();
+            seats.forEach(this::at);
+        }
+        connection.welcome(founded);
+        return null;
+    }
+
+    void onClosed(Connection connection, @Nullable String problem, Reply.@Nullable Rejected rejection) {
+        Node node = connection.node;
+        node.connection = null;
+        if (problem != null) {
+            node.problem = problem;
+            node.rejection = rejection;
+            long now = timing.now();
+            // A connection that had worked is tried again at once: perhaps only it broke, and not the node.
+            node.reconnectAt = connection.founded() && rejection == null ? now : now + Timing.RECONNECT;
+            node.avoidForReadsUntil = now + Timing.AVOID_READER;
+            if (!node.given && !seats.contains(node.address)) {
+                byAddress.remove(node.address);
+            }
+        }
+    }
+
+    /** Set if no node is left to try and one of them turned this client away, so that waiting is of no use. */
+    Reply.@Nullable Rejected finalRejection() {
+        Reply.Rejected found = null;
+        for (Node node : byAddress.values()) {
+            if (node.problem == null) {
+                return null;
+            }
+            if (node.rejection != null && !node.rejection.code().retryable()) {
+                found = new Reply.Rejected(node.rejection.code(), node.address + ": " + node.rejection.message());
+            }
+        }
+        return found;
+    }
+
+    String problems() {
+        return byAddress.values().stream()
+                .filter(node -> node.problem != null)
+                .map(node -> "; " + node.address + ": " + node.problem)
+                .collect(Collectors.joining());
+    }
+}

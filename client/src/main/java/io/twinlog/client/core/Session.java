@@ -1,0 +1,191 @@
+package io.twinlog.client.core;
+
+import io.twinlog.protocol.Command;
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Reply;
+import io.twinlog.protocol.Request;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The calls for the lock manager: their order, their window, and running each at most once across failovers. */
+final class Session {
+    static final int WINDOW_CALLS = 16_384;
+    private static final int WINDOW_BYTES = 16 << 20;
+    private static final int CONFIRM_EVERY = 256;
+    private static final int CONFIRM_EXCEPTIONS = 4096;
+
+    private final Timing timing;
+    private final Locator locator;
+    private final LongSupplier sequences;
+    private final BiConsumer<Call, Reply.Failed> onRefused;
+    private final ArrayDeque<Call> unsent = new ArrayDeque<>();
+    /** By sequence number, lowest first. */
+    private final Map<Long, Call> inFlight = new LinkedHashMap<>();
+
+    private long bytesInFlight;
+    private Request.@Nullable FirstSent known;
+    private long highestSettled;
+    private int unconfirmed;
+    private int confirmAfter = CONFIRM_EVERY;
+
+    Session(Timing timing, Locator locator, LongSupplier sequences, BiConsumer<Call, Reply.Failed> onRefused) {
+        this.timing = timing;
+        this.locator = locator;
+        this.sequences = sequences;
+        this.onRefused = onRefused;
+    }
+
+    boolean waiting() {
+        return !inFlight.isEmpty() || !unsent.isEmpty();
+    }
+
+    void submit(Call call) {
+        if (isUrgent(call)) {
+            unsent.addFirst(call);
+        } else {
+            unsent.addLast(call);
+        }
+        sendWhatFits();
+    }
+
+    /** A backlog of the application's own calls must not cost it its lease. */
+    static boolean isUrgent(Call call) {
+        return call.command instanceof Command.RenewLease;
+    }
+
+    private void sendWhatFits() {
+        Connection manager = locator.manager();
+        while (manager != null && !unsent.isEmpty() && fits(unsent.getFirst())) {
+            Call call = unsent.removeFirst();
+            long now = timing.now();
+            if (now >= call.terms.deadline()) {
+                call.abandon(false, "its deadline passed before it could be sent");
+                continue;
+            }
+            long sequence = sequences.getAsLong();
+            call.sendOn(manager, sequence, now, Timing.NEVER);
+            call.firstSent = known;
+            inFlight.put(sequence, call);
+            bytesInFlight += call.bytes;
+        }
+    }
+
+    private boolean fits(Call call) {
+        return isUrgent(call)
+                ? inFlight.size() < 2 * WINDOW_CALLS
+                : inFlight.size() < WINDOW_CALLS && bytesInFlight < WINDOW_BYTES;
+    }
+
+    /** Asks again about each call that may have taken effect. The others simply start over. */
+    void onAttached(Connection manager, Reply.Attached attached) {
+        known = new Request.FirstSent(attached.session(), attached.diskPosition());
+        List<Call> harmless = takeInFlight(call -> !call.hasEffect);
+        long now = timing.now();
+        inFlight.forEach((sequence, call) -> call.sendOn(manager, sequence, now, Timing.NEVER));
+        for (int i = harmless.size() - 1; i >= 0; i--) {
+            Call call = harmless.get(i);
+            call.firstSent = null;
+            if (call.command instanceof Command.Part) {
+                call.fail(ErrorCode.CONFLICT, "the transaction's connection to the lock manager ended");
+            } else {
+                unsent.addFirst(call);
+            }
+        }
+        sendWhatFits();
+    }
+
+    void onPong(Reply.Pong pong) {
+        if (known != null && pong.diskPosition() > known.diskPosition()) {
+            known = new Request.FirstSent(known.session(), pong.diskPosition());
+        }
+    }
+
+    /** Only for the current attachment: an earlier one's refusal says nothing of the copy sent since. */
+    void onDone(Reply.Done done) {
+        Call call = settle(done.sequence());
+        if (call != null) {
+            call.answer.done(done);
+            afterAnswer();
+        }
+    }
+
+    void onFailed(Reply.Failed failed) {
+        Call call = settle(failed.sequence());
+        if (call != null) {
+            call.firstSent = null;
+            onRefused.accept(call, failed);
+            afterAnswer();
+        }
+    }
+
+    private @Nullable Call settle(long sequence) {
+        Call call = inFlight.remove(sequence);
+        if (call != null) {
+            bytesInFlight -= call.bytes;
+            highestSettled = Math.max(highestSettled, sequence);
+            unconfirmed++;
+        }
+        return call;
+    }
+
+    private void afterAnswer() {
+        if (unconfirmed >= confirmAfter) {
+            confirm();
+        }
+        sendWhatFits();
+    }
+
+    /** Lets the cluster forget the outcomes that have arrived. */
+    void confirm() {
+        Connection manager = locator.manager();
+        if (unconfirmed == 0 || manager == null) {
+            return;
+        }
+        long[] open = inFlight.keySet().stream()
+                .mapToLong(Long::longValue)
+                .takeWhile(sequence -> sequence < highestSettled)
+                .limit(CONFIRM_EXCEPTIONS)
+                .toArray();
+        long below = open.length == CONFIRM_EXCEPTIONS ? open[open.length - 1] + 1 : highestSettled + 1;
+        manager.send(new Request.Confirm(below, open));
+        unconfirmed = 0;
+        confirmAfter = Math.max(CONFIRM_EVERY, open.length);
+    }
+
+    /** Gives up on the calls that match. */
+    void abandon(Predicate<Call> which, String why) {
+        takeInFlight(which).forEach(call -> call.abandon(true, why));
+        take(unsent, which).forEach(call -> call.abandon(false, why));
+        sendWhatFits();
+    }
+
+    void refuseUnsent(Reply.Rejected rejection) {
+        take(unsent, call -> true).forEach(call -> call.fail(rejection.code(), rejection.message()));
+    }
+
+    private List<Call> takeInFlight(Predicate<Call> which) {
+        List<Call> taken = new ArrayList<>();
+        for (Long sequence : List.copyOf(inFlight.keySet())) {
+            Call call = inFlight.get(sequence);
+            if (call != null && which.test(call)) {
+                settle(sequence);
+                taken.add(call);
+            }
+        }
+        return taken;
+    }
+
+    static List<Call> take(Collection<Call> calls, Predicate<Call> which) {
+        List<Call> taken = new ArrayList<>();
+        calls.removeIf(call -> which.test(call) && taken.add(call));
+        return taken;
+    }
+}

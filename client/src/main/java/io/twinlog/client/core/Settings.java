@@ -1,0 +1,15 @@
+package io.twinlog.client.core;
+
+import java.util.List;
+
+/**
+ * What the core needs of a client's options.
+ *
+ * @param readFrom the nodes for reads and watches, best first; empty for one of the addresses at random
+ */
+public record Settings(List<String> addresses, List<String> readFrom, String token, boolean retryRefusals) {
+    @Override
+    public String toString() {
+        return "Settings" + addresses;
+    }
+}

@@ -1,0 +1,57 @@
+package io.twinlog.client.core;
+
+import io.twinlog.protocol.Reply;
+import io.twinlog.protocol.Value;
+import io.twinlog.protocol.Version;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One watch, and how far it has got. It lives on across the nodes that serve it in turn. */
+public final class Subscription {
+    /** Called on the event thread, in order. It must not throw. */
+    public interface Listener {
+        void onStarted(Version after);
+
+        /** Returns false to stop the flow until {@link Watches#resume}. */
+        boolean onChanges(Reply.Changes changes);
+
+        /** The stream goes on after this version. */
+        void onReset(Version start);
+
+        /** Changes up to this version were missed, and the stream goes on after it. */
+        void onGap(Version resumesAfter);
+
+        /** Nothing follows. */
+        void onEnded(Reply.Failed why);
+    }
+
+    final String table;
+    final List<Value> prefix;
+    /** The deadline is for the first start only. */
+    final Call.Terms terms;
+
+    final Listener listener;
+
+    @Nullable
+    Version after;
+
+    @Nullable
+    Connection connection;
+
+    long sequence;
+    int tableId;
+    int gapsInARow;
+    boolean started;
+    boolean paused;
+    long retryAt;
+    String trouble = "no node has answered";
+
+    public Subscription(
+            String table, List<Value> prefix, @Nullable Version after, Call.Terms terms, Listener listener) {
+        this.table = table;
+        this.prefix = prefix;
+        this.after = after;
+        this.terms = terms;
+        this.listener = listener;
+    }
+}

@@ -1,0 +1,53 @@
+package io.twinlog.client.core;
+
+import io.twinlog.client.port.Driver;
+
+/** The client's clock, which starts at zero, and every interval that it goes by, in nanoseconds. */
+public final class Timing {
+    public static final long MS = 1_000_000;
+    static final long NEVER = Long.MAX_VALUE;
+
+    static final long TICK_SEARCHING = 10 * MS;
+    static final long TICK_BUSY = 25 * MS;
+    static final long TICK_IDLE = 250 * MS;
+
+    static final long PING_WHEN_WAITING = 50 * MS;
+    static final long PING_WHEN_WATCHING = 250 * MS;
+    static final long PING_ALWAYS = 1000 * MS;
+    /** A ping unanswered this long makes the client look elsewhere, which harms nothing if the node was only slow. */
+    static final long SUSPECT = 100 * MS;
+    /** TCP backs off for a long time after a cut, so a new connection recovers sooner than an old one. */
+    static final long GIVE_UP = 3000 * MS;
+
+    static final long RECONNECT = 100 * MS;
+    static final long WIDEN_SEARCH = 50 * MS;
+    static final long LEAST_ATTACH_GAP = 5 * MS;
+    /** After this long without a lock manager, the search slows down. */
+    static final long EAGER_SEARCH = 3000 * MS;
+
+    static final long CLOSE_UNUSED = 10_000 * MS;
+    static final long AVOID_READER = 500 * MS;
+    /** How long a node may hold a read before the lock manager gets it. */
+    static final long READ_PATIENCE = 500 * MS;
+
+    private static final long FIRST_BACKOFF = 2 * MS;
+    private static final int BACKOFF_DOUBLINGS = 7;
+
+    private final Driver driver;
+    private final long origin;
+
+    Timing(Driver driver) {
+        this.driver = driver;
+        this.origin = driver.nanoTime();
+    }
+
+    public long now() {
+        return driver.nanoTime() - origin;
+    }
+
+    /** A random wait that doubles with each retry, up to about a quarter of a second. */
+    public long backoff(int retries) {
+        long half = (FIRST_BACKOFF << Math.min(retries, BACKOFF_DOUBLINGS)) / 2;
+        return half + Math.floorMod(driver.randomLong(), half);
+    }
+}

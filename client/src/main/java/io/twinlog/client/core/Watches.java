@@ -1,0 +1,203 @@
+package io.twinlog.client.core;
+
+import io.twinlog.protocol.Command;
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Reply;
+import io.twinlog.protocol.Request;
+import io.twinlog.protocol.Version;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongSupplier;
+
+/** Keeps each watch flowing from some node, with no change skipped in silence and none repeated. */
+public final class Watches {
+    private static final int START_TIMEOUT_MS = 1000;
+    private static final int MOST_GAPS_DOUBTED = 4;
+
+    private final Timing timing;
+    private final Nodes nodes;
+    private final LongSupplier sequences;
+    private final List<Subscription> all = new ArrayList<>();
+    private final Map<Long, Subscription> bySequence = new HashMap<>();
+
+    Watches(Timing timing, Nodes nodes, LongSupplier sequences) {
+        this.timing = timing;
+        this.nodes = nodes;
+        this.sequences = sequences;
+    }
+
+    void add(Subscription watch) {
+        all.add(watch);
+        start(watch, timing.now());
+    }
+
+    public void cancel(Subscription watch) {
+        all.remove(watch);
+        stop(watch);
+    }
+
+    /** A paused watch holds nothing on any node. It goes on from its last version, or reports a gap. */
+    public void resume(Subscription watch) {
+        if (watch.paused && all.contains(watch)) {
+            watch.paused = false;
+            start(watch, timing.now());
+        }
+    }
+
+    /** Returns whether any watch is without a node. */
+    boolean tick(long now) {
+        boolean homeless = false;
+        for (Subscription watch : List.copyOf(all)) {
+            Reply.Rejected rejection = watch.connection == null ? nodes.finalRejection() : null;
+            if (rejection != null) {
+                end(watch, rejection.code(), rejection.message());
+            } else if (!watch.started && now >= watch.terms.deadline()) {
+                end(
+                        watch,
+                        ErrorCode.UNAVAILABLE,
+                        "the watch did not start in time: " + watch.trouble + nodes.problems());
+            } else if (watch.connection == null && !watch.paused && now >= watch.retryAt) {
+                start(watch, now);
+            }
+            homeless |= !watch.started || (watch.connection == null && !watch.paused);
+        }
+        return homeless;
+    }
+
+    private void start(Subscription watch, long now) {
+        String chosen = watch.terms.node();
+        Connection connection = chosen != null ? nodes.connectIfRested(nodes.at(chosen), now) : nodes.reader(now);
+        if (connection != null) {
+            watch.connection = connection;
+            watch.sequence = sequences.getAsLong();
+            bySequence.put(watch.sequence, watch);
+            connection.watches++;
+            Command command = new Command.Watch(watch.table, watch.prefix, watch.after);
+            long epoch = watch.started ? 0 : watch.terms.epoch();
+            connection.send(new Request.Call(watch.sequence, START_TIMEOUT_MS, epoch, null, command));
+        }
+    }
+
+    private void stop(Subscription watch) {
+        Connection connection = watch.connection;
+        if (connection != null) {
+            connection.send(new Request.Unwatch(watch.sequence));
+            connection.watches--;
+            connection.lastUsed = timing.now();
+            bySequence.remove(watch.sequence);
+            watch.connection = null;
+        }
+    }
+
+    private void end(Subscription watch, ErrorCode code, String message) {
+        cancel(watch);
+        watch.listener.onEnded(new Reply.Failed(0, 0, code, message));
+    }
+
+    private void leaveNode(Subscription watch, String trouble) {
+        long now = timing.now();
+        if (watch.connection != null) {
+            watch.connection.node.avoidForReadsUntil = now + Timing.AVOID_READER;
+        }
+        stop(watch);
+        watch.trouble = trouble;
+        if (watch.terms.node() == null) {
+            start(watch, now);
+        } else {
+            watch.retryAt = now + Timing.RECONNECT;
+        }
+    }
+
+    void onTrouble(Connection connection, boolean closed) {
+        for (Subscription watch : List.copyOf(all)) {
+            if (watch.connection == connection && (closed || watch.terms.node() == null)) {
+                leaveNode(watch, connection.node.address + " is not answering");
+            }
+        }
+    }
+
+    boolean onDone(Reply.Done done) {
+        Subscription watch = bySequence.isEmpty() ? null : bySequence.get(done.sequence());
+        if (watch != null && !watch.started) {
+            watch.started = true;
+            if (watch.after == null) {
+                watch.after = new Version(done.epoch(), done.position());
+            }
+            watch.listener.onStarted(watch.after);
+        }
+        return watch != null;
+    }
+
+    boolean onFailed(Reply.Failed failed) {
+        Subscription watch = bySequence.get(failed.sequence());
+        if (watch != null && failed.code().retryable()) {
+            leaveNode(watch, failed.message());
+        } else if (watch != null) {
+            cancel(watch);
+            watch.listener.onEnded(failed);
+        }
+        return watch != null;
+    }
+
+    void onChanges(Reply.Changes changes) {
+        Subscription watch = bySequence.get(changes.sequence());
+        if (watch == null || (watch.after != null && changes.through().compareTo(watch.after) <= 0)) {
+            return;
+        }
+        if (watch.tableId != 0 && watch.tableId != changes.tableId()) {
+            endAsDropped(watch);
+            return;
+        }
+        watch.tableId = changes.tableId();
+        watch.gapsInARow = 0;
+        watch.after = changes.through();
+        if (!watch.listener.onChanges(changes)) {
+            watch.paused = true;
+            stop(watch);
+        }
+    }
+
+    void onEnded(Reply.WatchEnded ended) {
+        Subscription watch = bySequence.get(ended.sequence());
+        if (watch == null) {
+            return;
+        }
+        Version at = ended.version();
+        boolean nodeIsBehind = watch.after != null && at.compareTo(watch.after) < 0;
+        if (ended.why() == Reply.WatchEnd.UNAVAILABLE || nodeIsBehind) {
+            leaveNode(watch, "the node no longer follows the log");
+        } else if (ended.why() == Reply.WatchEnd.TABLE_DROPPED) {
+            endAsDropped(watch);
+        } else if (ended.why() == Reply.WatchEnd.GAP && worthAskingAnother(watch)) {
+            watch.gapsInARow++;
+            leaveNode(watch, "the node lacks the changes that come next");
+        } else {
+            stop(watch);
+            watch.gapsInARow = 0;
+            if (ended.why() == Reply.WatchEnd.RESET) {
+                watch.after = new Version(at.epoch(), 0);
+                watch.listener.onReset(watch.after);
+            } else {
+                watch.after = at;
+                watch.listener.onGap(at);
+            }
+            start(watch, timing.now());
+        }
+    }
+
+    /** A node that has just restarted lacks history that the others may still have. */
+    private boolean worthAskingAnother(Subscription watch) {
+        return watch.terms.node() == null
+                && watch.gapsInARow < Math.min(MOST_GAPS_DOUBTED, nodes.all().size() - 1);
+    }
+
+    private void endAsDropped(Subscription watch) {
+        end(watch, ErrorCode.NO_SUCH_TABLE, "the table " + watch.table + " was dropped");
+    }
+
+    void endAll(String why) {
+        List.copyOf(all).forEach(watch -> end(watch, ErrorCode.UNAVAILABLE, why));
+    }
+}

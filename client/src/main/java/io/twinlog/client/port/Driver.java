@@ -1,0 +1,31 @@
+package io.twinlog.client.port;
+
+/** One client's clock, network and event thread. Tasks and link events run on that thread, one at a time. */
+public interface Driver {
+    /** Monotonic. Any thread may call it. */
+    long nanoTime();
+
+    /** Microseconds since 1970, used only to tell the older of two transactions. Any thread may call it. */
+    long wallMicros();
+
+    /** Any thread may call it. */
+    long randomLong();
+
+    /** Runs the task on the event thread, in order, and never before returning. Any thread may call it. */
+    void execute(Runnable task);
+
+    /** Runs the task on the event thread after the delay. Only the event thread may call it. */
+    void schedule(long delayNanos, Runnable task);
+
+    /** Runs an application's listener where it may block, and never before returning. Any thread may call it. */
+    void offload(Runnable task);
+
+    /** Starts to connect, and tells the listener nothing before returning. Only the event thread may call it. */
+    Link connect(String address, Link.Listener listener);
+
+    /** Whether the calling thread may wait for an answer. An event thread may not. */
+    boolean mayBlock();
+
+    /** The client has closed its links. Tasks that come later must still run. */
+    void release();
+}

@@ -1,0 +1,23 @@
+package io.twinlog.client.socket;
+
+import io.twinlog.protocol.Failure;
+import java.net.InetSocketAddress;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Reads {@code HOST:PORT}. */
+public final class Addresses {
+    private static final Pattern FORM = Pattern.compile("(?:\\[([^\\]]+)]|([^\\s:,/]+)):([0-9]{1,5})");
+
+    private Addresses() {}
+
+    /** Looks nothing up. Throws an {@link IllegalArgumentException} if the text has another form. */
+    public static InetSocketAddress parse(String address) {
+        Matcher parts = FORM.matcher(address);
+        if (!parts.matches()) {
+            throw new IllegalArgumentException(Failure.quote(address) + " is not of the form HOST:PORT");
+        }
+        String host = parts.group(1) != null ? parts.group(1) : parts.group(2);
+        return InetSocketAddress.createUnresolved(host, Integer.parseInt(parts.group(3)));
+    }
+}

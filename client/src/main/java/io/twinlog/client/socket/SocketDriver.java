@@ -1,0 +1,106 @@
+package io.twinlog.client.socket;
+
+import io.twinlog.client.port.Driver;
+import io.twinlog.client.port.Link;
+import java.security.SecureRandom;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
+
+/** The real clock and network. Each client has an event thread to itself until there are more clients than cores. */
+public final class SocketDriver implements Driver {
+    private static final int MOST_LOOPS = Math.min(16, Runtime.getRuntime().availableProcessors());
+    private static final List<SharedLoop> LOOPS = new ArrayList<>();
+    private static final ExecutorService HELPERS = Executors.newCachedThreadPool(task -> {
+        Thread thread = new Thread(task, "twinlog-listener");
+        thread.setDaemon(true);
+        return thread;
+    });
+
+    private static final class SharedLoop {
+        final EventLoop loop = new EventLoop(LOOPS.size());
+        int clients;
+    }
+
+    private final SharedLoop shared = leastBusyLoop();
+    private final EventLoop loop = shared.loop;
+    private final @Nullable SSLContext tls;
+    /** A client's id comes from here, and two clients with one id would get each other's answers. */
+    private final Random random = new SecureRandom();
+
+    public SocketDriver(@Nullable SSLContext tls) {
+        this.tls = tls;
+    }
+
+    private static SharedLoop leastBusyLoop() {
+        synchronized (LOOPS) {
+            SharedLoop least = LOOPS.stream()
+                    .min(Comparator.comparingInt(each -> each.clients))
+                    .orElse(null);
+            if (least == null || (least.clients > 0 && LOOPS.size() < MOST_LOOPS)) {
+                least = new SharedLoop();
+                least.loop.start();
+                LOOPS.add(least);
+            }
+            least.clients++;
+            return least;
+        }
+    }
+
+    @Override
+    public long nanoTime() {
+        return System.nanoTime();
+    }
+
+    @Override
+    public long wallMicros() {
+        Instant now = Instant.now();
+        return now.getEpochSecond() * 1_000_000 + now.getNano() / 1000;
+    }
+
+    @Override
+    public long randomLong() {
+        return random.nextLong();
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        loop.execute(task);
+    }
+
+    @Override
+    public void schedule(long delayNanos, Runnable task) {
+        loop.schedule(delayNanos, task);
+    }
+
+    @Override
+    public void offload(Runnable task) {
+        HELPERS.execute(task);
+    }
+
+    @Override
+    public Link connect(String address, Link.Listener listener) {
+        SocketLink link = new SocketLink(loop, tls, listener);
+        // Looking up a name can block.
+        offload(() -> link.resolve(address));
+        return link;
+    }
+
+    @Override
+    public boolean mayBlock() {
+        return !(Thread.currentThread() instanceof EventLoop);
+    }
+
+    @Override
+    public void release() {
+        synchronized (LOOPS) {
+            shared.clients--;
+        }
+    }
+}

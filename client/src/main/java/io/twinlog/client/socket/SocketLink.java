@@ -1,0 +1,227 @@
+package io.twinlog.client.socket;
+
+import io.twinlog.client.port.Link;
+import io.twinlog.protocol.ByteSink;
+import io.twinlog.protocol.ByteSource;
+import io.twinlog.protocol.MalformedException;
+import io.twinlog.protocol.Request;
+import io.twinlog.protocol.wire.FrameWriter;
+import io.twinlog.protocol.wire.ReplyCodec;
+import io.twinlog.protocol.wire.Wire;
+import java.io.EOFException;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.StandardSocketOptions;
+import java.net.UnknownHostException;
+import java.nio.ByteBuffer;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.SocketChannel;
+import java.util.Objects;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
+
+/** A TCP connection that writes all the requests of one pass of its loop at once. */
+final class SocketLink implements Link {
+    /** Past this, the node has stopped reading and a new connection does better than a longer queue. */
+    private static final int MOST_QUEUED_BYTES = 256 << 20;
+
+    private final EventLoop loop;
+    private final @Nullable SSLContext tls;
+    private final Listener listener;
+    private FrameWriter filling = new FrameWriter().addMagic();
+    private FrameWriter draining = new FrameWriter();
+    /** What is left of the draining writer's bytes. */
+    private ByteBuffer unwritten = ByteBuffer.allocate(0);
+    /** The start of a frame whose end has not arrived. */
+    private @Nullable ByteSink partial;
+
+    private @Nullable InetSocketAddress peer;
+    private @Nullable SocketChannel channel;
+    private @Nullable SelectionKey key;
+    private @Nullable Stream stream;
+    private boolean flushPending;
+    private boolean closed;
+
+    SocketLink(EventLoop loop, @Nullable SSLContext tls, Listener listener) {
+        this.loop = loop;
+        this.tls = tls;
+        this.listener = listener;
+    }
+
+    /** The one method that runs off the loop. */
+    void resolve(String address) {
+        try {
+            InetSocketAddress named = Addresses.parse(address);
+            InetSocketAddress resolved =
+                    new InetSocketAddress(InetAddress.getByName(named.getHostString()), named.getPort());
+            loop.execute(() -> open(resolved));
+        } catch (UnknownHostException | IllegalArgumentException e) {
+            loop.execute(() -> fail(e));
+        }
+    }
+
+    private void open(InetSocketAddress address) {
+        if (closed) {
+            return;
+        }
+        try {
+            peer = address;
+            channel = SocketChannel.open();
+            channel.configureBlocking(false);
+            channel.setOption(StandardSocketOptions.TCP_NODELAY, true);
+            key = channel.register(loop.selector, SelectionKey.OP_CONNECT, this);
+            channel.connect(address);
+            finishConnect(channel);
+        } catch (IOException e) {
+            fail(e);
+        }
+    }
+
+    private void finishConnect(SocketChannel socket) throws IOException {
+        if (socket.finishConnect()) {
+            stream = tls == null ? new Stream.Plain(socket) : new TlsStream(socket, tls, Objects.requireNonNull(peer));
+            flush();
+        }
+    }
+
+    void onReady(SelectionKey ready) {
+        if (closed) {
+            return;
+        }
+        try {
+            if (stream == null) {
+                finishConnect((SocketChannel) ready.channel());
+                return;
+            }
+            boolean writable = ready.isWritable();
+            if (ready.isReadable()) {
+                read(stream);
+            }
+            if (writable && !closed) {
+                listener.onProgress();
+            }
+            // A read may have finished the handshake that held the writes back.
+            if (writable || tls != null) {
+                flushSoon();
+            }
+        } catch (IOException | RuntimeException e) {
+            fail(e);
+        }
+    }
+
+    private void read(Stream from) throws IOException {
+        do {
+            ByteBuffer buffer = loop.readBuffer.clear();
+            int count = from.read(buffer);
+            if (count < 0) {
+                throw new EOFException("the node closed the connection");
+            }
+            receive(buffer.array(), count);
+        } while (!closed && from.hasBufferedInput());
+    }
+
+    private void receive(byte[] bytes, int count) {
+        ByteSource input = partial == null
+                ? new ByteSource(bytes, 0, count)
+                : new ByteSource(partial.writeRaw(bytes, 0, count).array(), 0, partial.size());
+        int end = input.remaining();
+        int delivered = deliverFrames(input);
+        if (delivered == end) {
+            partial = null;
+        } else if (delivered > 0 || partial == null) {
+            partial = new ByteSink().writeRaw(input.array(), delivered, end - delivered);
+        } else if (!closed) {
+            listener.onProgress();
+        }
+    }
+
+    /** Returns where the first incomplete frame starts. */
+    private int deliverFrames(ByteSource input) {
+        while (input.remaining() >= Wire.LENGTH_BYTES) {
+            int start = input.position();
+            int length = Wire.checkFrameLength(input.readInt(), Wire.REPLY_FRAME_BYTES);
+            if (length > input.remaining()) {
+                return start;
+            }
+            for (ByteSource frame = input.readSlice(length); frame.hasRemaining() && !closed; ) {
+                listener.onReply(ReplyCodec.read(frame));
+            }
+        }
+        return input.position();
+    }
+
+    @Override
+    public void send(Request request) {
+        if (!closed) {
+            filling.add(request);
+            flushSoon();
+        }
+    }
+
+    private void flushSoon() {
+        if (!flushPending) {
+            flushPending = true;
+            loop.flushAfterThisPass(this);
+        }
+    }
+
+    void flush() {
+        flushPending = false;
+        if (closed || stream == null || key == null) {
+            return;
+        }
+        try {
+            boolean socketFull = write(stream);
+            key.interestOps(socketFull ? SelectionKey.OP_READ | SelectionKey.OP_WRITE : SelectionKey.OP_READ);
+            if (filling.size() > MOST_QUEUED_BYTES) {
+                throw new IOException("the node has stopped reading");
+            }
+        } catch (IOException e) {
+            fail(e);
+        }
+    }
+
+    private boolean write(Stream to) throws IOException {
+        boolean socketFull = to.write(unwritten);
+        if (!unwritten.hasRemaining() && filling.size() > 0) {
+            FrameWriter filled = filling;
+            filling = draining;
+            filling.clear();
+            draining = filled;
+            ByteSink bytes = filled.finish();
+            unwritten = ByteBuffer.wrap(bytes.array(), 0, bytes.size());
+            socketFull = to.write(unwritten);
+        }
+        return socketFull;
+    }
+
+    private void fail(Exception cause) {
+        if (!closed) {
+            closeSocket(false);
+            String message = Objects.requireNonNullElse(cause.getMessage(), cause.toString());
+            listener.onClosed(
+                    cause instanceof MalformedException
+                            ? "its reply is not in Twinlog's protocol; check the port and TLS (" + message + ")"
+                            : message);
+        }
+    }
+
+    @Override
+    public void close() {
+        if (!closed) {
+            closeSocket(true);
+        }
+    }
+
+    private void closeSocket(boolean flushFirst) {
+        closed = true;
+        try (SocketChannel socket = channel) {
+            if (flushFirst && socket != null && stream != null) {
+                write(stream);
+            }
+        } catch (IOException expected) {
+            // Nothing that is still queued is relied on: a call with no answer is asked about again.
+        }
+    }
+}

@@ -1,0 +1,103 @@
+package io.twinlog.client.socket;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.channels.SocketChannel;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLEngineResult;
+import javax.net.ssl.SSLEngineResult.HandshakeStatus;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLParameters;
+
+/** TLS over a socket that never blocks. The handshake advances through reads and the writes that follow them. */
+final class TlsStream implements Stream {
+    private static final int RECORDS_PER_BUFFER = 4;
+
+    private final SocketChannel channel;
+    private final SSLEngine engine;
+    private final int recordBytes;
+    /** Both are kept ready for filling. */
+    private final ByteBuffer received;
+
+    private final ByteBuffer unsent;
+    private boolean bufferedInput;
+
+    TlsStream(SocketChannel channel, SSLContext context, InetSocketAddress peer) throws SSLException {
+        this.channel = channel;
+        engine = context.createSSLEngine(peer.getHostString(), peer.getPort());
+        engine.setUseClientMode(true);
+        SSLParameters parameters = engine.getSSLParameters();
+        // Without this, any certificate from the same authority would pass for this node's.
+        parameters.setEndpointIdentificationAlgorithm("HTTPS");
+        engine.setSSLParameters(parameters);
+        recordBytes = engine.getSession().getPacketBufferSize();
+        received = ByteBuffer.allocate(RECORDS_PER_BUFFER * recordBytes);
+        unsent = ByteBuffer.allocate(RECORDS_PER_BUFFER * recordBytes);
+        engine.beginHandshake();
+    }
+
+    @Override
+    public int read(ByteBuffer into) throws IOException {
+        boolean ended = channel.read(received) < 0;
+        int start = into.position();
+        received.flip();
+        SSLEngineResult result;
+        boolean moved;
+        do {
+            result = engine.unwrap(received, into);
+            moved = runTasks() || result.bytesConsumed() > 0;
+            if (engine.getHandshakeStatus() == HandshakeStatus.NEED_WRAP) {
+                moved |= !write(ByteBuffer.allocate(0));
+            }
+        } while (moved && result.getStatus() == SSLEngineResult.Status.OK);
+        received.compact();
+        bufferedInput = result.getStatus() == SSLEngineResult.Status.BUFFER_OVERFLOW;
+        int count = into.position() - start;
+        return count == 0 && (ended || engine.isInboundDone()) ? -1 : count;
+    }
+
+    @Override
+    public boolean write(ByteBuffer from) throws IOException {
+        boolean more = true;
+        while (more || unsent.position() > 0) {
+            while (more && unsent.remaining() >= recordBytes) {
+                more = wrap(from);
+            }
+            channel.write(unsent.flip());
+            boolean full = unsent.hasRemaining();
+            unsent.compact();
+            if (full) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns whether another call may produce more. */
+    private boolean wrap(ByteBuffer from) throws SSLException {
+        if (!from.hasRemaining() && engine.getHandshakeStatus() != HandshakeStatus.NEED_WRAP) {
+            return false;
+        }
+        SSLEngineResult result = engine.wrap(from, unsent);
+        if (result.getStatus() == SSLEngineResult.Status.CLOSED) {
+            throw new SSLException("the TLS session has ended");
+        }
+        return runTasks() || result.bytesProduced() > 0;
+    }
+
+    private boolean runTasks() {
+        boolean ran = false;
+        for (Runnable task = engine.getDelegatedTask(); task != null; task = engine.getDelegatedTask()) {
+            task.run();
+            ran = true;
+        }
+        return ran;
+    }
+
+    @Override
+    public boolean hasBufferedInput() {
+        return bufferedInput;
+    }
+}
