@@ -66,8 +66,10 @@ public final class TableBenchmark implements Callable<Integer> {
         long rows = wave.clients.rowCount() + wave.connections.rowCount() + wave.subscriptions.rowCount();
         long payload = copy(wave.clients) + copy(wave.connections) + copy(wave.subscriptions);
         long used = store.usedBytes() - cacheBytes;
-        report("footprint", "%,d rows in %.0f MB, %.1f B a row beyond key and value"
-                .formatted(rows, used / MB, (double) (used - payload) / rows));
+        report(
+                "footprint",
+                "%,d rows in %.0f MB, %.1f B a row beyond key and value"
+                        .formatted(rows, used / MB, (double) (used - payload) / rows));
         report("get", rate(() -> wave.readBatch(false)));
         report("get, prefetched", rate(() -> wave.readBatch(true)));
         report("wave", rate(() -> wave.runBatch(false)));
@@ -103,8 +105,10 @@ public final class TableBenchmark implements Callable<Integer> {
                 worstRatio = Math.max(worstRatio, (double) store.reservedBytes() / store.usedBytes());
             }
         }
-        report("drift", "%.2f million writes/s, reserved at worst %.2f times used"
-                .formatted(writes * 1e3 / (System.nanoTime() - start), worstRatio));
+        report(
+                "drift",
+                "%.2f million writes/s, reserved at worst %.2f times used"
+                        .formatted(writes * 1e3 / (System.nanoTime() - start), worstRatio));
         report("maintain in drift", steps.summary());
     }
 

@@ -133,7 +133,7 @@ final class ServerOptions {
                 listen == null ? resolve("--seats", cluster.self().address()) : resolve("--listen", listen);
         InetSocketAddress httpAddress = resolve("--http", http);
         require(!seatAddress.equals(httpAddress), "--http needs a port of its own");
-        Tls tls = tls();
+        Tls tls = tls(Address.parse(cluster.self().address()).host());
         checkExposure(List.of(seatAddress, httpAddress), tls != null && rootHash != null);
         return new ServerSettings(
                 cluster,
@@ -167,9 +167,11 @@ final class ServerOptions {
                         Duration.ofMillis(lostAfterRefusingMs), Duration.ofMillis(lostAfterSilenceMs)));
     }
 
-    private @Nullable Tls tls() throws IOException {
+    private @Nullable Tls tls(String host) throws IOException {
         if (certificate != null && key != null && authority != null) {
-            return new Tls(certificate, key, authority);
+            Tls tls = new Tls(certificate, key, authority);
+            tls.checkFor(host);
+            return tls;
         }
         require(
                 certificate == null && key == null && authority == null,

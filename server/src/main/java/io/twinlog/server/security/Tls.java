@@ -1,6 +1,9 @@
 package io.twinlog.server.security;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -48,6 +51,30 @@ public final class Tls {
         return builder.protocols(PROTOCOL).ciphers(CIPHERS).build();
     }
 
+    /** Shakes hands with itself, so that a wrong key, authority, host name or date stops the start and is named. */
+    public void checkFor(String host) throws IOException {
+        SslHandler caller = dial(ByteBufAllocator.DEFAULT, host, 0);
+        EmbeddedChannel server = new EmbeddedChannel(accept(ByteBufAllocator.DEFAULT));
+        EmbeddedChannel client = new EmbeddedChannel(caller);
+        try {
+            while (carry(client, server) || carry(server, client)) {}
+        } catch (DecoderException e) {
+            throw new IOException(
+                    "other nodes would not accept --tls-cert and --tls-key for " + host + ": " + e.getMessage(), e);
+        }
+        if (!isNode(caller.engine().getSession())) {
+            throw new IOException("--tls-cert is no node's certificate: its subject lacks OU=" + NODE_UNIT);
+        }
+    }
+
+    private static boolean carry(EmbeddedChannel from, EmbeddedChannel to) {
+        ByteBuf bytes = from.readOutbound();
+        if (bytes != null) {
+            to.writeInbound(bytes);
+        }
+        return bytes != null;
+    }
+
     public Path authority() {
         return authority;
     }
@@ -73,7 +100,7 @@ public final class Tls {
         }
     }
 
-    static boolean isNode(Certificate certificate) {
+    private static boolean isNode(Certificate certificate) {
         try {
             return certificate instanceof X509Certificate x509
                     && new LdapName(x509.getSubjectX500Principal().getName())

@@ -24,15 +24,15 @@ record CheckpointPart(int number, int count, String file, byte[] content) {
         ByteSource whole = new ByteSource(bytes);
         ByteSource in = whole.readSlice(bytes.length - Integer.BYTES);
         if (checksum(bytes, in.remaining()) != whole.readInt()) {
-            throw new MalformedException("a part of the checkpoint fails its checksum");
+            throw new MalformedException("it fails its checksum");
         }
         int format = in.readByte();
         if (format != FORMAT) {
-            throw new MalformedException("the checkpoint has format " + format + "; this version reads " + FORMAT);
+            throw new MalformedException("it has format " + format + "; this version reads " + FORMAT);
         }
         CheckpointPart part = new CheckpointPart(in.readVarInt(), in.readVarInt(), in.readString(), in.readBytes());
         if (!FILE_NAME.matcher(part.file).matches()) {
-            throw new MalformedException("a part of the checkpoint names no plain file");
+            throw new MalformedException("it names no plain file");
         }
         return part;
     }

@@ -18,6 +18,7 @@ public final class DataFolder implements AutoCloseable {
     private static final String FORMAT_PREFIX = "twinlog-format-";
     private static final String FORMAT_FILE = FORMAT_PREFIX + 1;
     private static final String SEAT_FILE = "seat";
+    private static final String RESTORING_FILE = "restoring";
 
     private final Path path;
     private final FileChannel lock;
@@ -74,6 +75,9 @@ public final class DataFolder implements AutoCloseable {
 
     /** Ties a new folder to a seat, given as {@code name=host:port}, and refuses one that is tied to another. */
     public void claimFor(String seat) throws IOException {
+        if (restoring()) {
+            throw new IOException("a restore into " + path + " did not finish: run it again");
+        }
         Path file = path.resolve(SEAT_FILE);
         if (!Files.exists(file)) {
             Path draft = Files.writeString(path.resolve(SEAT_FILE + ".new"), seat + "\n");
@@ -87,9 +91,24 @@ public final class DataFolder implements AutoCloseable {
         }
     }
 
-    /** Frees the folder for any seat of a new cluster. */
-    void dropClaim() throws IOException {
+    boolean hasStore(StoreKind kind) {
+        return Files.exists(path.resolve(kind.label()));
+    }
+
+    boolean restoring() {
+        return Files.exists(path.resolve(RESTORING_FILE));
+    }
+
+    /** No node starts on the folder until {@link #endRestore}. */
+    void beginRestore() throws IOException {
+        Files.write(path.resolve(RESTORING_FILE), new byte[0]);
+        Folders.sync(path);
+    }
+
+    /** Leaves the folder free for any seat of the new cluster. */
+    void endRestore() throws IOException {
         Files.deleteIfExists(path.resolve(SEAT_FILE));
+        Files.deleteIfExists(path.resolve(RESTORING_FILE));
         Folders.sync(path);
     }
 

@@ -158,6 +158,16 @@ public final class RocksStore implements Store, AutoCloseable {
         }));
     }
 
+    /** Reads every block, so that damage is reported now and not by the restore that needs the data. */
+    public void verify(Runnable done) {
+        completions.submit(
+                readers,
+                () -> slot.use(database -> {
+                    database.verify();
+                    return done;
+                }));
+    }
+
     private final class FrozenFiles implements Checkpoint {
         private final Path files;
         private final CheckpointReader reader;

@@ -1,0 +1,175 @@
+package io.twinlog.server.security;
+
+import io.netty.util.NetUtil;
+import java.io.IOException;
+import java.io.StringWriter;
+import java.math.BigInteger;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.GeneralSecurityException;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.security.PrivateKey;
+import java.security.SecureRandom;
+import java.security.spec.ECGenParameterSpec;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Collection;
+import java.util.Date;
+import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
+import org.bouncycastle.asn1.x500.X500Name;
+import org.bouncycastle.asn1.x500.X500NameBuilder;
+import org.bouncycastle.asn1.x500.style.BCStyle;
+import org.bouncycastle.asn1.x509.BasicConstraints;
+import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
+import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.GeneralName;
+import org.bouncycastle.asn1.x509.GeneralNames;
+import org.bouncycastle.asn1.x509.KeyPurposeId;
+import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.cert.X509CertificateHolder;
+import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.openssl.PEMParser;
+import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
+import org.bouncycastle.operator.OperatorCreationException;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.bouncycastle.util.io.pem.PemObject;
+import org.bouncycastle.util.io.pem.PemWriter;
+
+/** A folder with a cluster's certificate authority, its nodes' certificates and its root token. No file is replaced. */
+public record Certificates(Path folder) {
+    private static final Duration AUTHORITY_LIFE = Duration.ofDays(20 * 365);
+    private static final Duration CLOCK_SKEW = Duration.ofDays(1);
+
+    public Path authority() {
+        return folder.resolve("ca.pem");
+    }
+
+    public Path authorityKey() {
+        return folder.resolve("ca.key");
+    }
+
+    public Path certificate(String node) {
+        return folder.resolve("node-" + node + ".pem");
+    }
+
+    public Path key(String node) {
+        return folder.resolve("node-" + node + ".key");
+    }
+
+    public Path rootToken() {
+        return folder.resolve("root.token");
+    }
+
+    public Path rootHash() {
+        return folder.resolve("root.hash");
+    }
+
+    public void createRootToken() throws IOException {
+        String token = Tokens.generate();
+        create(rootToken(), token + "\n", true);
+        create(rootHash(), Tokens.hash(token) + "\n", false);
+    }
+
+    public void createAuthority() throws IOException, GeneralSecurityException {
+        KeyPair keys = newKeys();
+        X500Name name = new X500Name("CN=Twinlog authority " + Long.toHexString(new SecureRandom().nextLong()));
+        X509v3CertificateBuilder certificate = draft(name, name, keys, AUTHORITY_LIFE)
+                .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
+                .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign | KeyUsage.cRLSign));
+        save(sign(certificate, keys.getPrivate()), authority(), keys, authorityKey());
+    }
+
+    /** @param hosts the names and IP addresses by which others reach the node */
+    public void createNode(String node, Collection<String> hosts, Duration life)
+            throws IOException, GeneralSecurityException {
+        X509CertificateHolder issuer = read(authority(), X509CertificateHolder.class);
+        PrivateKey issuerKey = new JcaPEMKeyConverter().getPrivateKey(read(authorityKey(), PrivateKeyInfo.class));
+        KeyPair keys = newKeys();
+        X500Name name = new X500NameBuilder()
+                .addRDN(BCStyle.OU, Tls.NODE_UNIT)
+                .addRDN(BCStyle.CN, node)
+                .build();
+        KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
+        GeneralName[] names = hosts.stream().map(Certificates::hostName).toArray(GeneralName[]::new);
+        X509v3CertificateBuilder certificate = draft(issuer.getSubject(), name, keys, life)
+                .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
+                .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
+                .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
+                .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names))
+                .addExtension(
+                        Extension.authorityKeyIdentifier,
+                        false,
+                        new JcaX509ExtensionUtils().createAuthorityKeyIdentifier(issuer.getSubjectPublicKeyInfo()));
+        save(sign(certificate, issuerKey), certificate(node), keys, key(node));
+    }
+
+    private static GeneralName hostName(String host) {
+        boolean numeric = NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host);
+        return new GeneralName(numeric ? GeneralName.iPAddress : GeneralName.dNSName, host);
+    }
+
+    private static KeyPair newKeys() throws GeneralSecurityException {
+        KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
+        generator.initialize(new ECGenParameterSpec("secp256r1"));
+        return generator.generateKeyPair();
+    }
+
+    private static X509v3CertificateBuilder draft(X500Name issuer, X500Name subject, KeyPair keys, Duration life)
+            throws IOException, GeneralSecurityException {
+        Instant now = Instant.now();
+        return new JcaX509v3CertificateBuilder(
+                        issuer,
+                        new BigInteger(128, new SecureRandom()),
+                        Date.from(now.minus(CLOCK_SKEW)),
+                        Date.from(now.plus(life)),
+                        subject,
+                        keys.getPublic())
+                .addExtension(
+                        Extension.subjectKeyIdentifier,
+                        false,
+                        new JcaX509ExtensionUtils().createSubjectKeyIdentifier(keys.getPublic()));
+    }
+
+    private static X509CertificateHolder sign(X509v3CertificateBuilder certificate, PrivateKey key)
+            throws GeneralSecurityException {
+        try {
+            return certificate.build(new JcaContentSignerBuilder("SHA256withECDSA").build(key));
+        } catch (OperatorCreationException e) {
+            throw new GeneralSecurityException(e.getMessage(), e);
+        }
+    }
+
+    private static <T> T read(Path file, Class<T> type) throws IOException {
+        try (PEMParser parser = new PEMParser(Files.newBufferedReader(file))) {
+            Object content = parser.readObject();
+            if (!type.isInstance(content)) {
+                throw new IOException(file + " was not made by 'twinlog certs'");
+            }
+            return type.cast(content);
+        }
+    }
+
+    private void save(X509CertificateHolder certificate, Path certificateFile, KeyPair keys, Path keyFile)
+            throws IOException {
+        create(keyFile, pem("PRIVATE KEY", keys.getPrivate().getEncoded()), true);
+        create(certificateFile, pem("CERTIFICATE", certificate.getEncoded()), false);
+    }
+
+    private static String pem(String type, byte[] content) throws IOException {
+        StringWriter text = new StringWriter();
+        try (PemWriter writer = new PemWriter(text)) {
+            writer.writeObject(new PemObject(type, content));
+        }
+        return text.toString();
+    }
+
+    private void create(Path file, String text, boolean secret) throws IOException {
+        Files.createDirectories(folder);
+        var permissions = PosixFilePermissions.fromString(secret ? "rw-------" : "rw-r--r--");
+        Files.writeString(Files.createFile(file, PosixFilePermissions.asFileAttribute(permissions)), text);
+    }
+}

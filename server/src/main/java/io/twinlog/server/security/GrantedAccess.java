@@ -1,0 +1,125 @@
+package io.twinlog.server.security;
+
+import io.twinlog.protocol.Command;
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Failure;
+import io.twinlog.protocol.Request;
+import io.twinlog.protocol.program.Program;
+import io.twinlog.protocol.program.Step;
+import io.twinlog.server.security.Rights.Level;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** Holds a connection to its credential's rights. A program is judged by all its steps, on every branch. */
+final class GrantedAccess implements Access {
+    private final Credential credential;
+    private final boolean runsCluster;
+    private final Consumer<GrantedAccess> onClose;
+    /** A prepare has no answer, so its refusal waits for the calls that use it. */
+    private final Map<Integer, Failure> forbiddenPrograms = new HashMap<>();
+
+    GrantedAccess(Credential credential, Consumer<GrantedAccess> onClose) {
+        this.credential = credential;
+        this.runsCluster = credential.rights().runsCluster();
+        this.onClose = onClose;
+    }
+
+    Credential credential() {
+        return credential;
+    }
+
+    @Override
+    public String principal() {
+        return credential.name();
+    }
+
+    @Override
+    public boolean isAdmin() {
+        return runsCluster;
+    }
+
+    @Override
+    public void check(Request request) {
+        if (runsCluster) {
+            return;
+        }
+        if (request instanceof Request.Call call) {
+            checkCommand(call.command());
+        } else if (request instanceof Request.Prepare prepare) {
+            try {
+                checkSteps(prepare.program());
+                forbiddenPrograms.remove(prepare.id());
+            } catch (Failure forbidden) {
+                forbiddenPrograms.put(prepare.id(), forbidden);
+            }
+        }
+    }
+
+    /** The node itself sees to it that a lease is used only by the name that it was granted to. */
+    private void checkCommand(Command command) {
+        switch (command) {
+            case Command.Run run -> checkProgram(run.program());
+            case Command.Part part -> checkProgram(part.program());
+            case Command.Read read -> checkProgram(read.program());
+            case Command.Watch watch -> require(Level.READ, watch.table());
+            case Command.CreateTable create ->
+                require(Level.ADMIN, create.definition().name());
+            case Command.DropTable drop -> require(Level.ADMIN, drop.table());
+            case Command.CreateIndex create -> require(Level.ADMIN, create.table());
+            case Command.DropIndex drop -> require(Level.ADMIN, drop.table());
+            case Command.ReadSchema _, Command.RenewLease _, Command.EndLease _ -> {}
+            case Command.GrantLease _ -> {
+                if (!credential.rights().writesAnyTable()) {
+                    throw forbidden("write on any table, which a lease needs");
+                }
+            }
+            case Command.Admin admin -> {
+                if (!admin.action().equals("status")) {
+                    throw forbidden("admin:*");
+                }
+            }
+        }
+    }
+
+    private void checkProgram(Command.ProgramRef program) {
+        if (program.inline() != null) {
+            checkSteps(program.inline());
+        } else if (!forbiddenPrograms.isEmpty()) {
+            Failure forbidden = forbiddenPrograms.get(program.preparedId());
+            if (forbidden != null) {
+                throw forbidden;
+            }
+        }
+    }
+
+    private void checkSteps(Program program) {
+        for (Step step : program.allSteps()) {
+            if (step instanceof Step.OnTable onTable) {
+                require(needsWrite(onTable) ? Level.WRITE : Level.READ, onTable.table());
+            }
+        }
+    }
+
+    /** A step that takes a writer's lock needs a writer's right. */
+    private static boolean needsWrite(Step.OnTable step) {
+        return step.writes()
+                || step instanceof Step.LockTable
+                || (step instanceof Step.Row row && row.operation() == Step.RowOperation.GET_FOR_UPDATE);
+    }
+
+    private void require(Level level, String table) {
+        if (!credential.rights().allows(level, table)) {
+            throw forbidden(level.label() + " on table " + Failure.quote(table));
+        }
+    }
+
+    private Failure forbidden(String right) {
+        return ErrorCode.FORBIDDEN.failure("the credential " + credential.name() + " lacks the right " + right);
+    }
+
+    @Override
+    public void close() {
+        onClose.accept(this);
+    }
+}

@@ -1,0 +1,78 @@
+package io.twinlog.server.storage;
+
+import java.io.BufferedInputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Arrays;
+import java.util.function.LongConsumer;
+
+/**
+ * A backup: a line that names the format, then each part of a checkpoint of the table store after its length. Every
+ * part carries a checksum, its number and the count of all, so nothing can be changed, moved or cut off unseen.
+ */
+public final class BackupFile {
+    private static final byte[] FIRST_LINE = "twinlog-backup 1\n".getBytes(StandardCharsets.US_ASCII);
+    private static final int MAX_PART_BYTES = 2 * CheckpointPart.CONTENT_BYTES;
+
+    /** Gives the parts by number, and then an empty one. */
+    public interface Source {
+        byte[] part(int number) throws IOException;
+    }
+
+    private BackupFile() {}
+
+    /** The file appears only once it is whole and durable, and only its owner may read it. */
+    public static void write(Path file, Source source) throws IOException {
+        if (Files.exists(file)) {
+            throw new IOException(file + " exists already");
+        }
+        Path draft = file.resolveSibling(file.getFileName() + ".partial");
+        Files.deleteIfExists(draft);
+        Files.createFile(draft, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+        try {
+            try (DataOutputStream out = new DataOutputStream(Files.newOutputStream(draft))) {
+                out.write(FIRST_LINE);
+                PartSequence sequence = new PartSequence();
+                int number = 0;
+                for (byte[] part; (part = source.part(number)).length > 0; number++) {
+                    sequence.next(part);
+                    out.writeInt(part.length);
+                    out.write(part);
+                }
+                sequence.checkWhole();
+            }
+            Folders.sync(draft);
+            Folders.rename(draft, file);
+        } finally {
+            Files.deleteIfExists(draft);
+        }
+    }
+
+    /** @param progress gets the bytes read so far */
+    static void read(Path file, CheckpointWriter to, LongConsumer progress) throws IOException {
+        try (DataInputStream in = new DataInputStream(new BufferedInputStream(Files.newInputStream(file)))) {
+            if (!Arrays.equals(in.readNBytes(FIRST_LINE.length), FIRST_LINE)) {
+                throw new IOException(file + " is not a Twinlog backup, or is of a newer format");
+            }
+            long size = Files.size(file);
+            for (long position = FIRST_LINE.length; position < size; progress.accept(position)) {
+                int length = in.readInt();
+                if (length <= 0 || length > MAX_PART_BYTES) {
+                    throw new IOException(file + " is damaged at byte " + position);
+                }
+                byte[] part = new byte[length];
+                in.readFully(part);
+                to.write(part);
+                position += Integer.BYTES + length;
+            }
+        } catch (EOFException e) {
+            throw new IOException(file + " is cut short", e);
+        }
+    }
+}

@@ -1,0 +1,64 @@
+package io.twinlog.server.storage;
+
+import io.twinlog.server.port.WriteBatch;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.LongConsumer;
+
+/** Prepares the folder of a stopped node to found a new cluster. The mark is the log store's word for that. */
+public final class Restore {
+    private static final long MEMORY_BYTES = 64 << 20;
+
+    private Restore() {}
+
+    /** @param progress gets the bytes of the backup read so far */
+    public static void fromBackup(Path backup, Path data, WriteBatch mark, LongConsumer progress) throws IOException {
+        try (DataFolder folder = DataFolder.lock(data)) {
+            if (!folder.restoring() && (folder.hasStore(StoreKind.LOG) || folder.hasStore(StoreKind.TABLES))) {
+                throw new IOException(data + " holds a node's data; restore into an empty folder");
+            }
+            folder.beginRestore();
+            for (StoreKind kind : StoreKind.values()) {
+                Folders.delete(data.resolve(kind.label()));
+            }
+            StoreFolder tables = new StoreFolder(data, StoreKind.TABLES, MEMORY_BYTES);
+            tables.clean();
+            CheckpointWriter files = new CheckpointWriter(tables.newScratch());
+            BackupFile.read(backup, files, progress);
+            tables.replaceWith(files.finish());
+            verifyAndMark(folder, mark);
+        }
+    }
+
+    public static void fromSurvivor(Path data, WriteBatch mark) throws IOException {
+        for (StoreKind kind : StoreKind.values()) {
+            if (!Files.isDirectory(data.resolve(kind.label()))) {
+                throw new IOException(data + " holds no node's data");
+            }
+        }
+        try (DataFolder folder = DataFolder.lock(data)) {
+            if (folder.restoring()) {
+                throw new IOException("a restore into " + data + " did not finish: run that again");
+            }
+            verifyAndMark(folder, mark);
+        }
+    }
+
+    private static void verifyAndMark(DataFolder folder, WriteBatch mark) throws IOException {
+        try (Database tables = open(folder, StoreKind.TABLES);
+                Database log = open(folder, StoreKind.LOG)) {
+            tables.verify();
+            log.verify();
+            log.write(List.of(mark), true);
+        }
+        folder.endRestore();
+    }
+
+    private static Database open(DataFolder data, StoreKind kind) throws IOException {
+        StoreFolder folder = new StoreFolder(data.path(), kind, MEMORY_BYTES);
+        folder.clean();
+        return folder.open();
+    }
+}

@@ -1,0 +1,136 @@
+package io.twinlog.server.storage;
+
+import static io.twinlog.server.storage.DrivenStore.bytes;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinlog.server.port.Store;
+import io.twinlog.server.port.WriteBatch;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class DamageTest {
+    @TempDir
+    Path data;
+
+    private long syncedBytes;
+
+    private Path file(StoreKind kind, String suffix) throws IOException {
+        return Folders.list(data.resolve(kind.label()).resolve("current")).stream()
+                .filter(path -> path.toString().endsWith(suffix))
+                .toList()
+                .getLast();
+    }
+
+    private static void flip(Path file, long offset) throws IOException {
+        byte[] content = Files.readAllBytes(file);
+        content[(int) offset] ^= 0x40;
+        Files.write(file, content);
+    }
+
+    /** Ten synced entries, then two that are not. */
+    private Path writeLog() throws IOException {
+        try (DrivenStore log = new DrivenStore(data, StoreKind.LOG)) {
+            IntStream.range(0, 10).forEach(i -> log.put("entry" + i, "x".repeat(100), true));
+            syncedBytes = Files.size(file(StoreKind.LOG, ".log"));
+            log.put("tail1", "x".repeat(100), false);
+            log.put("tail2", "x".repeat(100), false);
+        }
+        return file(StoreKind.LOG, ".log");
+    }
+
+    private void assertLogHasOnlyWhatWasSynced() throws IOException {
+        for (int start = 0; start < 2; start++) {
+            try (DrivenStore log = new DrivenStore(data, StoreKind.LOG)) {
+                assertThat(log.scan("", "z", 100, 1 << 20).rows()).hasSize(10);
+            }
+        }
+    }
+
+    @Test
+    void aTailThatIsCutShortIsNoDamage() throws IOException {
+        Path log = writeLog();
+        Files.write(log, Arrays.copyOf(Files.readAllBytes(log), (int) syncedBytes + 30));
+        assertLogHasOnlyWhatWasSynced();
+    }
+
+    @Test
+    void aTailWhosePagesReachedTheDiskOutOfOrderIsNoDamage() throws IOException {
+        flip(writeLog(), syncedBytes + 30);
+        assertLogHasOnlyWhatWasSynced();
+    }
+
+    /** Offset 5 is in a record's length, which RocksDB's strictest mode that allows a torn tail takes for one. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 5, 50})
+    void damageAmongSyncedEntriesIsReportedAndTheFileKept(int offsetInRecord) throws IOException {
+        Path file = writeLog();
+        flip(file, syncedBytes / 10 * 6 + offsetInRecord);
+        byte[] damaged = Files.readAllBytes(file);
+        try (DrivenStore log = new DrivenStore(data, StoreKind.LOG)) {
+            assertThat(log.awaitFault()).isEqualTo(Store.Fault.CORRUPT);
+            log.awaitDone(log.store::setAside);
+            assertThat(log.get("entry0")).isEmpty();
+            assertThat(data.resolve("log/set-aside").resolve(file.getFileName()))
+                    .hasBinaryContent(damaged);
+            log.store.discardSetAside();
+            log.put("fresh", "1", true);
+            assertThat(data.resolve("log/set-aside")).doesNotExist();
+        }
+    }
+
+    @Test
+    void aLogCutAtASyncedEntryIsDamaged() throws IOException {
+        Path file = writeLog();
+        Files.write(file, Arrays.copyOf(Files.readAllBytes(file), (int) syncedBytes / 2));
+        try (DrivenStore log = new DrivenStore(data, StoreKind.LOG)) {
+            assertThat(log.awaitFault()).isEqualTo(Store.Fault.CORRUPT);
+        }
+    }
+
+    private void writeTables() throws IOException {
+        try (DrivenStore tables = new DrivenStore(data, StoreKind.TABLES)) {
+            WriteBatch batch = new WriteBatch();
+            IntStream.range(1000, 9000).forEach(i -> batch.put(bytes("row" + i), bytes("value" + i)));
+            tables.write(batch, true);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aDamagedBlockIsNeverTakenForAnAbsentRow(boolean byKey) throws IOException {
+        writeTables();
+        flip(file(StoreKind.TABLES, ".sst"), 20);
+        try (DrivenStore tables = new DrivenStore(data, StoreKind.TABLES)) {
+            if (byKey) {
+                tables.store.get(
+                        List.of(bytes("row1000")), values -> assertThat(values).isNull());
+            } else {
+                tables.store.scan(
+                        bytes(""),
+                        bytes("z"),
+                        10,
+                        1000,
+                        page -> assertThat(page).isNull());
+            }
+            assertThat(tables.awaitFault()).isEqualTo(Store.Fault.CORRUPT);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {".sst", "CURRENT"})
+    void aMissingFileIsDamage(String suffix) throws IOException {
+        writeTables();
+        Files.delete(file(StoreKind.TABLES, suffix));
+        try (DrivenStore tables = new DrivenStore(data, StoreKind.TABLES)) {
+            assertThat(tables.awaitFault()).isEqualTo(Store.Fault.CORRUPT);
+        }
+    }
+}

@@ -1,0 +1,137 @@
+package io.twinlog.server.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinlog.protocol.ByteSink;
+import io.twinlog.server.port.Lane;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class PeersTest {
+    @AutoClose
+    private final TestEndpoint sender;
+
+    @AutoClose
+    private final TestEndpoint receiver;
+
+    PeersTest() throws IOException {
+        sender = new TestEndpoint();
+        receiver = new TestEndpoint();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void messagesArriveWholeAndInOrderAtEveryPeer(Lane lane) throws Exception {
+        Random random = new Random(lane.ordinal());
+        try (TestEndpoint second = new TestEndpoint()) {
+            List<byte[]> sent = new ArrayList<>();
+            for (int i = 0; i < 100; i++) {
+                byte[][] parts = new byte[1 + random.nextInt(4)][];
+                ByteSink joined = new ByteSink();
+                for (int part = 0; part < parts.length; part++) {
+                    parts[part] = new byte[i == 99 ? 5 << 20 : 1 + random.nextInt(4000)];
+                    random.nextBytes(parts[part]);
+                    joined.writeRaw(parts[part]);
+                }
+                sent.add(joined.toByteArray());
+                sender.send(receiver.address(), lane, parts);
+                sender.send(second.address(), lane, parts);
+            }
+            for (byte[] message : sent) {
+                assertThat(receiver.nextMessage()).isEqualTo(message);
+                assertThat(second.nextMessage()).isEqualTo(message);
+            }
+        }
+    }
+
+    @Test
+    void aPeersEndIsReportedUnaskedAndItsSuccessorIsReached() throws Exception {
+        int port;
+        try (TestEndpoint doomed = new TestEndpoint()) {
+            port = doomed.port;
+            sender.sendUntilHeard(doomed.address(), doomed);
+        }
+        sender.awaitEvent("closed");
+        sender.awaitEvent("refused");
+        try (TestEndpoint successor = new TestEndpoint(port, TestEndpoint.OPEN)) {
+            sender.sendUntilHeard(successor.address(), successor);
+        }
+    }
+
+    @Test
+    void aQuietConnectionIsKept() throws Exception {
+        sender.sendUntilHeard(receiver.address(), receiver);
+        TimeUnit.SECONDS.sleep(2);
+        sender.sendUntilHeard(receiver.address(), receiver);
+        assertThat(sender.events).containsExactly("connected");
+    }
+
+    @Test
+    void aSilentConnectionIsReplacedAndNotCalledClosed() throws Exception {
+        try (ServerSocket silent = new ServerSocket(0, 10, InetAddress.getLoopbackAddress())) {
+            sender.send("127.0.0.1:" + silent.getLocalPort(), Lane.CONTROL, new byte[] {1});
+            try (Socket first = silent.accept()) {
+                first.getOutputStream().write(PeerHello.VERSION);
+                try (Socket second = silent.accept()) {
+                    assertThat(second.getInputStream().read()).isEqualTo(0xFF);
+                    assertThat(sender.events).containsOnly("connected");
+                }
+            }
+        }
+    }
+
+    @Test
+    void aFullLaneDropsAndHoldsUpNoOther() throws Exception {
+        sender.sendUntilHeard(receiver.address(), receiver);
+        Semaphore frozen = new Semaphore(0);
+        receiver.loop.execute(frozen::acquireUninterruptibly);
+        byte[] large = new byte[1 << 20];
+        for (int i = 0; i < 500; i++) {
+            sender.send(receiver.address(), Lane.BULK, large);
+        }
+        sender.send(receiver.address(), Lane.DISK_LOG, new byte[] {2, 2});
+        CountDownLatch queued = new CountDownLatch(1);
+        sender.loop.execute(queued::countDown);
+        queued.await();
+        frozen.release();
+
+        List<Integer> sizes = new ArrayList<>();
+        for (byte[] message; (message = receiver.messages.poll(1, TimeUnit.SECONDS)) != null; ) {
+            sizes.add(message.length);
+        }
+        assertThat(sizes).contains(2).hasSizeLessThan(60);
+    }
+
+    @Test
+    void aNodeOfAnotherVersionIsTurnedAway() throws IOException {
+        try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), receiver.port)) {
+            socket.getOutputStream().write(new PeerHello(2, 3, Lane.CONTROL, 1).encode());
+            assertThat(socket.getInputStream().readAllBytes()).containsExactly(0);
+        }
+    }
+
+    @Test
+    void aBugOnTheLoopIsReportedAndStopsTheNode() throws Exception {
+        sender.loop.execute(() -> {
+            throw new IllegalStateException("bug");
+        });
+        sender.send(receiver.address(), Lane.CONTROL, new byte[] {1});
+        assertThat(receiver.messages.poll(500, TimeUnit.MILLISECONDS)).isNull();
+        assertThat(sender.bugs).hasSize(1);
+        sender.bugs.clear();
+    }
+}
