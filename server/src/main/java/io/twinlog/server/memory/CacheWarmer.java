@@ -6,7 +6,8 @@ package io.twinlog.server.memory;
  * then loaded in a loop that does nothing else.
  */
 final class CacheWarmer {
-    private static final int CAPACITY = 256;
+    private static final int LINE_BYTES = 64;
+    private static final int CAPACITY = 512;
     /** Beyond this the hardware sees that a copy is sequential. */
     private static final int MAX_BLOCK_BYTES = 640;
 
@@ -19,13 +20,12 @@ final class CacheWarmer {
     @SuppressWarnings("UnusedVariable")
     private int checksum;
 
+    /** Where the range lies in its cache lines does not change the number of turns, so the loop is predicted well. */
     void addRange(long address, int bytes) {
-        for (long line = address & -Memory.CACHE_LINE_BYTES; line < address + bytes; line += Memory.CACHE_LINE_BYTES) {
-            if (lineCount == CAPACITY) {
-                loadLines();
-            }
-            lines[lineCount++] = line;
+        for (int offset = 0; offset < bytes; offset += LINE_BYTES) {
+            add(address + offset);
         }
+        add(address + bytes - 1);
     }
 
     /** Adds a block whose size is not known until its header has been loaded. */
@@ -34,18 +34,32 @@ final class CacheWarmer {
             load();
         }
         blocks[blockCount++] = block;
-        addRange(block, Memory.CACHE_LINE_BYTES);
+        add(block);
+        add(block + LINE_BYTES - 1);
     }
 
     void load() {
         loadLines();
         for (int i = 0; i < blockCount; i++) {
             long block = blocks[i];
-            long loadedEnd = (block + 2 * Memory.CACHE_LINE_BYTES - 1) & -Memory.CACHE_LINE_BYTES;
-            addRange(loadedEnd, (int) (block + Math.min(Block.bytes(block), MAX_BLOCK_BYTES) - loadedEnd));
+            int last = Math.min(Block.bytes(block), MAX_BLOCK_BYTES) - 1;
+            // Loading a line twice is cheaper than a branch on the size of a small block.
+            add(block + Math.min(last, 2 * LINE_BYTES - 1));
+            add(block + Math.min(last, 3 * LINE_BYTES - 1));
+            for (int offset = 4 * LINE_BYTES - 1; offset < last; offset += LINE_BYTES) {
+                add(block + offset);
+            }
+            add(block + last);
         }
         blockCount = 0;
         loadLines();
+    }
+
+    private void add(long address) {
+        if (lineCount == CAPACITY) {
+            loadLines();
+        }
+        lines[lineCount++] = address;
     }
 
     private void loadLines() {

@@ -13,6 +13,8 @@ final class HashIndex {
     /** At this depth every hash has a home of its own. */
     private static final int MAX_DEPTH = Entry.TAG_BITS - Segment.HOME_BITS;
 
+    private static final int DEPTH_BITS = 5;
+    private static final long ONE_ENTRY = Entry.of(1 << DEPTH_BITS, 0);
     private static final int SPLIT_AT = Segment.HOME_SLOTS * 3 / 4;
     private static final int MERGED_LIMIT = Segment.HOME_SLOTS * 3 / 8;
     /** A merge fails if the entries are bunched, so it is not tried at every delete. */
@@ -20,10 +22,11 @@ final class HashIndex {
 
     private final Heap heap;
     private final int owner;
-    /** Each element is an {@link Entry} of a segment, tagged with its depth. */
+    /**
+     * Each element is an {@link Entry} of a segment. Its tag holds the depth and, in the first of the
+     * segment's elements, the number of entries above that.
+     */
     private long[] directory = new long[1];
-    /** A segment's number of entries, at the first of its places in the directory. */
-    private int[] counts = new int[1];
 
     private int directoryShift = Entry.TAG_BITS;
 
@@ -35,8 +38,7 @@ final class HashIndex {
 
     /** Where a search for the hash begins. Finding that loads nothing from the segment. */
     long homeSlot(int hash) {
-        long place = directory[hash >>> directoryShift];
-        return Segment.homeSlot(Entry.block(place), Entry.tag(place), hash);
+        return Segment.homeSlot(segmentOf(hash), depthOf(hash), hash);
     }
 
     /** The slot that holds the hash, or where it belongs. */
@@ -53,10 +55,9 @@ final class HashIndex {
     /** Adds a hash that is absent, at the slot that {@link #seek} gave. */
     void insert(long slot, int hash, long block) {
         int depth = depthOf(hash);
-        int countIndex = countIndex(hash, depth);
-        if ((counts[countIndex] < SPLIT_AT || depth == MAX_DEPTH)
+        if ((countOf(hash) < SPLIT_AT || depth == MAX_DEPTH)
                 && Segment.insert(segmentOf(hash), depth, slot, Entry.of(hash, block))) {
-            counts[countIndex]++;
+            directory[countIndex(hash)] += ONE_ENTRY;
         } else {
             split(segmentOf(hash), depth);
             insert(seek(hash), hash, block);
@@ -66,7 +67,8 @@ final class HashIndex {
     void remove(long slot, int hash) {
         int depth = depthOf(hash);
         Segment.remove(segmentOf(hash), depth, slot);
-        if (--counts[countIndex(hash, depth)] % MERGE_INTERVAL == 0) {
+        directory[countIndex(hash)] -= ONE_ENTRY;
+        if (countOf(hash) % MERGE_INTERVAL == 0) {
             while (depth > 0 && merge(hash, depth)) {
                 depth--;
             }
@@ -75,8 +77,7 @@ final class HashIndex {
 
     void segmentMoved(long segment) {
         int hash = Segment.firstHash(segment);
-        int depth = depthOf(hash);
-        install(segment, depth, counts[countIndex(hash, depth)]);
+        install(segment, depthOf(hash), countOf(hash));
     }
 
     long segmentOf(int hash) {
@@ -107,7 +108,7 @@ final class HashIndex {
     private boolean merge(int hash, int depth) {
         int lowHash = firstHash(hash, depth - 1);
         int highHash = lowHash + span(depth);
-        int count = counts[lowHash >>> directoryShift] + counts[highHash >>> directoryShift];
+        int count = countOf(lowHash) + countOf(highHash);
         if (depthOf(lowHash) != depth || depthOf(highHash) != depth || count > MERGED_LIMIT) {
             return false;
         }
@@ -128,27 +129,28 @@ final class HashIndex {
     private void install(long segment, int depth, int count) {
         int first = Segment.firstHash(segment) >>> directoryShift;
         Arrays.fill(directory, first, first + (span(depth) >>> directoryShift), Entry.of(depth, segment));
-        counts[first] = count;
+        directory[first] += count * ONE_ENTRY;
     }
 
     private void doubleDirectory() {
         long[] wider = new long[2 * directory.length];
-        int[] widerCounts = new int[wider.length];
         for (int i = 0; i < wider.length; i++) {
             wider[i] = directory[i / 2];
-            widerCounts[i] = counts[i / 2];
         }
         directory = wider;
-        counts = widerCounts;
         directoryShift--;
     }
 
     private int depthOf(int hash) {
-        return Entry.tag(directory[hash >>> directoryShift]);
+        return Entry.tag(directory[hash >>> directoryShift]) & ((1 << DEPTH_BITS) - 1);
     }
 
-    private int countIndex(int hash, int depth) {
-        return firstHash(hash, depth) >>> directoryShift;
+    private int countOf(int hash) {
+        return Entry.tag(directory[countIndex(hash)]) >>> DEPTH_BITS;
+    }
+
+    private int countIndex(int hash) {
+        return firstHash(hash, depthOf(hash)) >>> directoryShift;
     }
 
     private static int firstHash(int hash, int depth) {

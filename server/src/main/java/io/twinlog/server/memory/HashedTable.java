@@ -7,15 +7,12 @@ import org.jspecify.annotations.Nullable;
  * whose hashes are equal simply share a set, so the table's order is by hash and then by key.
  */
 final class HashedTable extends Table {
-    /** Covers most probes, and the entries that an insert or a delete shifts. */
-    private static final int PROBED_BYTES = 5 * Entry.BYTES;
-
-    private final SipHash hasher;
+    private final KeyedHash hasher;
     private final GroupLength groupLength;
     private final HashIndex index;
     private long lastSlot;
 
-    HashedTable(TableSet set, int owner, SipHash hasher, GroupLength groupLength) {
+    HashedTable(TableSet set, int owner, KeyedHash hasher, GroupLength groupLength) {
         super(set, owner);
         this.hasher = hasher;
         this.groupLength = groupLength;
@@ -72,6 +69,6 @@ final class HashedTable extends Table {
     }
 
     void queueSlot(int hash, CacheWarmer warmer) {
-        warmer.addRange(index.homeSlot(hash), PROBED_BYTES);
+        warmer.addRange(index.homeSlot(hash), Segment.PROBE_SLOTS * Entry.BYTES);
     }
 }

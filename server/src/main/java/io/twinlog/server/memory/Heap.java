@@ -14,6 +14,10 @@ final class Heap {
 
     static final int NO_CHUNK = 0;
 
+    /** In a large store, the large blocks of indexes are cut in runs, so that searches cross fewer pages. */
+    private static final int INDEX_RUN_BYTES = 128 * 1024;
+
+    private static final int INDEX_BLOCK_BYTES = 512;
     private static final int NEXT_HOLE = Block.HEADER_BYTES;
     private static final int PREVIOUS_HOLE = NEXT_HOLE + Long.BYTES;
 
@@ -41,6 +45,11 @@ final class Heap {
             firstHole[sizeClass] = Memory.getLong(block + NEXT_HOLE);
         } else {
             block = takeFresh(bytes);
+            if ((kind == Block.NODE || kind == Block.SEGMENT) && bytes >= INDEX_BLOCK_BYTES && chunks.size() > 1) {
+                for (int run = bytes; run < INDEX_RUN_BYTES; run += bytes) {
+                    addHole(takeFresh(bytes), sizeClass);
+                }
+            }
         }
         Block.format(block, kind, sizeClass, owner);
         count(block, owner, bytes);
@@ -52,15 +61,9 @@ final class Heap {
         count(block, Block.owner(block), -SizeClass.bytes(sizeClass));
         if (AddressSpace.chunkOf(block) == retiringChunk) {
             Block.setKind(block, Block.DEAD);
-            return;
+        } else {
+            addHole(block, sizeClass);
         }
-        long next = firstHole[sizeClass];
-        Block.setKind(block, Block.HOLE);
-        Memory.putLong(block + NEXT_HOLE, next);
-        if (next != 0) {
-            Memory.putLong(next + PREVIOUS_HOLE, block);
-        }
-        firstHole[sizeClass] = block;
     }
 
     /** Takes a hole off its list. The first hole's backward link is stale, which spares allocation a store. */
@@ -147,6 +150,16 @@ final class Heap {
     /** A running total of the bytes for which no hole was found. */
     long freshBytesTaken() {
         return freshBytesTaken;
+    }
+
+    private void addHole(long block, int sizeClass) {
+        long next = firstHole[sizeClass];
+        Block.format(block, Block.HOLE, sizeClass, 0);
+        Memory.putLong(block + NEXT_HOLE, next);
+        if (next != 0) {
+            Memory.putLong(next + PREVIOUS_HOLE, block);
+        }
+        firstHole[sizeClass] = block;
     }
 
     private long takeFresh(int bytes) {

@@ -18,14 +18,18 @@ final class Keys {
     }
 
     static int compareBytes(byte[] key, int offset, long address, int length) {
-        for (int at = 0; at < length; at += Long.BYTES) {
-            long given = word(key, offset + at, length - at);
-            long stored = word(address + at, length - at);
-            if (given != stored) {
+        if (length < Long.BYTES) {
+            return Long.compareUnsigned(word(key, offset, length), word(address, length));
+        }
+        // The last word overlaps the one before it, which spares masks.
+        int last = length - Long.BYTES;
+        for (int at = 0; ; at = Math.min(at + Long.BYTES, last)) {
+            long given = word(key, offset + at);
+            long stored = Memory.getBigEndian(address + at);
+            if (given != stored || at == last) {
                 return Long.compareUnsigned(given, stored);
             }
         }
-        return 0;
     }
 
     /** The number of equal bytes at the start of two stored ranges of this length. */
@@ -39,6 +43,11 @@ final class Keys {
         return length;
     }
 
+    /** The next eight bytes as a big-endian number. */
+    static long word(byte[] bytes, int offset) {
+        return (long) WORDS.get(bytes, offset);
+    }
+
     /** The next eight bytes as a big-endian number, with zeros for those beyond {@code available}. */
     static long word(byte[] bytes, int offset, int available) {
         int lastWord = bytes.length - Long.BYTES;
@@ -46,7 +55,7 @@ final class Keys {
             return wordOfShortArray(bytes, offset, available);
         }
         int start = Math.min(offset, lastWord);
-        return ((long) WORDS.get(bytes, start) << ((offset - start) * Byte.SIZE)) & mask(available);
+        return (word(bytes, start) << ((offset - start) * Byte.SIZE)) & mask(available);
     }
 
     static long word(long address, int available) {

@@ -1,35 +1,33 @@
 package io.twinlog.server.memory;
 
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
-import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
-import static java.lang.foreign.ValueLayout.JAVA_SHORT_UNALIGNED;
-
-import java.lang.foreign.MemorySegment;
 import java.nio.ByteOrder;
+import java.util.Objects;
+import org.agrona.UnsafeApi;
 
-/** Loads and stores. An address is an offset into the {@link AddressSpace}, and 0 means none. */
+/**
+ * Loads and stores. An address is an offset into the {@link AddressSpace}, and 0 means none. Arrays are
+ * checked against their bounds and addresses are not: they come only from the heap and its indexes.
+ */
 final class Memory {
-    static final int CACHE_LINE_BYTES = 64;
-
-    private static final MemorySegment ALL =
-            MemorySegment.ofAddress(AddressSpace.BASE).reinterpret(AddressSpace.BYTES);
+    private static final long BASE = AddressSpace.BASE;
+    private static final long ARRAY_BASE = UnsafeApi.arrayBaseOffset(byte[].class);
 
     private Memory() {}
 
     static byte getByte(long address) {
-        return ALL.get(JAVA_BYTE, address);
+        return UnsafeApi.getByte(BASE + address);
     }
 
     static int getShort(long address) {
-        return ALL.get(JAVA_SHORT_UNALIGNED, address);
+        return UnsafeApi.getShort(BASE + address);
     }
 
     static void putShort(long address, int value) {
-        ALL.set(JAVA_SHORT_UNALIGNED, address, (short) value);
+        UnsafeApi.putShort(BASE + address, (short) value);
     }
 
     static long getLong(long address) {
-        return ALL.get(JAVA_LONG_UNALIGNED, address);
+        return UnsafeApi.getLong(BASE + address);
     }
 
     static long getBigEndian(long address) {
@@ -38,23 +36,25 @@ final class Memory {
     }
 
     static void putLong(long address, long value) {
-        ALL.set(JAVA_LONG_UNALIGNED, address, value);
+        UnsafeApi.putLong(BASE + address, value);
     }
 
     static void read(long address, byte[] target, int offset, int length) {
-        MemorySegment.copy(ALL, JAVA_BYTE, address, target, offset, length);
+        Objects.checkFromIndexSize(offset, length, target.length);
+        UnsafeApi.copyMemory(null, BASE + address, target, ARRAY_BASE + offset, length);
     }
 
     static void write(long address, byte[] source, int offset, int length) {
-        MemorySegment.copy(source, offset, ALL, JAVA_BYTE, address, length);
+        Objects.checkFromIndexSize(offset, length, source.length);
+        UnsafeApi.copyMemory(source, ARRAY_BASE + offset, null, BASE + address, length);
     }
 
     /** The ranges may overlap. */
     static void copy(long from, long to, long length) {
-        MemorySegment.copy(ALL, from, ALL, to, length);
+        UnsafeApi.copyMemory(BASE + from, BASE + to, length);
     }
 
     static void clear(long address, long length) {
-        ALL.asSlice(address, length).fill((byte) 0);
+        UnsafeApi.setMemory(BASE + address, length, (byte) 0);
     }
 }

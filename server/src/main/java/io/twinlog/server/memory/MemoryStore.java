@@ -8,11 +8,11 @@ public final class MemoryStore implements AutoCloseable {
     private static final int CHUNKS_PER_RELEASE = 64;
 
     private final TableSet tables = new TableSet();
-    private final SipHash hasher;
+    private final KeyedHash hasher;
 
     /** @param hashSeed decides the order of hashed tables; keep it from users, who could else choose keys that collide */
     public MemoryStore(long hashSeed) {
-        hasher = SipHash.fromSeed(hashSeed);
+        hasher = new KeyedHash(hashSeed);
     }
 
     /** Makes a table that scans in key order. */

@@ -37,13 +37,13 @@ public interface MemoryTable {
 
     /**
      * The first of two stages that overlap the cache misses of a batch: call it for 32 to 64 keys,
-     * then {@link #prefetchRow} for each token, then run the operations.
+     * then {@link #prefetchRow}, then run the operations. This stage only notes the key.
      *
      * @param key a whole key, or its first column alone
      * @return a token, which no change to the table makes unsafe to use
      */
     long prefetchSlot(byte[] key, int keyOffset, int keyLength);
 
-    /** The second stage, for a token from this table's {@link #prefetchSlot}. */
+    /** The second stage. The first call loads the rows of all noted keys, in every table of the store. */
     void prefetchRow(long token);
 }

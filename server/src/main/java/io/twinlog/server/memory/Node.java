@@ -6,11 +6,13 @@ package io.twinlog.server.memory;
  * holds the keys from separator {@code i} on.
  *
  * <p>The node stores the prefix that its keys share, and tags each entry with the bits that follow it.
- * So a search loads a key only when tags tie.
+ * So a search loads a key only when tags tie. In an inner node the pointer to the child on a separator's right
+ * is tagged with the bits after those, since text keys spend many bits on little.
  */
 final class Node {
     static final int FULL_CAPACITY = 64;
 
+    private static final int STRIDE = 8;
     private static final int COUNT = Block.HEADER_BYTES;
     private static final int CAPACITY = COUNT + Short.BYTES;
     private static final int HEIGHT = CAPACITY + Short.BYTES;
@@ -62,11 +64,11 @@ final class Node {
     }
 
     static long child(long node, int index) {
-        return Memory.getLong(childCell(node, index));
+        return Entry.block(Memory.getLong(childCell(node, index)));
     }
 
     static void setChild(long node, int index, long child) {
-        Memory.putLong(childCell(node, index), child);
+        Entry.repoint(childCell(node, index), child);
     }
 
     /** Returns the index of the key's entry, or the complement ({@code ~}) of the index that it would get. */
@@ -77,7 +79,8 @@ final class Node {
         if (order != 0 || length < prefixLength) {
             return order > 0 ? ~count : ~0;
         }
-        int tag = Entry.tag(Keys.word(key, offset + prefixLength, length - prefixLength));
+        long word = Keys.word(key, offset + prefixLength, length - prefixLength);
+        int tag = Entry.tag(word);
         int low = firstTagAtLeast(node, count, tag);
         int high = low;
         while (high < count && tag(node, high) == tag) {
@@ -85,7 +88,10 @@ final class Node {
         }
         while (low < high) {
             int middle = (low + high) >>> 1;
-            order = Keys.compare(key, offset, length, keyBlock(node, middle));
+            order = isLeaf(node) ? 0 : secondTag(word) - Entry.tag(Memory.getLong(childCell(node, middle + 1)));
+            if (order == 0) {
+                order = Keys.compare(key, offset, length, keyBlock(node, middle));
+            }
             if (order == 0) {
                 return middle;
             } else if (order < 0) {
@@ -189,14 +195,22 @@ final class Node {
         retag(node, sharedLength(node));
     }
 
-    /** A binary search by arithmetic: branches on random keys would be mispredicted half the time. */
+    /** Counts lower tags, first one in each stride and then all of one stride. These loads do not wait for each other. */
     private static int firstTagAtLeast(long node, int count, int tag) {
-        int low = 0;
-        for (int left = count; left > 0; left >>>= 1) {
-            int half = left >>> 1;
-            low += (left - half) & ((tag(node, low + half) - tag) >> 31);
+        if (count <= STRIDE) {
+            return countLower(node, 0, 1, count, tag);
         }
-        return low;
+        int first = STRIDE * countLower(node, STRIDE - 1, STRIDE, count, tag);
+        return first + countLower(node, first, 1, count, tag);
+    }
+
+    private static int countLower(long node, int first, int step, int count, int tag) {
+        int lower = 0;
+        for (int i = 0; i < STRIDE; i++) {
+            int index = first + i * step;
+            lower += ((tag(node, Math.min(index, count)) - tag) & (index - count)) >>> 31;
+        }
+        return lower;
     }
 
     private static int sharedLength(long node) {
@@ -217,6 +231,13 @@ final class Node {
     private static void setEntry(long node, int index, long keyBlock, int prefixLength) {
         long word = Keys.word(Block.keyAddress(keyBlock) + prefixLength, Block.keyLength(keyBlock) - prefixLength);
         Memory.putLong(entryCell(node, index), Entry.of(Entry.tag(word), keyBlock));
+        if (!isLeaf(node)) {
+            Memory.putLong(childCell(node, index + 1), Entry.of(secondTag(word), child(node, index + 1)));
+        }
+    }
+
+    private static int secondTag(long word) {
+        return Entry.tag(word << Entry.TAG_BITS);
     }
 
     private static int tag(long node, int index) {

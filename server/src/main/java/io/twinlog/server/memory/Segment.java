@@ -10,11 +10,13 @@ final class Segment {
     static final int HOME_SLOTS = 1 << HOME_BITS;
     /** Also what splits a segment early when rows arrive in hash order, as they do in a copy. */
     static final int MAX_DISPLACEMENT = 32;
+    /** A search reads this many slots at a time. */
+    static final int PROBE_SLOTS = 4;
 
     private static final int FIRST_HASH = Block.HEADER_BYTES;
     private static final int SLOTS = FIRST_HASH + Long.BYTES;
-    /** The last slot is always empty, and ends every probe. */
-    private static final int SLOT_COUNT = HOME_SLOTS + MAX_DISPLACEMENT + 1;
+    /** The last few slots are always empty, and end every probe. */
+    private static final int SLOT_COUNT = HOME_SLOTS + MAX_DISPLACEMENT + PROBE_SLOTS;
 
     private static final int BYTES = SLOTS + SLOT_COUNT * Entry.BYTES;
 
@@ -47,9 +49,16 @@ final class Segment {
     /** The slot that holds the hash, or where it belongs. */
     static long seek(long homeSlot, int hash) {
         long slot = homeSlot;
-        for (long entry = Memory.getLong(slot); entry != 0 && Entry.tag(entry) < hash; entry = Memory.getLong(slot)) {
-            slot += Entry.BYTES;
-        }
+        int lower;
+        // The lower hashes come first, so counting them finds the place with no branch to mispredict.
+        do {
+            lower = 0;
+            for (int i = 0; i < PROBE_SLOTS; i++) {
+                long entry = Memory.getLong(slot + (long) i * Entry.BYTES);
+                lower += (int) (((Entry.tag(entry) - hash) & -Entry.block(entry)) >>> 63);
+            }
+            slot += (long) lower * Entry.BYTES;
+        } while (lower == PROBE_SLOTS);
         return slot;
     }
 
@@ -94,7 +103,10 @@ final class Segment {
             long entry = Memory.getLong(slot);
             if (entry != 0 && Entry.tag(entry) >>> suffixBits == prefix) {
                 long home = homeSlot(target, targetDepth, Entry.tag(entry));
-                free = seek(Math.max(free, home), Entry.tag(entry));
+                free = Math.max(free, home);
+                while (Memory.getLong(free) != 0) {
+                    free += Entry.BYTES;
+                }
                 if (free - home > (long) displacementLimit * Entry.BYTES) {
                     return -1;
                 }

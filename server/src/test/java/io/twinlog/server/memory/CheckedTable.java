@@ -39,7 +39,7 @@ final class CheckedTable {
             case HASHED_BY_GROUP -> store.createHashed(GROUP);
             case HASHED_BY_KEY -> store.createHashed();
         };
-        SipHash hasher = SipHash.fromSeed(hashSeed);
+        KeyedHash hasher = new KeyedHash(hashSeed);
         Comparator<byte[]> byHash = Comparator.comparingInt(key -> switch (kind) {
             case ORDERED -> 0;
             case HASHED_BY_GROUP -> Entry.tag(hasher.hash(key, 0, GROUP.of(key, 0, key.length)));

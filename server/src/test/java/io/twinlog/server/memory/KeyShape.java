@@ -19,10 +19,10 @@ enum KeyShape {
 
     byte[] key(int number) {
         return switch (this) {
-            case SINGLE_ROW_GROUPS -> join(text("device-%08d".formatted(number)), new byte[0]);
+            case SINGLE_ROW_GROUPS -> join(text("device-" + (10_000_000 + number)), new byte[0]);
             case SMALL_GROUPS -> join(noise(number / 3, 16), text("topic/" + number));
             case MEDIUM_GROUPS -> join(text("g" + number / 90), noise(number, 6));
-            case ONE_GROUP -> join(text("all"), text("%07d".formatted(number)));
+            case ONE_GROUP -> join(text("all"), text("n" + (1_000_000 + number)));
             case NESTED -> join(new byte[0], extremeDigits(number));
             case LONG_PREFIX -> join(text("x".repeat(120) + number % 3), text("y".repeat(70) + number));
             case HUGE -> join(noise(number % 50, 4), noise(number, number % 40 == 0 ? 8000 : 9));
