@@ -49,7 +49,7 @@ public record ClusterSettings(
             long diskLogBytes,
             long tableFlushBytes,
             long checkpointBytesPerSecond) {
-        public static final Sizes DEFAULT = new Sizes(192 << 20, 1 << 20, 16 << 20, 512 << 20, 24 << 20, 200 << 20);
+        public static final Sizes DEFAULT = new Sizes(192 << 20, 1 << 20, 8 << 20, 512 << 20, 24 << 20, 200 << 20);
 
         public Sizes withWindowBytes(long bytes) {
             return new Sizes(

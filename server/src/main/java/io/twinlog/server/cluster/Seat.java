@@ -15,13 +15,8 @@ public record Seat(String name, String address) {
     private static final Pattern ADDRESS = Pattern.compile("[A-Za-z0-9_.:%\\[\\]-]{1,255}:[0-9]{1,5}");
 
     public Seat {
-        if (!NAME.matcher(name).matches()) {
-            throw new IllegalArgumentException(
-                    "a seat's name is up to 63 letters, digits, dots, dashes or underscores");
-        }
-        if (!ADDRESS.matcher(address).matches()) {
-            throw new IllegalArgumentException("the address of " + name + " is not of the form HOST:PORT");
-        }
+        name = checkedName(name);
+        address = checkedAddress(address);
     }
 
     /** Parses {@code n1=HOST:PORT,n2=HOST:PORT}, or throws {@link IllegalArgumentException}. */
@@ -39,6 +34,20 @@ public record Seat(String name, String address) {
             throw new IllegalArgumentException("two seats have the same name or address");
         }
         return seats.stream().sorted(Comparator.comparing(Seat::name)).toList();
+    }
+
+    static String checkedName(String name) {
+        if (!NAME.matcher(name).matches()) {
+            throw new IllegalArgumentException("a seat's name is up to 63 letters, digits, dots, dashes or underscores");
+        }
+        return name;
+    }
+
+    static String checkedAddress(String address) {
+        if (!ADDRESS.matcher(address).matches()) {
+            throw new IllegalArgumentException("a seat's address is of the form HOST:PORT");
+        }
+        return address;
     }
 
     static List<String> names(List<Seat> seats) {

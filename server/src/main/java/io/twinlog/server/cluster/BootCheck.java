@@ -1,0 +1,80 @@
+package io.twinlog.server.cluster;
+
+import io.twinlog.raft.Configuration;
+import io.twinlog.raft.Member;
+import io.twinlog.raft.Position;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Decides, from what the other nodes remember, whether this disk is the one that they last saw. */
+final class BootCheck {
+    private final Context context;
+    private final Peers peers;
+    private final Member disk;
+    private final Boots boots;
+    private final long begunAt;
+
+    BootCheck(Context context, Peers peers, Member disk, Boots boots) {
+        this.context = context;
+        this.peers = peers;
+        this.disk = disk;
+        this.boots = boots;
+        this.begunAt = context.now();
+    }
+
+    /** Why the disk must be an old copy, or null. A node that was out of reach at the start may tell much later. */
+    @Nullable
+    String exposure(long lastIndex) {
+        for (Peer peer : witnesses()) {
+            for (Sighting seen : peer.report().disk().sightings()) {
+                if (!seen.disk().equals(disk)) {
+                    continue;
+                }
+                if (boots.lacks(seen.bootCount(), seen.bootId())) {
+                    return peer.seat + " saw a start of this node that the disk does not record";
+                }
+                if (seen.acknowledged() > lastIndex) {
+                    return peer.seat + " knows that it held entry " + seen.acknowledged() + ", but it ends at " + lastIndex;
+                }
+            }
+        }
+        return null;
+    }
+
+    /**
+     * Whether every seat in reach has had its say and a majority has flushed this boot. The voters may have changed while
+     * this node was away, so those of the most up-to-date log count too.
+     */
+    boolean passed(Position last, Configuration voters) {
+        boolean waited = context.now() - begunAt >= context.pace.silence();
+        if (!waited && !peers.seated().stream().allMatch(peer -> peer.refusing() || hasSpoken(peer))) {
+            return false;
+        }
+        List<Member> confirming = Stream.concat(
+                        Stream.of(disk),
+                        witnesses().stream().filter(this::hasFlushedBoot).map(Peer::disk))
+                .toList();
+        return voters.hasQuorum(confirming::contains)
+                || witnesses().stream()
+                        .map(peer -> peer.report().disk())
+                        .max(Comparator.comparing(DiskReport::last))
+                        .filter(newest -> newest.last().compareTo(last) > 0)
+                        .filter(newest -> newest.configuration().hasQuorum(confirming::contains))
+                        .isPresent();
+    }
+
+    private boolean hasSpoken(Peer peer) {
+        return peer.inTouch() && peer.standing().diskPhase() != DiskPhase.OPENING;
+    }
+
+    private boolean hasFlushedBoot(Peer peer) {
+        return Objects.requireNonNull(peer.lastBeacon()).witnessedBoot() == boots.current();
+    }
+
+    private List<Peer> witnesses() {
+        return peers.heard().stream().filter(Peer::inOurCluster).toList();
+    }
+}

@@ -1,0 +1,372 @@
+package io.twinlog.server.cluster;
+
+import io.twinlog.raft.Ballot;
+import io.twinlog.raft.Configuration;
+import io.twinlog.raft.Member;
+import io.twinlog.raft.Position;
+import io.twinlog.raft.Progress;
+import io.twinlog.raft.Raft;
+import io.twinlog.raft.RaftLog;
+import io.twinlog.server.cluster.PeerMessage.CheckpointPart;
+import io.twinlog.server.cluster.PeerMessage.CheckpointPull;
+import io.twinlog.server.port.Store;
+import io.twinlog.server.port.WriteBatch;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Takes a node's disk through its {@link DiskPhase phases}: reads it, finds its cluster, has it checked, runs its member
+ * of the disk group, replaces its tables with a checkpoint, and gives up its id if it is old or damaged.
+ */
+final class DiskSide {
+    private static final Logger LOG = LoggerFactory.getLogger(DiskSide.class);
+
+    private final Context context;
+    private final Peers peers;
+    private final DiskMachine machine;
+    private final Witness witness;
+    private final Founding founding;
+    private final CheckpointSource checkpoints;
+    private DiskPhase phase = DiskPhase.OPENING;
+    /** Counts the times that the disk was put down, so that the callbacks of an earlier life do nothing. */
+    private int life;
+
+    private @Nullable Identity identity;
+    /** What was read, until the member starts from it. */
+    private @Nullable DiskImage image;
+
+    private @Nullable RaftLog checkedLog;
+    private @Nullable BootCheck bootCheck;
+    private boolean bootAccepted;
+    private @Nullable DiskMember member;
+    private @Nullable CheckpointFetch fetch;
+    private long fetchAgainAt;
+    private boolean joining;
+    /** The stores that are about to be set aside, whose faults are old news. */
+    private List<Store> doomed = List.of();
+
+    private boolean setAsideDiscarded;
+    private boolean declaredOld;
+    private String writeFailure = "";
+
+    DiskSide(Context context, Peers peers, Witness witness, DiskMachine machine) {
+        this.context = context;
+        this.peers = peers;
+        this.machine = machine;
+        this.witness = witness;
+        this.founding = new Founding(context, peers);
+        this.checkpoints = new CheckpointSource(context);
+        this.declaredOld = context.settings.diskRestored();
+    }
+
+    DiskPhase phase() {
+        return member != null && member.group.raft.needsCopy() ? DiskPhase.COPYING : phase;
+    }
+
+    @Nullable
+    DiskMember member() {
+        return member;
+    }
+
+    boolean healthy() {
+        return member != null && writeFailure.isEmpty() && !member.stalled();
+    }
+
+    /** Why this disk takes no part in the disk log, in one line; empty if it does. */
+    String obstacle() {
+        if (!writeFailure.isEmpty()) {
+            return "this node cannot write to its disk, and must be restarted once it can: " + writeFailure;
+        }
+        return switch (phase()) {
+            case OPENING -> "this node is reading its disk";
+            case BLANK, ORPHANED -> {
+                String obstacle = founding.obstacle(Objects.requireNonNull(identity));
+                yield obstacle.isEmpty() ? "the cluster is being founded" : obstacle;
+            }
+            case CHECKING -> "this node's disk waits for a majority of the seats to confirm that it is not an old copy";
+            case COPYING -> "this node is fetching the disk tables";
+            case ACTIVE -> healthy() ? "" : "this node's disk does not finish its writes";
+        };
+    }
+
+    DiskReport report() {
+        RaftLog log = log();
+        if (identity == null) {
+            return DiskReport.NONE;
+        }
+        noteAcknowledgements();
+        return new DiskReport(
+                identity.diskId(),
+                identity.restoredFrom(),
+                identity.boots(),
+                log == null ? Position.START : log.last(),
+                log == null ? Configuration.UNKNOWN : log.configuration(),
+                member == null ? 0 : Math.min(member.group.raft.log().commitIndex(), member.group.raft.durableIndex()),
+                member == null ? 0 : member.applied(),
+                witness.sightings());
+    }
+
+    void open() {
+        putDown();
+        new DiskLoader(context.ports, inThisLife(this::onLoaded), inThisLife(this::giveUp)).start();
+    }
+
+    void onCheckpointPull(String from, CheckpointPull pull) {
+        checkpoints.onPull(from, pull, writeFailure.isEmpty() ? member : null);
+    }
+
+    void onCheckpointPart(CheckpointPart part) {
+        if (fetch != null) {
+            fetch.onPart(part);
+        }
+    }
+
+    void onFault(Store store, Store.Fault fault, String detail) {
+        if (fault == Store.Fault.WRITE_FAILED) {
+            LOG.error("A write to the disk failed, so this node stores nothing more until it is restarted: {}", detail);
+            writeFailure = detail;
+            context.requestReview();
+        } else if (!doomed.contains(store)) {
+            giveUp("it is damaged: " + detail);
+        }
+    }
+
+    /** Returns when it next has work. */
+    long poll() {
+        if (member == null) {
+            return Long.MAX_VALUE;
+        }
+        DiskMember running = member;
+        long next = running.poll();
+        return running.group.raft.needsCopy() ? Math.min(next, fetchCheckpoint(running)) : next;
+    }
+
+    void review() {
+        RaftLog log = log();
+        if (identity != null && image != null && identity.charter() == null && !joining) {
+            seekCluster(identity, image);
+        }
+        if (log == null || bootCheck == null) {
+            return;
+        }
+        witness.review(log.configuration());
+        String exposure = bootCheck.exposure(log.lastIndex());
+        if (exposure != null) {
+            giveUp("it is an old copy: " + exposure);
+        } else if (member != null) {
+            tend(member);
+        } else if (bootCheck.passed(log.last(), log.configuration())) {
+            bootAccepted = true;
+            Identity accepted = Objects.requireNonNull(identity);
+            identity = accepted.with(accepted.boots().accepted());
+            store(identity, () -> {});
+            startMember();
+        }
+    }
+
+    void close() {
+        life++;
+        checkpoints.releaseAll();
+    }
+
+    private void onLoaded(DiskImage loaded) {
+        Identity found = loaded.identity();
+        Charter charter = found == null ? null : found.charter();
+        boolean old = declaredOld && charter != null;
+        declaredOld = false;
+        if (loaded.restoreMark()) {
+            new Restoration(context, machine).prepare(loaded, inThisLife(this::open));
+        } else if (found == null && loaded.header() == null) {
+            store(Identity.blank(context.newId(), 0), this::open);
+        } else if (found == null || found.diskId() == 0) {
+            LOG.warn("The disk tables have no log beside them, so they are set aside");
+            emptyTables(charter);
+        } else if (charter == null) {
+            identity = found;
+            image = loaded;
+            enter(found.mayFound() ? DiskPhase.BLANK : DiskPhase.ORPHANED);
+        } else {
+            context.join(charter);
+            peers.forgetOtherClusters();
+            String mismatch = old ? "the operator says that it was restored" : loaded.mismatch(charter);
+            if (mismatch == null) {
+                boot(found, charter, loaded);
+            } else {
+                giveUp(mismatch);
+            }
+        }
+    }
+
+    private void seekCluster(Identity homeless, DiskImage loaded) {
+        DiskTables.Header restored = loaded.header();
+        Charter charter = founding.find(homeless, restored == null ? 0 : restored.roster().epoch().number());
+        if (charter != null) {
+            joining = true;
+            boolean founder = charter.founders().contains(new Member(context.name(), homeless.diskId()));
+            LOG.info("{} cluster {}", founder ? "Founding" : "Joining", Long.toHexString(charter.clusterId()));
+            store(homeless.joining(charter), this::open);
+        }
+    }
+
+    private void boot(Identity found, Charter charter, DiskImage loaded) {
+        context.learn(loaded.headerFor(charter).roster());
+        witness.open(loaded.sightings());
+        if (bootAccepted) {
+            identity = found;
+            image = loaded;
+            startMember();
+            return;
+        }
+        Identity booted = found.with(found.boots().attempt(context.newId()));
+        store(booted, () -> {
+            identity = booted;
+            image = loaded;
+            checkedLog = loaded.log(charter);
+            bootCheck = new BootCheck(context, peers, new Member(context.name(), booted.diskId()), booted.boots());
+            enter(DiskPhase.CHECKING);
+        });
+    }
+
+    private void startMember() {
+        Member self = new Member(context.name(), Objects.requireNonNull(identity).diskId());
+        member = new DiskMember(
+                context, machine, self, Objects.requireNonNull(context.charter()), Objects.requireNonNull(image));
+        image = null;
+        checkedLog = null;
+        enter(DiskPhase.ACTIVE);
+    }
+
+    private void tend(DiskMember running) {
+        checkpoints.releaseIdle();
+        running.truncateLog(peers.heard().stream()
+                .map(Peer::standing)
+                .anyMatch(other -> other.diskPhase() != DiskPhase.ACTIVE || !other.diskCaughtUp()));
+        if (!setAsideDiscarded && running.group.isVoter() && running.group.caughtUp()) {
+            setAsideDiscarded = true;
+            context.ports.logStore().discardSetAside();
+            context.ports.tableStore().discardSetAside();
+        }
+    }
+
+    private long fetchCheckpoint(DiskMember running) {
+        if (fetch != null && fetch.failed()) {
+            LOG.debug("A checkpoint's source failed");
+            fetch.installation().abandon();
+            fetch = null;
+            fetchAgainAt = context.now() + context.pace.heartbeat();
+        }
+        if (fetch == null) {
+            if (context.now() < fetchAgainAt) {
+                return fetchAgainAt;
+            }
+            Peer source = peers.chooseSource(
+                    peer -> peer.standing().diskPhase() == DiskPhase.ACTIVE && peer.standing().diskHealthy(),
+                    peer -> peer.standing().diskCaughtUp() && !peer.standing().leadsDisk());
+            if (source == null) {
+                fetchAgainAt = context.now() + context.pace.urgent();
+                return fetchAgainAt;
+            }
+            fetch = new CheckpointFetch(context, source, running.group.raft.log().commitIndex() + 1);
+        }
+        if (!fetch.complete()) {
+            return fetch.poll();
+        }
+        install(fetch, running.group.raft.ballot());
+        return 0;
+    }
+
+    /** The term is stored first: no leader older than the checkpoint's source may be told that we hold its entries. */
+    private void install(CheckpointFetch fetched, Ballot ballot) {
+        fetch = null;
+        putDown();
+        Ballot next = fetched.sourceTerm() > ballot.term() ? new Ballot(fetched.sourceTerm(), null) : ballot;
+        Runnable finish = () -> fetched.installation().finish(inThisLife(this::open));
+        context.ports.logStore().write(new WriteBatch().put(LogKeys.BALLOT, RaftCodec.encode(next)), true, inThisLife(finish));
+    }
+
+    /** The id goes first, with the log, so that a crash half way leaves no voter that has forgotten something. */
+    private void giveUp(String reason) {
+        LOG.warn("This node's disk gives up its vote, sets its files aside and rejoins as a stranger, because {}", reason);
+        putDown();
+        identity = null;
+        bootCheck = null;
+        bootAccepted = false;
+        setAsideDiscarded = false;
+        writeFailure = "";
+        doomed = List.of(context.ports.logStore(), context.ports.tableStore());
+        context.ports.logStore().setAside(inThisLife(() -> emptyTables(context.charter())));
+    }
+
+    private void emptyTables(@Nullable Charter charter) {
+        doomed = List.of(context.ports.tableStore());
+        Runnable rejoin = inThisLife(() -> {
+            doomed = List.of();
+            store(Identity.stranger(context.newId(), charter), this::open);
+        });
+        store(Identity.stranger(0, charter), () -> context.ports.tableStore().setAside(rejoin));
+    }
+
+    private void putDown() {
+        life++;
+        joining = false;
+        image = null;
+        enter(DiskPhase.OPENING);
+        checkpoints.releaseAll();
+        if (fetch != null) {
+            fetch.installation().abandon();
+            fetch = null;
+        }
+        DiskMember running = member;
+        member = null;
+        if (running != null) {
+            running.close();
+        }
+    }
+
+    private void noteAcknowledgements() {
+        if (member != null) {
+            Raft raft = member.group.raft;
+            for (Progress progress : raft.progress()) {
+                witness.noteAcknowledged(progress.member(), Math.min(progress.acknowledged(), raft.log().commitIndex()));
+            }
+        }
+    }
+
+    private @Nullable RaftLog log() {
+        if (member != null) {
+            return member.group.raft.log();
+        }
+        return phase == DiskPhase.CHECKING ? checkedLog : null;
+    }
+
+    private void enter(DiskPhase next) {
+        phase = next;
+        context.requestReview();
+    }
+
+    private void store(Identity next, Runnable done) {
+        context.ports.logStore().write(new WriteBatch().put(LogKeys.IDENTITY, next.encode()), true, inThisLife(done));
+    }
+
+    private Runnable inThisLife(Runnable action) {
+        int during = life;
+        return () -> {
+            if (during == life) {
+                action.run();
+            }
+        };
+    }
+
+    private <T> Consumer<T> inThisLife(Consumer<T> action) {
+        int during = life;
+        return value -> {
+            if (during == life) {
+                action.accept(value);
+            }
+        };
+    }
+}

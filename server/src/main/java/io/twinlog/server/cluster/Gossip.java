@@ -1,0 +1,116 @@
+package io.twinlog.server.cluster;
+
+import io.twinlog.server.cluster.PeerMessage.Beacon;
+import io.twinlog.server.cluster.PeerMessage.WarmUp;
+import io.twinlog.server.port.Lane;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Sends this node's report to the other seats, and takes theirs. */
+final class Gossip {
+    private final Context context;
+    private final Peers peers;
+    private final Witness witness;
+    private final Supplier<Report> ownReport;
+    private @Nullable Standing announced;
+
+    Gossip(Context context, Peers peers, Witness witness, Supplier<Report> ownReport) {
+        this.context = context;
+        this.peers = peers;
+        this.witness = witness;
+        this.ownReport = ownReport;
+    }
+
+    void onBeacon(String from, Beacon beacon) {
+        if (!beacon.toSeat().equals(context.name()) || from.equals(context.name())) {
+            return;
+        }
+        context.meet(from, beacon.fromAddress());
+        Peer peer = peers.get(from);
+        Beacon before = peer.lastBeacon();
+        boolean newProcess = before == null || before.process() != beacon.process();
+        if (!peer.take(beacon)) {
+            if (newProcess) {
+                // Gives it something fresh to answer, if it really is the later process.
+                send(peer, beacon, ownReport.get());
+            }
+            return;
+        }
+        if (newProcess) {
+            peer.beaconDueAt = 0;
+            context.send(from, Lane.MEMORY_LOG, new WarmUp());
+            context.send(from, Lane.DISK_LOG, new WarmUp());
+        }
+        if (peer.inOurCluster()) {
+            context.learn(beacon.report().roster());
+        }
+        if (newProcess || !peer.up() || !calm(peer.standing()) || before == null || !before.report().standing().equals(peer.standing())) {
+            context.requestReview();
+        }
+    }
+
+    /** Whether the node's standing differs from what the others were last told. */
+    boolean hasNews(Standing standing) {
+        return !standing.equals(announced);
+    }
+
+    /**
+     * Sends the beacons that are due, and returns when the next are.
+     *
+     * @param urgent whether there is no lock manager
+     */
+    long send(Standing standing, boolean urgent) {
+        long now = context.now();
+        boolean news = hasNews(standing);
+        announced = standing;
+        List<Peer> audience = Stream.concat(peers.expected().stream(), peers.heard().stream().filter(this::wantsAnswer))
+                .distinct()
+                .toList();
+        Report report = null;
+        long next = now + context.pace.calm();
+        for (Peer peer : audience) {
+            boolean hurry = urgent || !calm(standing) || (peer.heard() && !calm(peer.standing()) && seated(peer));
+            long period = hurry ? context.pace.urgent() : context.pace.calm();
+            if (news || now >= peer.beaconDueAt || peer.beaconDueAt > now + period) {
+                if (report == null) {
+                    report = ownReport.get();
+                }
+                send(peer, peer.lastBeacon(), report);
+                // Whole periods of our clock, so that one wake-up serves every peer.
+                peer.beaconDueAt = now - now % period + period;
+            }
+            next = Math.min(next, peer.beaconDueAt);
+        }
+        return next;
+    }
+
+    /** A node without a seat is answered for as long as it takes us for one of its cluster's seats. */
+    private boolean wantsAnswer(Peer peer) {
+        return peer.report().roster().allSeats().contains(context.name());
+    }
+
+    private boolean seated(Peer peer) {
+        return context.roster().allSeats().contains(peer.seat);
+    }
+
+    private static boolean calm(Standing standing) {
+        return standing.up() && standing.diskPhase().inGroup();
+    }
+
+    private void send(Peer peer, @Nullable Beacon answered, Report report) {
+        context.send(
+                peer.seat,
+                Lane.CONTROL,
+                new Beacon(
+                        context.settings.self().address(),
+                        peer.seat,
+                        context.process.id(),
+                        context.now(),
+                        answered == null ? 0 : answered.process(),
+                        answered == null ? 0 : answered.sentAt(),
+                        witness.flushedBootOf(peer),
+                        report));
+    }
+}

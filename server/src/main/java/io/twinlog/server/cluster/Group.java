@@ -1,0 +1,171 @@
+package io.twinlog.server.cluster;
+
+import io.twinlog.raft.Ballot;
+import io.twinlog.raft.Host;
+import io.twinlog.raft.Member;
+import io.twinlog.raft.Message;
+import io.twinlog.raft.Progress;
+import io.twinlog.raft.Raft;
+import io.twinlog.raft.RaftLog;
+import io.twinlog.raft.Storage;
+import io.twinlog.server.cluster.PeerMessage.Consensus;
+import io.twinlog.server.port.Lane;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** This node's member of one Raft group, joined to the network. */
+final class Group implements Host {
+    static final long DISK_EPOCH = 0;
+
+    private static final Logger LOG = LoggerFactory.getLogger(Group.class);
+
+    final Raft raft;
+    private final Context context;
+    private final long epoch;
+    private boolean flushDue = true;
+    private long deadline;
+    private @Nullable Member announcedLeader;
+    private long announcedTerm;
+    /** The highest commit index that a leader has told us, which may be far beyond our own log. */
+    private long leaderCommit;
+
+    private long target = -1;
+    private long targetSetAt;
+    private long caughtUpAsOf = Peer.NEVER;
+
+    Group(Context context, long epoch, Member self, Ballot ballot, RaftLog log, Storage storage) {
+        this.context = context;
+        this.epoch = epoch;
+        this.raft = new Raft(self, ballot, log, storage, this, context.pace.tuning(context.settings.sizes()));
+    }
+
+    void receive(String from, Consensus consensus, boolean fromDisconnected) {
+        if (consensus.epoch() != epoch || consensus.toId() != raft.self().id()) {
+            return;
+        }
+        raft.receive(new Member(from, consensus.fromId()), consensus.message());
+        if (consensus.message() instanceof Message.Append append) {
+            leaderCommit = Math.max(leaderCommit, append.commit());
+        }
+        if (fromDisconnected) {
+            // The last words of a dead leader must not buy it another period of silence.
+            raft.seatDisconnected(from);
+        }
+        flushDue = true;
+    }
+
+    void seatDisconnected(String seat) {
+        raft.seatDisconnected(seat);
+        flushDue = true;
+    }
+
+    long propose(byte[] payload) {
+        flushDue = true;
+        return raft.propose(payload);
+    }
+
+    /** To be called after anything else has changed the member, or its storage has answered. */
+    void touch() {
+        flushDue = true;
+    }
+
+    void flush() {
+        if (flushDue || context.now() >= deadline) {
+            flushDue = false;
+            raft.flush();
+            deadline = raft.nextDeadline();
+            announceLeader();
+        }
+    }
+
+    long deadline() {
+        return flushDue ? 0 : deadline;
+    }
+
+    void noteApplied(long applied) {
+        if (raft.leader() == null || raft.needsCopy()) {
+            return;
+        }
+        long now = context.now();
+        if (applied >= target) {
+            if (target >= 0) {
+                caughtUpAsOf = targetSetAt;
+            }
+            target = Math.max(leaderCommit, raft.log().commitIndex());
+            targetSetAt = now;
+        }
+        if (applied >= target) {
+            caughtUpAsOf = now;
+        }
+    }
+
+    /** Whether all is applied that was committed a short while ago. */
+    boolean caughtUp() {
+        return !raft.needsCopy() && context.now() - caughtUpAsOf < context.pace.patience();
+    }
+
+    boolean isVoter() {
+        return raft.log().configurationAt(raft.log().commitIndex()).contains(raft.self());
+    }
+
+    @Nullable
+    String leaderSeat() {
+        Member leader = raft.leader();
+        return leader == null ? null : leader.seat();
+    }
+
+    /** What this leader knows of a member that has answered within the last heartbeats and takes entries. */
+    Optional<Progress> responsive(Member member) {
+        long since = context.now() - 2 * context.pace.heartbeat();
+        return raft.progress().stream()
+                .filter(progress -> progress.member().equals(member))
+                .filter(progress -> progress.heardAtNanos() > since && progress.acknowledged() > 0 && !progress.copying())
+                .findFirst();
+    }
+
+    String name() {
+        return epoch == DISK_EPOCH ? "disk" : "memory";
+    }
+
+    @Override
+    public long nowNanos() {
+        return context.now();
+    }
+
+    @Override
+    public RandomGenerator random() {
+        return context.ports.random();
+    }
+
+    @Override
+    public void send(Member to, Message message) {
+        context.send(to.seat(), laneOf(message), new Consensus(epoch, raft.self().id(), to.id(), message));
+    }
+
+    /** A leader's messages keep their order on the log's own lane. Votes and answers are small, and never queue. */
+    private Lane laneOf(Message message) {
+        if (message instanceof Message.Append || message instanceof Message.Commit || message instanceof Message.FetchCopy) {
+            return epoch == DISK_EPOCH ? Lane.DISK_LOG : Lane.MEMORY_LOG;
+        }
+        return Lane.CONTROL;
+    }
+
+    private void announceLeader() {
+        Member leader = raft.leader();
+        if (Objects.equals(leader, announcedLeader)) {
+            return;
+        }
+        context.requestReview();
+        if (leader != null && raft.term() != announcedTerm) {
+            announcedTerm = raft.term();
+            LOG.info("{} leads the {} log in term {}", leader.seat(), name(), announcedTerm);
+        } else if (raft.self().equals(announcedLeader) && raft.term() == announcedTerm) {
+            LOG.info("{} no longer leads the {} log", context.name(), name());
+        }
+        announcedLeader = leader;
+    }
+}

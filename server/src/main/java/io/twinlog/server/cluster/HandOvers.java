@@ -1,0 +1,101 @@
+package io.twinlog.server.cluster;
+
+import io.twinlog.raft.Member;
+import io.twinlog.raft.Progress;
+import io.twinlog.raft.Raft;
+import java.util.Comparator;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Brings both leaderships to one healthy node. The memory log's follows the disk log's, and the disk log's moves only
+ * when its holder is stopping, has a stalled disk, or cannot have the memory log.
+ */
+final class HandOvers {
+    private static final Logger LOG = LoggerFactory.getLogger(HandOvers.class);
+
+    private final Context context;
+    private final Peers peers;
+    /** Since when this node has led the disk log while another led the memory log. */
+    private long apartSince = Long.MAX_VALUE;
+
+    private long nextAttemptAt;
+
+    HandOvers(Context context, Peers peers) {
+        this.context = context;
+        this.peers = peers;
+    }
+
+    void followDiskLeader(Group memory, @Nullable String diskLeader) {
+        if (diskLeader == null || diskLeader.equals(context.name()) || memory.raft.isHandingOver()) {
+            return;
+        }
+        Peer peer = peers.get(diskLeader);
+        if (peer.heard() && !peer.standing().stopping() && votes(memory, peer.process()).isPresent()) {
+            LOG.debug("The memory log's leadership follows the disk log's");
+            memory.raft.handOver(peer.process());
+        }
+    }
+
+    void reviewDiskLeadership(DiskMember disk, Standing own) {
+        long now = context.now();
+        boolean ledElsewhere = peers.present().stream().anyMatch(peer -> peer.inOurEpoch() && peer.standing().leadsMemory());
+        apartSince = own.leadsDisk() && !own.leadsMemory() && ledElsewhere ? Math.min(apartSince, now) : Long.MAX_VALUE;
+        String reason = own.leadsDisk() ? reasonToLeave(own) : null;
+        if (reason == null || now < nextAttemptAt || disk.group.raft.isHandingOver()) {
+            return;
+        }
+        successor(disk).ifPresent(successor -> {
+            LOG.info("{} hands the lead to {}, because {}", context.name(), successor.seat, reason);
+            disk.group.raft.handOver(successor.disk());
+            // Nothing commits during an attempt, so those that fail must be rare.
+            nextAttemptAt = own.stopping() ? now : now + context.pace.patience();
+        });
+    }
+
+    /** Whether some other node could be the lock manager. */
+    boolean anyoneFit() {
+        return peers.present().stream().anyMatch(this::fit);
+    }
+
+    private @Nullable String reasonToLeave(Standing own) {
+        if (own.stopping()) {
+            return "it is stopping";
+        }
+        if (!own.diskHealthy()) {
+            return "its disk is stalled";
+        }
+        if (apartSince != Long.MAX_VALUE
+                && (!own.up() || !own.memoryWhole() || context.now() - apartSince > 2 * context.pace.silence())) {
+            return "it cannot lead the memory log";
+        }
+        return null;
+    }
+
+    private Optional<Peer> successor(DiskMember disk) {
+        Raft raft = disk.group.raft;
+        // With every disk stalled, a successor would be no better. One that has flushed what we could not, is.
+        long proof = disk.logStalled() ? raft.durableIndex() + 1 : 0;
+        return peers.present().stream()
+                .filter(this::fit)
+                .filter(peer -> votes(disk.group, peer.disk()).filter(progress -> progress.acknowledged() >= proof).isPresent())
+                .max(Comparator.comparing((Peer peer) -> peer.standing().leadsMemory())
+                        .thenComparing(peer -> votes(disk.group, peer.disk()).map(Progress::acknowledged).orElse(0L)));
+    }
+
+    private boolean fit(Peer peer) {
+        Standing standing = peer.standing();
+        return peer.inOurEpoch()
+                && standing.up()
+                && standing.memoryWhole()
+                && standing.diskHealthy()
+                && standing.diskCaughtUp()
+                && !standing.stopping();
+    }
+
+    private static Optional<Progress> votes(Group group, Member member) {
+        return group.responsive(member).filter(_ -> group.raft.log().configuration().voters().contains(member));
+    }
+}

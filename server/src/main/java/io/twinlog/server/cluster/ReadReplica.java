@@ -1,0 +1,146 @@
+package io.twinlog.server.cluster;
+
+import io.twinlog.server.cluster.ClusterStatus.Contact;
+import io.twinlog.server.cluster.ClusterStatus.Role;
+import io.twinlog.server.cluster.ClusterStatus.SeatStatus;
+import io.twinlog.server.cluster.PeerMessage.Declined;
+import io.twinlog.server.cluster.PeerMessage.News;
+import io.twinlog.server.cluster.PeerMessage.Pulled;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A node with no seat and no disk, which pulls the memory log from a follower or from another replica. */
+final class ReadReplica implements Participant {
+    private final Context context;
+    private final MemoryTables tables;
+    private MemoryFetch fetch;
+    private @Nullable Pulled last;
+    private long pulledAt = Peer.NEVER;
+
+    ReadReplica(Context context, MemoryTables tables) {
+        this.context = context;
+        this.tables = tables;
+        this.fetch = newFetch();
+    }
+
+    @Nullable
+    String source() {
+        return following() ? fetch.source() : null;
+    }
+
+    @Override
+    public void onMessage(String from, PeerMessage message) {
+        switch (message) {
+            case News news -> onNews(news);
+            case Declined declined -> fetch.onDeclined(declined);
+            case Pulled pulled when pulled.upstream().contains(context.name()) ->
+                fetch.onDeclined(new Declined(pulled.id(), false, null));
+            case Pulled pulled -> {
+                if (fetch.onPulled(pulled)) {
+                    last = new Pulled(0, pulled.term(), pulled.applied(), pulled.lockManager(), pulled.upstream(), List.of(), null);
+                    pulledAt = context.now();
+                }
+            }
+            default -> {}
+        }
+    }
+
+    @Override
+    public void onConnected(String address) {}
+
+    @Override
+    public void onDisconnected(String address, boolean refused) {
+        fetch.abandon(address);
+    }
+
+    @Override
+    public long poll() {
+        return fetch.poll();
+    }
+
+    @Override
+    public boolean following() {
+        return tables.whole() && !fetch.copying() && context.now() - pulledAt < context.pace.patience();
+    }
+
+    @Override
+    public String waitingFor() {
+        if (!following()) {
+            return fetch.copying() ? "this replica is copying the memory tables" : "this replica has found no node to feed it";
+        }
+        return lockManager().isEmpty() ? "this replica's source knows no lock manager" : "";
+    }
+
+    @Override
+    public ClusterStatus status() {
+        Epoch epoch = context.roster().epoch();
+        String leader = lockManager().isEmpty() ? null : lockManager();
+        long sourceApplied = Math.max(tables.applied(), last == null ? 0 : last.applied());
+        List<SeatStatus> seats = context.roster().allSeats().stream()
+                .map(seat -> new SeatStatus(
+                        seat,
+                        context.addressOf(seat),
+                        upstream().contains(seat) || seat.equals(leader) ? Contact.HEARD : Contact.SILENT,
+                        Role.UNKNOWN,
+                        0,
+                        Role.UNKNOWN,
+                        0))
+                .toList();
+        return new ClusterStatus(
+                context.name(),
+                context.clusterId(),
+                waitingFor().isEmpty(),
+                epoch.number(),
+                epoch.beganAtMillis(),
+                epoch.cause(),
+                waitingFor(),
+                new ClusterStatus.Log(leader, 0, 0, 0, 0),
+                new ClusterStatus.Log(leader, term(), sourceApplied, sourceApplied, tables.applied()),
+                seats,
+                Seat.names(context.roster().outgoing()),
+                false,
+                tables.windowBytes(),
+                source());
+    }
+
+    @Override
+    public long term() {
+        return fetch.sourceTerm();
+    }
+
+    @Override
+    public boolean willFeedReplicas() {
+        return following();
+    }
+
+    @Override
+    public String lockManager() {
+        return last != null && following() ? last.lockManager() : "";
+    }
+
+    @Override
+    public List<String> upstream() {
+        return last == null ? List.of() : last.upstream();
+    }
+
+    private void onNews(News news) {
+        context.join(news.charter());
+        context.learn(news.roster());
+        if (context.roster().epoch().number() > tables.epoch()) {
+            pulledAt = Peer.NEVER;
+            tables.beginEpoch(context.roster().epoch());
+            fetch = newFetch();
+        } else if (fetch.source() != null) {
+            fetch.abandon(fetch.source());
+        }
+    }
+
+    private MemoryFetch newFetch() {
+        return new MemoryFetch(context, tables, this::anySeat, false, 0);
+    }
+
+    private String anySeat() {
+        List<String> seats = context.roster().allSeats();
+        return context.addressOf(seats.get(context.ports.random().nextInt(seats.size())));
+    }
+}

@@ -1,0 +1,38 @@
+package io.twinlog.server.cluster;
+
+import io.twinlog.protocol.ByteSink;
+import io.twinlog.protocol.ByteSource;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that a node tells every other of itself.
+ *
+ * @param roster before there is a cluster, just the seats that the node was started with
+ * @param refusing the seats whose hosts are refusing this node's connections
+ */
+record Report(
+        @Nullable Charter charter,
+        Roster roster,
+        Standing standing,
+        DiskReport disk,
+        long memoryApplied,
+        List<String> refusing) {
+    void write(ByteSink out) {
+        Optionals.write(charter, Charter::write, out);
+        roster.write(out);
+        standing.write(out);
+        disk.write(out);
+        out.writeVarLong(memoryApplied).writeList(refusing, (seat, sink) -> sink.writeString(seat));
+    }
+
+    static Report read(ByteSource in) {
+        return new Report(
+                Optionals.read(in, Charter::read),
+                Roster.read(in),
+                Standing.read(in),
+                DiskReport.read(in),
+                in.readVarLong(),
+                in.readList(ByteSource::readString));
+    }
+}
