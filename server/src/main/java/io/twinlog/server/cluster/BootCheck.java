@@ -37,7 +37,8 @@ final class BootCheck {
                     return peer.seat + " saw a start of this node that the disk does not record";
                 }
                 if (seen.acknowledged() > lastIndex) {
-                    return peer.seat + " knows that it held entry " + seen.acknowledged() + ", but it ends at " + lastIndex;
+                    return peer.seat + " knows that it held entry " + seen.acknowledged() + ", but it ends at "
+                            + lastIndex;
                 }
             }
         }

@@ -77,8 +77,12 @@ final class CheckpointSource {
     private void serve(Lent loan, CheckpointPull pull, DiskMember member) {
         loan.askedAt = context.now();
         if (loan.checkpoint != null) {
-            loan.checkpoint.read(pull.part(), content -> context.send(
-                    loan.borrower, Lane.BULK, new CheckpointPart(pull.id(), pull.part(), member.group.raft.term(), content)));
+            loan.checkpoint.read(
+                    pull.part(),
+                    content -> context.send(
+                            loan.borrower,
+                            Lane.BULK,
+                            new CheckpointPart(pull.id(), pull.part(), member.group.raft.term(), content)));
         }
     }
 

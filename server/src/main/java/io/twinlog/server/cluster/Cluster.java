@@ -42,7 +42,8 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
         this.context = new Context(settings, ports);
         this.memoryMachine = memoryMachine;
         this.tables = new MemoryTables(context, memoryMachine);
-        this.participant = settings.replica() ? new ReadReplica(context, tables) : new SeatedNode(context, tables, diskMachine);
+        this.participant =
+                settings.replica() ? new ReadReplica(context, tables) : new SeatedNode(context, tables, diskMachine);
         this.source = new MemorySource(context, tables, participant);
     }
 
@@ -93,7 +94,10 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
             done.accept(new OrderResult(false, String.valueOf(invalid.getMessage())));
             return;
         }
-        order(new ChangeSeats(context.newId(), Seat.names(context.roster().seats()), checked), CHANGE_SEATS_LIMIT, done);
+        order(
+                new ChangeSeats(context.newId(), Seat.names(context.roster().seats()), checked),
+                CHANGE_SEATS_LIMIT,
+                done);
     }
 
     @Override
@@ -201,10 +205,14 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
     private boolean admits(PeerCodec.Envelope envelope) {
         PeerMessage message = envelope.message();
         if (envelope.clusterId() == 0 || context.clusterId() == 0) {
-            return message instanceof Beacon || message instanceof Pull || message instanceof News || message instanceof Declined;
+            return message instanceof Beacon
+                    || message instanceof Pull
+                    || message instanceof News
+                    || message instanceof Declined;
         }
         if (envelope.clusterId() != context.clusterId()) {
-            warn("Ignoring " + envelope.from() + ", which belongs to cluster " + Long.toHexString(envelope.clusterId()));
+            warn("Ignoring " + envelope.from() + ", which belongs to cluster "
+                    + Long.toHexString(envelope.clusterId()));
             if (participant instanceof SeatedNode node) {
                 node.peers.get(envelope.from()).sawForeign();
             }

@@ -21,7 +21,7 @@ record DiskImage(
         List<Sighting> sightings,
         LogMark logStart,
         LogMark applied,
-        @Nullable DiskTables.Header header,
+        DiskTables.@Nullable Header header,
         List<StoredRow> engineState,
         @Nullable List<Entry> tail) {
 
@@ -42,7 +42,8 @@ record DiskImage(
     DiskTables.Header headerFor(Charter charter) {
         return header != null && header.clusterId() == charter.clusterId()
                 ? header
-                : new DiskTables.Header(charter.clusterId(), Configuration.of(charter.founders()), Roster.first(charter.seats()));
+                : new DiskTables.Header(
+                        charter.clusterId(), Configuration.of(charter.founders()), Roster.first(charter.seats()));
     }
 
     /** Why the two stores cannot belong together, or null. */
@@ -51,7 +52,8 @@ record DiskImage(
         if (applied.index() < logStart.index()) {
             return "its tables end at entry " + applied.index() + ", but its log starts after " + logStart.index();
         }
-        boolean ours = header == null || header.clusterId() == charter.clusterId() || fingerprint() == charter.restoredFrom();
+        boolean ours =
+                header == null || header.clusterId() == charter.clusterId() || fingerprint() == charter.restoredFrom();
         return ours ? null : "its tables are those of another cluster";
     }
 }

@@ -37,33 +37,44 @@ final class DiskLoader {
     void start() {
         List<byte[]> logKeys =
                 List.of(LogKeys.IDENTITY, LogKeys.RESTORE_MARK, LogKeys.BALLOT, LogKeys.WITNESSED, LogKeys.LOG_START);
-        logStore.get(logKeys, log -> tableStore.get(List.of(DiskTables.APPLIED, DiskTables.HEADER), tables -> readRows(log, tables)));
+        logStore.get(
+                logKeys,
+                log -> tableStore.get(List.of(DiskTables.APPLIED, DiskTables.HEADER), tables -> readRows(log, tables)));
     }
 
     private void readRows(List<Optional<byte[]>> log, List<Optional<byte[]>> tables) {
         LogMark applied = decode(tables.getFirst(), LogMark::read).orElse(LogMark.START);
         byte[] engineEnd = {StoreKeys.ENGINE + 1};
-        scan(tableStore, new byte[] {StoreKeys.ENGINE}, engineEnd, new ArrayList<>(), engine ->
-                scan(logStore, LogKeys.entry(applied.index()), LogKeys.ENTRIES_END, new ArrayList<>(), entries -> {
-            DiskImage image;
-            try {
-                LogMark logStart = decode(log.get(4), LogMark::read).orElse(LogMark.START);
-                image = new DiskImage(
-                        decode(log.get(0), Identity::read).orElse(null),
-                        log.get(1).isPresent(),
-                        decode(log.get(2), RaftCodec::readBallot).orElse(Ballot.NONE),
-                        decode(log.get(3), in -> in.readList(Sighting::read)).orElse(List.of()),
-                        logStart,
-                        applied,
-                        decode(tables.get(1), DiskTables.Header::read).orElse(null),
-                        engine,
-                        tailAfter(applied.position(), logStart.position(), entries));
-            } catch (MalformedException malformed) {
-                damaged.accept(String.valueOf(malformed.getMessage()));
-                return;
-            }
-            loaded.accept(image);
-        }));
+        scan(
+                tableStore,
+                new byte[] {StoreKeys.ENGINE},
+                engineEnd,
+                new ArrayList<>(),
+                engine -> scan(
+                        logStore, LogKeys.entry(applied.index()), LogKeys.ENTRIES_END, new ArrayList<>(), entries -> {
+                            DiskImage image;
+                            try {
+                                LogMark logStart =
+                                        decode(log.get(4), LogMark::read).orElse(LogMark.START);
+                                image = new DiskImage(
+                                        decode(log.get(0), Identity::read).orElse(null),
+                                        log.get(1).isPresent(),
+                                        decode(log.get(2), RaftCodec::readBallot)
+                                                .orElse(Ballot.NONE),
+                                        decode(log.get(3), in -> in.readList(Sighting::read))
+                                                .orElse(List.of()),
+                                        logStart,
+                                        applied,
+                                        decode(tables.get(1), DiskTables.Header::read)
+                                                .orElse(null),
+                                        engine,
+                                        tailAfter(applied.position(), logStart.position(), entries));
+                            } catch (MalformedException malformed) {
+                                damaged.accept(String.valueOf(malformed.getMessage()));
+                                return;
+                            }
+                            loaded.accept(image);
+                        }));
     }
 
     /** The tables may be ahead of the log: they take committed entries that our own log has not flushed, and checkpoints. */
@@ -83,7 +94,8 @@ final class DiskLoader {
         return entries;
     }
 
-    private static void scan(Store store, byte[] from, byte[] to, List<StoredRow> rows, Consumer<List<StoredRow>> done) {
+    private static void scan(
+            Store store, byte[] from, byte[] to, List<StoredRow> rows, Consumer<List<StoredRow>> done) {
         store.scan(from, to, PAGE_ROWS, PAGE_BYTES, page -> {
             rows.addAll(page.rows());
             if (page.more()) {

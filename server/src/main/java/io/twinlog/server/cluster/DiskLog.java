@@ -96,7 +96,9 @@ final class DiskLog implements Storage {
         store.get(List.of(LogKeys.entry(afterIndex)), before -> {
             Optional<Position> previous = afterIndex == startAsked.index()
                     ? Optional.of(startAsked)
-                    : before.getFirst().map(value -> RaftCodec.readEntry(new ByteSource(value)).position());
+                    : before.getFirst()
+                            .map(value ->
+                                    RaftCodec.readEntry(new ByteSource(value)).position());
             store.scan(LogKeys.entry(afterIndex + 1), LogKeys.ENTRIES_END, ARCHIVE_ROWS, maxBytes, page -> {
                 if (closed) {
                     return;
@@ -104,7 +106,9 @@ final class DiskLog implements Storage {
                 List<Entry> entries = page.rows().stream()
                         .map(row -> RaftCodec.readEntry(new ByteSource(row.value())))
                         .toList();
-                boolean whole = previous.isPresent() && !entries.isEmpty() && entries.getFirst().index() == afterIndex + 1;
+                boolean whole = previous.isPresent()
+                        && !entries.isEmpty()
+                        && entries.getFirst().index() == afterIndex + 1;
                 done.accept(new Archived(previous.orElse(Position.START), whole ? entries : List.of()));
                 answered.run();
             });

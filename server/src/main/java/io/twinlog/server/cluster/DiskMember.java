@@ -35,7 +35,9 @@ final class DiskMember {
 
     boolean stalled() {
         return logStalled()
-                || tables.waitedForWriteNanos() > TABLE_STALL_FACTOR * context.settings.timing().diskStall().toNanos();
+                || tables.waitedForWriteNanos()
+                        > TABLE_STALL_FACTOR
+                                * context.settings.timing().diskStall().toNanos();
     }
 
     /** Whether this node leads, and has applied every entry of earlier leaders. */

@@ -1,6 +1,5 @@
 package io.twinlog.server.cluster;
 
-
 /** How far a node's disk is from voting. */
 enum DiskPhase {
     /** It is being read, or emptied. */

@@ -203,7 +203,8 @@ final class DiskSide {
 
     private void seekCluster(Identity homeless, DiskImage loaded) {
         DiskTables.Header restored = loaded.header();
-        Charter charter = founding.find(homeless, restored == null ? 0 : restored.roster().epoch().number());
+        Charter charter = founding.find(
+                homeless, restored == null ? 0 : restored.roster().epoch().number());
         if (charter != null) {
             joining = true;
             boolean founder = charter.founders().contains(new Member(context.name(), homeless.diskId()));
@@ -232,7 +233,8 @@ final class DiskSide {
     }
 
     private void startMember() {
-        Member self = new Member(context.name(), Objects.requireNonNull(identity).diskId());
+        Member self =
+                new Member(context.name(), Objects.requireNonNull(identity).diskId());
         member = new DiskMember(
                 context, machine, self, Objects.requireNonNull(context.charter()), Objects.requireNonNull(image));
         image = null;
@@ -264,13 +266,15 @@ final class DiskSide {
                 return fetchAgainAt;
             }
             Peer source = peers.chooseSource(
-                    peer -> peer.standing().diskPhase() == DiskPhase.ACTIVE && peer.standing().diskHealthy(),
+                    peer -> peer.standing().diskPhase() == DiskPhase.ACTIVE
+                            && peer.standing().diskHealthy(),
                     peer -> peer.standing().diskCaughtUp() && !peer.standing().leadsDisk());
             if (source == null) {
                 fetchAgainAt = context.now() + context.pace.urgent();
                 return fetchAgainAt;
             }
-            fetch = new CheckpointFetch(context, source, running.group.raft.log().commitIndex() + 1);
+            fetch = new CheckpointFetch(
+                    context, source, running.group.raft.log().commitIndex() + 1);
         }
         if (!fetch.complete()) {
             return fetch.poll();
@@ -285,12 +289,16 @@ final class DiskSide {
         putDown();
         Ballot next = fetched.sourceTerm() > ballot.term() ? new Ballot(fetched.sourceTerm(), null) : ballot;
         Runnable finish = () -> fetched.installation().finish(inThisLife(this::open));
-        context.ports.logStore().write(new WriteBatch().put(LogKeys.BALLOT, RaftCodec.encode(next)), true, inThisLife(finish));
+        context.ports
+                .logStore()
+                .write(new WriteBatch().put(LogKeys.BALLOT, RaftCodec.encode(next)), true, inThisLife(finish));
     }
 
     /** The id goes first, with the log, so that a crash half way leaves no voter that has forgotten something. */
     private void giveUp(String reason) {
-        LOG.warn("This node's disk gives up its vote, sets its files aside and rejoins as a stranger, because {}", reason);
+        LOG.warn(
+                "This node's disk gives up its vote, sets its files aside and rejoins as a stranger, because {}",
+                reason);
         putDown();
         identity = null;
         bootCheck = null;
@@ -331,7 +339,9 @@ final class DiskSide {
         if (member != null) {
             Raft raft = member.group.raft;
             for (Progress progress : raft.progress()) {
-                witness.noteAcknowledged(progress.member(), Math.min(progress.acknowledged(), raft.log().commitIndex()));
+                witness.noteAcknowledged(
+                        progress.member(),
+                        Math.min(progress.acknowledged(), raft.log().commitIndex()));
             }
         }
     }

@@ -63,7 +63,10 @@ final class DiskTables {
     }
 
     static byte[] engineCommand(byte[] command) {
-        return new ByteSink(1 + command.length).writeByte(ENGINE_COMMAND).writeRaw(command).array();
+        return new ByteSink(1 + command.length)
+                .writeByte(ENGINE_COMMAND)
+                .writeRaw(command)
+                .array();
     }
 
     static byte[] amendment(Roster next) {

@@ -30,7 +30,8 @@ final class Founding {
             }
         }
         List<Seat> seats = context.settings.seats();
-        if (!seats.getFirst().name().equals(context.name()) || !obstacle(identity).isEmpty()) {
+        if (!seats.getFirst().name().equals(context.name())
+                || !obstacle(identity).isEmpty()) {
             return null;
         }
         List<Member> founders = Stream.concat(
@@ -64,7 +65,8 @@ final class Founding {
                 return "no cluster can be founded, because " + peer.seat + " was started with other seats";
             }
             if (peer.report().disk().restoredFrom() != identity.restoredFrom()) {
-                return "no cluster can be founded, because " + peer.seat + " and this node were not restored from one backup";
+                return "no cluster can be founded, because " + peer.seat
+                        + " and this node were not restored from one backup";
             }
         }
         return "";

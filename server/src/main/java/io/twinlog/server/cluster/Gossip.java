@@ -46,7 +46,11 @@ final class Gossip {
         if (peer.inOurCluster()) {
             context.learn(beacon.report().roster());
         }
-        if (newProcess || !peer.up() || !calm(peer.standing()) || before == null || !before.report().standing().equals(peer.standing())) {
+        if (newProcess
+                || !peer.up()
+                || !calm(peer.standing())
+                || before == null
+                || !before.report().standing().equals(peer.standing())) {
             context.requestReview();
         }
     }
@@ -65,7 +69,8 @@ final class Gossip {
         long now = context.now();
         boolean news = hasNews(standing);
         announced = standing;
-        List<Peer> audience = Stream.concat(peers.expected().stream(), peers.heard().stream().filter(this::wantsAnswer))
+        List<Peer> audience = Stream.concat(
+                        peers.expected().stream(), peers.heard().stream().filter(this::wantsAnswer))
                 .distinct()
                 .toList();
         Report report = null;

@@ -123,7 +123,8 @@ final class Group implements Host {
         long since = context.now() - 2 * context.pace.heartbeat();
         return raft.progress().stream()
                 .filter(progress -> progress.member().equals(member))
-                .filter(progress -> progress.heardAtNanos() > since && progress.acknowledged() > 0 && !progress.copying())
+                .filter(progress ->
+                        progress.heardAtNanos() > since && progress.acknowledged() > 0 && !progress.copying())
                 .findFirst();
     }
 
@@ -143,12 +144,15 @@ final class Group implements Host {
 
     @Override
     public void send(Member to, Message message) {
-        context.send(to.seat(), laneOf(message), new Consensus(epoch, raft.self().id(), to.id(), message));
+        context.send(
+                to.seat(), laneOf(message), new Consensus(epoch, raft.self().id(), to.id(), message));
     }
 
     /** A leader's messages keep their order on the log's own lane. Votes and answers are small, and never queue. */
     private Lane laneOf(Message message) {
-        if (message instanceof Message.Append || message instanceof Message.Commit || message instanceof Message.FetchCopy) {
+        if (message instanceof Message.Append
+                || message instanceof Message.Commit
+                || message instanceof Message.FetchCopy) {
             return epoch == DISK_EPOCH ? Lane.DISK_LOG : Lane.MEMORY_LOG;
         }
         return Lane.CONTROL;

@@ -33,7 +33,9 @@ final class HandOvers {
             return;
         }
         Peer peer = peers.get(diskLeader);
-        if (peer.heard() && !peer.standing().stopping() && votes(memory, peer.process()).isPresent()) {
+        if (peer.heard()
+                && !peer.standing().stopping()
+                && votes(memory, peer.process()).isPresent()) {
             LOG.debug("The memory log's leadership follows the disk log's");
             memory.raft.handOver(peer.process());
         }
@@ -41,7 +43,8 @@ final class HandOvers {
 
     void reviewDiskLeadership(DiskMember disk, Standing own) {
         long now = context.now();
-        boolean ledElsewhere = peers.present().stream().anyMatch(peer -> peer.inOurEpoch() && peer.standing().leadsMemory());
+        boolean ledElsewhere = peers.present().stream()
+                .anyMatch(peer -> peer.inOurEpoch() && peer.standing().leadsMemory());
         apartSince = own.leadsDisk() && !own.leadsMemory() && ledElsewhere ? Math.min(apartSince, now) : Long.MAX_VALUE;
         String reason = own.leadsDisk() ? reasonToLeave(own) : null;
         if (reason == null || now < nextAttemptAt || disk.group.raft.isHandingOver()) {
@@ -80,9 +83,13 @@ final class HandOvers {
         long proof = disk.logStalled() ? raft.durableIndex() + 1 : 0;
         return peers.present().stream()
                 .filter(this::fit)
-                .filter(peer -> votes(disk.group, peer.disk()).filter(progress -> progress.acknowledged() >= proof).isPresent())
+                .filter(peer -> votes(disk.group, peer.disk())
+                        .filter(progress -> progress.acknowledged() >= proof)
+                        .isPresent())
                 .max(Comparator.comparing((Peer peer) -> peer.standing().leadsMemory())
-                        .thenComparing(peer -> votes(disk.group, peer.disk()).map(Progress::acknowledged).orElse(0L)));
+                        .thenComparing(peer -> votes(disk.group, peer.disk())
+                                .map(Progress::acknowledged)
+                                .orElse(0L)));
     }
 
     private boolean fit(Peer peer) {
@@ -96,6 +103,7 @@ final class HandOvers {
     }
 
     private static Optional<Progress> votes(Group group, Member member) {
-        return group.responsive(member).filter(_ -> group.raft.log().configuration().voters().contains(member));
+        return group.responsive(member)
+                .filter(_ -> group.raft.log().configuration().voters().contains(member));
     }
 }

@@ -18,7 +18,9 @@ final class Leadership {
     /** Checked afresh on each call, since the engine may ask from within a callback. */
     long number(@Nullable DiskMember disk) {
         if (tenure != null
-                && !(disk != null && disk.group.raft.equals(tenure.disk()) && tenure.epoch() == context.roster().epoch().number()
+                && !(disk != null
+                        && disk.group.raft.equals(tenure.disk())
+                        && tenure.epoch() == context.roster().epoch().number()
                         && leads(tenure.disk(), tenure.diskTerm())
                         && leads(tenure.memory(), tenure.memoryTerm()))) {
             tenure = null;

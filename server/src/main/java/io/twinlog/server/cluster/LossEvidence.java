@@ -28,7 +28,9 @@ final class LossEvidence {
 
     /** To be told regularly, on every node, since any may come to lead the disk log. */
     void noteMemoryLeader(boolean knownHere) {
-        if (knownHere || peers.present().stream().anyMatch(peer -> peer.inOurEpoch() && peer.standing().memoryLed())) {
+        if (knownHere
+                || peers.present().stream()
+                        .anyMatch(peer -> peer.inOurEpoch() && peer.standing().memoryLed())) {
             memoryLedAt = context.now();
         }
     }
@@ -62,7 +64,9 @@ final class LossEvidence {
         long now = context.now();
         ClusterSettings.Loss policy = context.settings.loss();
         // A process that is up stays up. So one that we had heard from before we asked was not up at any time between.
-        if (peer.lastBeacon() != null && !peer.up() && peer.standing().epoch() <= context.roster().epoch().number()) {
+        if (peer.lastBeacon() != null
+                && !peer.up()
+                && peer.standing().epoch() <= context.roster().epoch().number()) {
             stretches.add(new NotUp(peer.seat, peer.firstHeardAt(), peer.answeredAfter(), "restarted"));
         }
         if (peer.heard()) {
@@ -82,12 +86,14 @@ final class LossEvidence {
     }
 
     private boolean refusesEveryone(Peer absent) {
-        return peers.present().stream().allMatch(asker -> asker.report().refusing().contains(absent.seat));
+        return peers.present().stream()
+                .allMatch(asker -> asker.report().refusing().contains(absent.seat));
     }
 
     private static String describe(Map<String, String> lost) {
         Map<String, List<String>> seatsByCause = new TreeMap<>();
-        lost.forEach((seat, how) -> seatsByCause.computeIfAbsent(how, _ -> new ArrayList<>()).add(seat));
+        lost.forEach((seat, how) ->
+                seatsByCause.computeIfAbsent(how, _ -> new ArrayList<>()).add(seat));
         return seatsByCause.entrySet().stream()
                 .map(cause -> String.join(", ", cause.getValue()) + " " + cause.getKey())
                 .collect(Collectors.joining("; ", "the memory group lost its majority: ", ""));

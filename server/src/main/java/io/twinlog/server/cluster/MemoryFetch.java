@@ -34,7 +34,8 @@ final class MemoryFetch {
     private long copyBegunAt;
 
     /** @param atLeast the lowest index at which a copy is of use */
-    MemoryFetch(Context context, MemoryTables tables, Supplier<@Nullable String> chooseSource, boolean copy, long atLeast) {
+    MemoryFetch(
+            Context context, MemoryTables tables, Supplier<@Nullable String> chooseSource, boolean copy, long atLeast) {
         this.context = context;
         this.tables = tables;
         this.chooseSource = chooseSource;
@@ -110,16 +111,19 @@ final class MemoryFetch {
         asked = source != null;
         askAt = now + (asked ? context.pace.patience() : context.pace.urgent());
         if (source != null) {
-            context.sendTo(source, Lane.CONTROL, new Pull(
-                    context.settings.self().address(),
-                    id,
-                    context.settings.replica(),
-                    context.charter() == null ? -1 : context.roster().revision(),
-                    tables.epoch(),
-                    atFirstPart() ? -1 : tables.applied(),
-                    // The tables never go back, even for a new copy.
-                    Math.max(atLeast, tables.applied()),
-                    cursor));
+            context.sendTo(
+                    source,
+                    Lane.CONTROL,
+                    new Pull(
+                            context.settings.self().address(),
+                            id,
+                            context.settings.replica(),
+                            context.charter() == null ? -1 : context.roster().revision(),
+                            tables.epoch(),
+                            atFirstPart() ? -1 : tables.applied(),
+                            // The tables never go back, even for a new copy.
+                            Math.max(atLeast, tables.applied()),
+                            cursor));
         }
         return askAt;
     }
@@ -133,7 +137,9 @@ final class MemoryFetch {
         tables.install(part, first);
         cursor = part.next();
         if (cursor == null) {
-            LOG.info("Copied the memory tables in {} ms", Duration.ofNanos(context.now() - copyBegunAt).toMillis());
+            LOG.info(
+                    "Copied the memory tables in {} ms",
+                    Duration.ofNanos(context.now() - copyBegunAt).toMillis());
         }
     }
 

@@ -71,7 +71,8 @@ final class MemoryMember {
 
     private long copy() {
         if (fetch == null) {
-            fetch = new MemoryFetch(context, tables, this::chooseSource, true, group.raft.log().commitIndex());
+            fetch = new MemoryFetch(
+                    context, tables, this::chooseSource, true, group.raft.log().commitIndex());
         }
         if (fetch.copying()) {
             return fetch.poll();

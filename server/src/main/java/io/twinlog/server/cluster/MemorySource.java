@@ -46,6 +46,7 @@ final class MemorySource {
         final int generation;
         List<Entry> entries = List.of();
         boolean reading;
+
         @Nullable
         CopyPart part;
 
@@ -73,7 +74,9 @@ final class MemorySource {
     void onPull(String from, Pull pull) {
         context.meet(from, pull.fromAddress());
         Charter charter = context.charter();
-        if (charter != null && pull.replica() && pull.revision() < context.roster().revision()) {
+        if (charter != null
+                && pull.replica()
+                && pull.revision() < context.roster().revision()) {
             context.send(from, Lane.BULK, new News(charter, context.roster()));
         } else if (!tables.whole() || pull.epoch() != tables.epoch() || waiting.size() >= MAX_WAITING) {
             decline(from, pull, false, null);
@@ -88,7 +91,10 @@ final class MemorySource {
             return Long.MAX_VALUE;
         }
         waiting.values().removeIf(this::answer);
-        return waiting.values().stream().mapToLong(request -> request.answerBy).min().orElse(Long.MAX_VALUE);
+        return waiting.values().stream()
+                .mapToLong(request -> request.answerBy)
+                .min()
+                .orElse(Long.MAX_VALUE);
     }
 
     private boolean admitReplica(String name, Pull pull) {
@@ -120,7 +126,8 @@ final class MemorySource {
         long needed = Math.max(pull.atLeast(), pull.after() + (cursor == null ? 1 : 0));
         if (current && !request.reading && tables.applied() >= needed) {
             if (pull.after() >= 0) {
-                request.entries = tables.entriesAfter(pull.after(), tables.applied(), context.settings.sizes().inFlightBytes() / 2);
+                request.entries = tables.entriesAfter(
+                        pull.after(), tables.applied(), context.settings.sizes().inFlightBytes() / 2);
             }
             if (cursor == null || (pull.after() >= 0 && pull.after() + request.entries.size() < tables.applied())) {
                 reply(request, null);
@@ -151,13 +158,29 @@ final class MemorySource {
             LOG.debug("A part of a copy waited for its entries to commit");
             request.entries = tables.entriesAfter(after, part.index(), Long.MAX_VALUE);
         }
-        reply(request, new PeerMessage.Part(tables.positionAt(part.index()), tables.configurationAt(part.index()), part.content(), part.next()));
+        reply(
+                request,
+                new PeerMessage.Part(
+                        tables.positionAt(part.index()),
+                        tables.configurationAt(part.index()),
+                        part.content(),
+                        part.next()));
     }
 
     private void reply(Request request, PeerMessage.@Nullable Part part) {
-        List<String> path = Stream.concat(origin.upstream().stream(), Stream.of(context.name())).toList();
-        context.send(request.from, Lane.BULK, new Pulled(
-                request.pull.id(), origin.term(), tables.applied(), origin.lockManager(), path, request.entries, part));
+        List<String> path = Stream.concat(origin.upstream().stream(), Stream.of(context.name()))
+                .toList();
+        context.send(
+                request.from,
+                Lane.BULK,
+                new Pulled(
+                        request.pull.id(),
+                        origin.term(),
+                        tables.applied(),
+                        origin.lockManager(),
+                        path,
+                        request.entries,
+                        part));
     }
 
     private void decline(String to, Pull pull, boolean gone, @Nullable String askInstead) {

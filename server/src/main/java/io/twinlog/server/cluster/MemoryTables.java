@@ -155,7 +155,8 @@ final class MemoryTables implements Storage {
 
     private <T> void remember(TreeMap<Long, T> history, T value) {
         history.put(applied, value);
-        history.headMap(Objects.requireNonNull(history.floorKey(archiveStart()))).clear();
+        history.headMap(Objects.requireNonNull(history.floorKey(archiveStart())))
+                .clear();
     }
 
     private static <T> T inForceAt(TreeMap<Long, T> history, long index) {

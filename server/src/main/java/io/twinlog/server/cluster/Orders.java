@@ -65,7 +65,8 @@ final class Orders {
                     toLeader.accept(next.order);
                 } else {
                     pending.remove(next.order.id());
-                    next.done.accept(new OrderResult(false, "not finished in time, and safe to repeat: " + next.obstacle));
+                    next.done.accept(
+                            new OrderResult(false, "not finished in time, and safe to repeat: " + next.obstacle));
                 }
             }
         }

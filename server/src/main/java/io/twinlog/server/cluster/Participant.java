@@ -1,6 +1,5 @@
 package io.twinlog.server.cluster;
 
-
 /** A node's way of taking part in its cluster. */
 sealed interface Participant extends MemorySource.Origin permits SeatedNode, ReadReplica {
     void onMessage(String from, PeerMessage message);

@@ -45,12 +45,18 @@ final class PeerCodec {
         ByteSink out = parts.sink().writeByte(VERSION).writeLong(clusterId).writeString(from);
         switch (message) {
             case Consensus m -> {
-                out.writeByte(CONSENSUS).writeVarLong(m.epoch()).writeLong(m.fromId()).writeLong(m.toId());
+                out.writeByte(CONSENSUS)
+                        .writeVarLong(m.epoch())
+                        .writeLong(m.fromId())
+                        .writeLong(m.toId());
                 RaftCodec.write(m.message(), parts);
             }
             case Beacon m -> {
                 out.writeByte(BEACON).writeString(m.fromAddress()).writeString(m.toSeat());
-                out.writeLong(m.process()).writeLong(m.sentAt()).writeLong(m.echoProcess()).writeLong(m.echoAt());
+                out.writeLong(m.process())
+                        .writeLong(m.sentAt())
+                        .writeLong(m.echoProcess())
+                        .writeLong(m.echoAt());
                 m.report().write(out.writeLong(m.witnessedBoot()));
             }
             case EngineNote m -> {
@@ -58,8 +64,14 @@ final class PeerCodec {
                 parts.writeOptionalBytes(m.content());
             }
             case Pull m -> {
-                out.writeByte(PULL).writeString(m.fromAddress()).writeLong(m.id()).writeBoolean(m.replica());
-                out.writeLong(m.revision()).writeVarLong(m.epoch()).writeLong(m.after()).writeVarLong(m.atLeast());
+                out.writeByte(PULL)
+                        .writeString(m.fromAddress())
+                        .writeLong(m.id())
+                        .writeBoolean(m.replica());
+                out.writeLong(m.revision())
+                        .writeVarLong(m.epoch())
+                        .writeLong(m.after())
+                        .writeVarLong(m.atLeast());
                 out.writeOptionalBytes(m.cursor());
             }
             case Pulled m -> writePulled(m, parts);
@@ -72,15 +84,27 @@ final class PeerCodec {
                 m.roster().write(out);
             }
             case CheckpointPull m ->
-                out.writeByte(CHECKPOINT_PULL).writeLong(m.id()).writeVarLong(m.atLeast()).writeVarLong(m.part());
+                out.writeByte(CHECKPOINT_PULL)
+                        .writeLong(m.id())
+                        .writeVarLong(m.atLeast())
+                        .writeVarLong(m.part());
             case CheckpointPart m -> {
-                out.writeByte(CHECKPOINT_PART).writeLong(m.id()).writeVarLong(m.part()).writeVarLong(m.term());
+                out.writeByte(CHECKPOINT_PART)
+                        .writeLong(m.id())
+                        .writeVarLong(m.part())
+                        .writeVarLong(m.term());
                 parts.writeOptionalBytes(m.content());
             }
             case DeclareLost m ->
-                out.writeByte(DECLARE_LOST).writeLong(m.id()).writeVarLong(m.epoch()).writeList(m.seats(), PeerCodec::writeString);
+                out.writeByte(DECLARE_LOST)
+                        .writeLong(m.id())
+                        .writeVarLong(m.epoch())
+                        .writeList(m.seats(), PeerCodec::writeString);
             case ChangeSeats m ->
-                out.writeByte(CHANGE_SEATS).writeLong(m.id()).writeList(m.from(), PeerCodec::writeString).writeList(m.seats(), Seat::write);
+                out.writeByte(CHANGE_SEATS)
+                        .writeLong(m.id())
+                        .writeList(m.from(), PeerCodec::writeString)
+                        .writeList(m.seats(), Seat::write);
             case OrderReply m -> {
                 out.writeByte(ORDER_REPLY).writeLong(m.id()).writeBoolean(m.finished());
                 out.writeBoolean(m.result().done()).writeString(m.result().message());
@@ -109,18 +133,38 @@ final class PeerCodec {
         return switch (kind) {
             case CONSENSUS -> new Consensus(in.readVarLong(), in.readLong(), in.readLong(), RaftCodec.readMessage(in));
             case BEACON ->
-                new Beacon(readAddress(in), in.readString(), in.readLong(), in.readLong(), in.readLong(), in.readLong(), in.readLong(), Report.read(in));
+                new Beacon(
+                        readAddress(in),
+                        in.readString(),
+                        in.readLong(),
+                        in.readLong(),
+                        in.readLong(),
+                        in.readLong(),
+                        in.readLong(),
+                        Report.read(in));
             case ENGINE_NOTE -> new EngineNote(in.readString(), in.readVarLong(), readContent(in));
             case PULL ->
-                new Pull(readAddress(in), in.readLong(), in.readBoolean(), in.readLong(), in.readVarLong(), in.readLong(), in.readVarLong(), in.readOptionalBytes());
+                new Pull(
+                        readAddress(in),
+                        in.readLong(),
+                        in.readBoolean(),
+                        in.readLong(),
+                        in.readVarLong(),
+                        in.readLong(),
+                        in.readVarLong(),
+                        in.readOptionalBytes());
             case PULLED -> readPulled(in);
             case DECLINED -> new Declined(in.readLong(), in.readBoolean(), Optionals.read(in, PeerCodec::readAddress));
             case NEWS -> new News(Charter.read(in), Roster.read(in));
             case CHECKPOINT_PULL -> new CheckpointPull(in.readLong(), in.readVarLong(), in.readVarInt());
-            case CHECKPOINT_PART -> new CheckpointPart(in.readLong(), in.readVarInt(), in.readVarLong(), in.readOptionalBytes());
+            case CHECKPOINT_PART ->
+                new CheckpointPart(in.readLong(), in.readVarInt(), in.readVarLong(), in.readOptionalBytes());
             case DECLARE_LOST -> new DeclareLost(in.readLong(), in.readVarLong(), in.readList(ByteSource::readString));
-            case CHANGE_SEATS -> new ChangeSeats(in.readLong(), in.readList(ByteSource::readString), Seat.checkedList(in.readList(Seat::read)));
-            case ORDER_REPLY -> new OrderReply(in.readLong(), in.readBoolean(), new OrderResult(in.readBoolean(), in.readString()));
+            case CHANGE_SEATS ->
+                new ChangeSeats(
+                        in.readLong(), in.readList(ByteSource::readString), Seat.checkedList(in.readList(Seat::read)));
+            case ORDER_REPLY ->
+                new OrderReply(in.readLong(), in.readBoolean(), new OrderResult(in.readBoolean(), in.readString()));
             case WARM_UP -> new WarmUp();
             default -> throw new MalformedException("no peer message " + kind);
         };
@@ -131,12 +175,15 @@ final class PeerCodec {
         out.writeVarLong(pulled.term()).writeVarLong(pulled.applied()).writeString(pulled.lockManager());
         out.writeList(pulled.upstream(), PeerCodec::writeString);
         RaftCodec.writeEntries(pulled.entries(), parts);
-        Optionals.write(pulled.part(), (part, sink) -> {
-            RaftCodec.write(part.position(), sink);
-            RaftCodec.write(part.configuration(), sink);
-            parts.writeOptionalBytes(part.content());
-            sink.writeOptionalBytes(part.next());
-        }, out);
+        Optionals.write(
+                pulled.part(),
+                (part, sink) -> {
+                    RaftCodec.write(part.position(), sink);
+                    RaftCodec.write(part.configuration(), sink);
+                    parts.writeOptionalBytes(part.content());
+                    sink.writeOptionalBytes(part.next());
+                },
+                out);
     }
 
     private static Pulled readPulled(ByteSource in) {

@@ -55,13 +55,16 @@ final class Peers {
 
     /** Those heard lately that have a seat and belong to our cluster. */
     List<Peer> present() {
-        return seated().stream().filter(peer -> peer.heard() && peer.inOurCluster()).toList();
+        return seated().stream()
+                .filter(peer -> peer.heard() && peer.inOurCluster())
+                .toList();
     }
 
     /** A random node that is able to give a copy: a preferred one if there is any. Null if none is able. */
     @Nullable
     Peer chooseSource(Predicate<Peer> able, Predicate<Peer> preferred) {
-        List<Peer> all = heard().stream().filter(Peer::inOurCluster).filter(able).toList();
+        List<Peer> all =
+                heard().stream().filter(Peer::inOurCluster).filter(able).toList();
         List<Peer> best = all.stream().filter(preferred).toList();
         List<Peer> choices = best.isEmpty() ? all : best;
         return choices.isEmpty() ? null : choices.get(context.ports.random().nextInt(choices.size()));
@@ -79,6 +82,9 @@ final class Peers {
     }
 
     private List<Peer> others(List<String> seats) {
-        return seats.stream().filter(seat -> !seat.equals(context.name())).map(this::get).toList();
+        return seats.stream()
+                .filter(seat -> !seat.equals(context.name()))
+                .map(this::get)
+                .toList();
     }
 }

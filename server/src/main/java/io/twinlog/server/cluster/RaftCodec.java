@@ -35,13 +35,19 @@ final class RaftCodec {
             case Message.Vote m -> write(m.last(), out.writeByte(VOTE));
             case Message.VoteGranted _ -> out.writeByte(VOTE_GRANTED);
             case Message.Append m -> {
-                write(m.previous(), out.writeByte(APPEND).writeVarLong(m.attempt()).writeVarLong(m.commit()));
+                write(
+                        m.previous(),
+                        out.writeByte(APPEND).writeVarLong(m.attempt()).writeVarLong(m.commit()));
                 writeEntries(m.entries(), parts);
             }
             case Message.Commit m -> out.writeByte(COMMIT).writeVarLong(m.commit());
-            case Message.Accepted m -> out.writeByte(ACCEPTED).writeVarLong(m.matched()).writeVarLong(m.durable());
+            case Message.Accepted m ->
+                out.writeByte(ACCEPTED).writeVarLong(m.matched()).writeVarLong(m.durable());
             case Message.Rejected m ->
-                out.writeByte(REJECTED).writeVarLong(m.attempt()).writeVarLong(m.previousIndex()).writeVarLong(m.hint());
+                out.writeByte(REJECTED)
+                        .writeVarLong(m.attempt())
+                        .writeVarLong(m.previousIndex())
+                        .writeVarLong(m.hint());
             case Message.FetchCopy m -> write(m.windowStart(), out.writeByte(FETCH_COPY));
             case Message.Copying m -> out.writeByte(COPYING).writeVarLong(m.commit());
             case Message.TakeOver _ -> out.writeByte(TAKE_OVER);

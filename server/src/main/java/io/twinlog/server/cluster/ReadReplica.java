@@ -33,11 +33,18 @@ final class ReadReplica implements Participant {
         switch (message) {
             case News news -> onNews(news);
             case Declined declined -> fetch.onDeclined(declined);
-            case Pulled pulled when pulled.upstream().contains(context.name()) ->
-                fetch.onDeclined(new Declined(pulled.id(), false, null));
+            case Pulled pulled
+            when pulled.upstream().contains(context.name()) -> fetch.onDeclined(new Declined(pulled.id(), false, null));
             case Pulled pulled -> {
                 if (fetch.onPulled(pulled)) {
-                    last = new Pulled(0, pulled.term(), pulled.applied(), pulled.lockManager(), pulled.upstream(), List.of(), null);
+                    last = new Pulled(
+                            0,
+                            pulled.term(),
+                            pulled.applied(),
+                            pulled.lockManager(),
+                            pulled.upstream(),
+                            List.of(),
+                            null);
                     pulledAt = context.now();
                 }
             }
@@ -66,7 +73,9 @@ final class ReadReplica implements Participant {
     @Override
     public String waitingFor() {
         if (!following()) {
-            return fetch.copying() ? "this replica is copying the memory tables" : "this replica has found no node to feed it";
+            return fetch.copying()
+                    ? "this replica is copying the memory tables"
+                    : "this replica has found no node to feed it";
         }
         return lockManager().isEmpty() ? "this replica's source knows no lock manager" : "";
     }

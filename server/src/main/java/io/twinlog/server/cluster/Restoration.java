@@ -27,10 +27,14 @@ final class Restoration {
             });
             return;
         }
-        LOG.info("This folder starts a new cluster from its tables, as of entry {}", image.applied().index());
+        LOG.info(
+                "This folder starts a new cluster from its tables, as of entry {}",
+                image.applied().index());
         WriteBatch blank = new WriteBatch()
                 .deleteRange(new byte[] {0}, LogKeys.ENTRIES_END)
-                .put(LogKeys.IDENTITY, Identity.blank(context.newId(), image.fingerprint()).encode());
+                .put(
+                        LogKeys.IDENTITY,
+                        Identity.blank(context.newId(), image.fingerprint()).encode());
         context.ports.logStore().write(blank, true, reopen);
     }
 }

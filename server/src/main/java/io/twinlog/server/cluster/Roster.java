@@ -15,7 +15,8 @@ import java.util.stream.Stream;
  * @param joiners the caught-up processes of the newest seats, which count as up in this epoch
  * @param moved addresses that an operator gave, which override those that nodes were started with
  */
-record Roster(long revision, Epoch epoch, List<Seat> seats, List<Seat> outgoing, List<Member> joiners, List<Seat> moved) {
+record Roster(
+        long revision, Epoch epoch, List<Seat> seats, List<Seat> outgoing, List<Member> joiners, List<Seat> moved) {
     static Roster first(List<Seat> seats) {
         return new Roster(0, Epoch.NONE, seats, List.of(), List.of(), List.of());
     }
@@ -51,14 +52,21 @@ record Roster(long revision, Epoch epoch, List<Seat> seats, List<Seat> outgoing,
     }
 
     Roster finishChange() {
-        List<Seat> stillMoved =
-                moved.stream().filter(seat -> Seat.names(seats).contains(seat.name())).toList();
+        List<Seat> stillMoved = moved.stream()
+                .filter(seat -> Seat.names(seats).contains(seat.name()))
+                .toList();
         return new Roster(revision + 1, epoch, seats, List.of(), joiners, stillMoved);
     }
 
     Roster move(Seat seat) {
         Stream<Seat> others = moved.stream().filter(other -> !other.name().equals(seat.name()));
-        return new Roster(revision + 1, epoch, seats, outgoing, joiners, Stream.concat(others, Stream.of(seat)).toList());
+        return new Roster(
+                revision + 1,
+                epoch,
+                seats,
+                outgoing,
+                joiners,
+                Stream.concat(others, Stream.of(seat)).toList());
     }
 
     void write(ByteSink out) {

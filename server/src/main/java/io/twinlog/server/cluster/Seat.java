@@ -38,7 +38,8 @@ public record Seat(String name, String address) {
 
     static String checkedName(String name) {
         if (!NAME.matcher(name).matches()) {
-            throw new IllegalArgumentException("a seat's name is up to 63 letters, digits, dots, dashes or underscores");
+            throw new IllegalArgumentException(
+                    "a seat's name is up to 63 letters, digits, dots, dashes or underscores");
         }
         return name;
     }

@@ -168,7 +168,9 @@ final class SeatedNode implements Participant {
                 && memory.following()
                 && memory.group.caughtUp()
                 && (!memory.group.raft.isLeader()
-                        || peers.present().stream().noneMatch(peer -> peer.inOurEpoch() && peer.standing().memoryCaughtUp()));
+                        || peers.present().stream()
+                                .noneMatch(peer ->
+                                        peer.inOurEpoch() && peer.standing().memoryCaughtUp()));
     }
 
     /** The disk leader is, or is about to be, the lock manager, once the memory log has a leader at all. */
@@ -218,7 +220,11 @@ final class SeatedNode implements Participant {
                 group != null && group.caughtUp(),
                 group != null && group.raft.leader() != null,
                 group != null && group.raft.isLeader(),
-                roster.changing() && group != null && tables.epoch() == roster.epoch().number() && group.raft.isEstablishedLeader() && Voters.seated(group, roster),
+                roster.changing()
+                        && group != null
+                        && tables.epoch() == roster.epoch().number()
+                        && group.raft.isEstablishedLeader()
+                        && Voters.seated(group, roster),
                 disk.phase(),
                 disk.healthy(),
                 diskGroup != null && diskGroup.caughtUp(),
@@ -226,7 +232,10 @@ final class SeatedNode implements Participant {
     }
 
     Report report() {
-        List<String> refusing = peers.seated().stream().filter(Peer::refusing).map(peer -> peer.seat).toList();
+        List<String> refusing = peers.seated().stream()
+                .filter(Peer::refusing)
+                .map(peer -> peer.seat)
+                .toList();
         return new Report(context.charter(), context.roster(), standing(), disk.report(), tables.applied(), refusing);
     }
 
@@ -296,7 +305,8 @@ final class SeatedNode implements Participant {
         return own.leadsDisk()
                 && diskGroup != null
                 && peers.present().stream()
-                        .anyMatch(peer -> !peer.up() || !diskGroup.raft.log().configuration().contains(peer.disk()));
+                        .anyMatch(peer -> !peer.up()
+                                || !diskGroup.raft.log().configuration().contains(peer.disk()));
     }
 
     private void finishHandOver(Standing own) {

@@ -64,13 +64,16 @@ final class StatusView {
         Map<String, Report> reports = new TreeMap<>();
         reports.put(context.name(), node.report());
         node.peers.seated().stream().filter(Peer::heard).forEach(peer -> reports.put(peer.seat, peer.report()));
-        List<SeatStatus> seats = roster.allSeats().stream().map(seat -> seatStatus(seat, reports)).toList();
+        List<SeatStatus> seats = roster.allSeats().stream()
+                .map(seat -> seatStatus(seat, reports))
+                .toList();
         List<String> voting = seats.stream()
                 .filter(seat -> votes(seat.disk()) && votes(seat.memory()))
                 .map(SeatStatus::name)
                 .toList();
         boolean mayLoseOne = node.led()
-                && voting.stream().allMatch(lost -> roster.hasMajority(seat -> voting.contains(seat) && !seat.equals(lost)))
+                && voting.stream()
+                        .allMatch(lost -> roster.hasMajority(seat -> voting.contains(seat) && !seat.equals(lost)))
                 && !voting.isEmpty();
         DiskMember disk = node.disk.member();
         String waitingFor = waitingFor();
@@ -101,7 +104,8 @@ final class StatusView {
         if (context.roster().epoch().number() == 0 || context.roster().hasMajority(up::contains) || absent.isEmpty()) {
             return "the memory log has no leader yet";
         }
-        return "only " + up.size() + " of " + context.roster().allSeats().size() + " seats are known to hold the memory tables"
+        return "only " + up.size() + " of " + context.roster().allSeats().size()
+                + " seats are known to hold the memory tables"
                 + absentees() + ". Bring them back, or reset the memory tables with: twinlog declare-lost "
                 + String.join(" ", absent);
     }
@@ -113,7 +117,11 @@ final class StatusView {
     }
 
     private List<String> absent(Predicate<Peer> how) {
-        return node.peers.seated().stream().filter(peer -> !peer.heard()).filter(how).map(peer -> peer.seat).toList();
+        return node.peers.seated().stream()
+                .filter(peer -> !peer.heard())
+                .filter(how)
+                .map(peer -> peer.seat)
+                .toList();
     }
 
     private static String clause(String label, List<String> seats) {
@@ -131,13 +139,28 @@ final class StatusView {
                 context.addressOf(seat),
                 Contact.HEARD,
                 diskRole(seat, report),
-                lag(seat, node.diskGroup(), report, reports, other -> other.disk().applied()),
+                lag(
+                        seat,
+                        node.diskGroup(),
+                        report,
+                        reports,
+                        other -> other.disk().applied()),
                 memoryRole(report.standing()),
-                lag(seat, node.memoryGroup(), report, reports, other -> inEpoch(other.standing()) ? other.memoryApplied() : 0));
+                lag(
+                        seat,
+                        node.memoryGroup(),
+                        report,
+                        reports,
+                        other -> inEpoch(other.standing()) ? other.memoryApplied() : 0));
     }
 
     /** Reports are of different ages, so a leader, which knows better, uses what has been acknowledged to it. */
-    private long lag(String seat, @Nullable Group group, Report report, Map<String, Report> reports, ToLongFunction<Report> applied) {
+    private long lag(
+            String seat,
+            @Nullable Group group,
+            Report report,
+            Map<String, Report> reports,
+            ToLongFunction<Report> applied) {
         long behind = reports.values().stream().mapToLong(applied).max().orElse(0) - applied.applyAsLong(report);
         if (group == null) {
             return behind;
@@ -158,7 +181,9 @@ final class StatusView {
             return Role.STALLED;
         }
         Configuration voters = report.disk().configuration();
-        return role(standing.leadsDisk(), voters.voters().contains(new Member(seat, report.disk().diskId())));
+        return role(
+                standing.leadsDisk(),
+                voters.voters().contains(new Member(seat, report.disk().diskId())));
     }
 
     private Role memoryRole(Standing standing) {
@@ -169,7 +194,8 @@ final class StatusView {
     }
 
     private boolean inEpoch(Standing standing) {
-        return standing.epoch() != 0 && standing.epoch() == context.roster().epoch().number();
+        return standing.epoch() != 0
+                && standing.epoch() == context.roster().epoch().number();
     }
 
     private static Role role(boolean leads, boolean votes) {
@@ -188,6 +214,7 @@ final class StatusView {
             return new ClusterStatus.Log(null, 0, 0, 0, 0);
         }
         RaftLog log = group.raft.log();
-        return new ClusterStatus.Log(group.leaderSeat(), group.raft.term(), log.lastIndex(), log.commitIndex(), applied);
+        return new ClusterStatus.Log(
+                group.leaderSeat(), group.raft.term(), log.lastIndex(), log.commitIndex(), applied);
     }
 }

@@ -61,11 +61,16 @@ final class Steward {
     private OrderReply declareLost(DeclareLost order, DiskMember disk, Standing own) {
         Roster roster = context.roster();
         if (roster.epoch().number() > order.epoch()) {
-            return finished(order, true, "the memory tables were reset, and the epoch is " + roster.epoch().number());
+            return finished(
+                    order,
+                    true,
+                    "the memory tables were reset, and the epoch is "
+                            + roster.epoch().number());
         }
         for (String seat : order.seats()) {
             if (!roster.allSeats().contains(seat)) {
-                return finished(order, false, "the seats are " + String.join(", ", roster.allSeats()) + ", and no others");
+                return finished(
+                        order, false, "the seats are " + String.join(", ", roster.allSeats()) + ", and no others");
             }
             if (seat.equals(context.name()) || peers.get(seat).heard()) {
                 return waiting(order, seat + " is answering, so it is not lost");
@@ -73,7 +78,8 @@ final class Steward {
         }
         String cause = evidence.find(own.up(), order.seats());
         if (cause == null) {
-            return waiting(order, "a majority of the memory group may be up even without those seats, so nothing was reset");
+            return waiting(
+                    order, "a majority of the memory group may be up even without those seats, so nothing was reset");
         }
         reset(disk, cause);
         return waiting(order, "a new epoch needs a majority of the seats to answer");
@@ -101,13 +107,22 @@ final class Steward {
         }
         peers.invite(wanted);
         context.requestReview();
-        List<Peer> joiners = wanted.stream().filter(seat -> !current.contains(seat)).map(peers::get).toList();
-        List<String> behind = joiners.stream().filter(peer -> !caughtUp(peer)).map(peer -> peer.seat).toList();
+        List<Peer> joiners = wanted.stream()
+                .filter(seat -> !current.contains(seat))
+                .map(peers::get)
+                .toList();
+        List<String> behind = joiners.stream()
+                .filter(peer -> !caughtUp(peer))
+                .map(peer -> peer.seat)
+                .toList();
         if (!behind.isEmpty()) {
             return waiting(order, String.join(", ", behind) + " must be running and caught up");
         }
-        Roster next = roster.beginChange(order.seats(), joiners.stream().map(Peer::process).toList());
-        if (!next.hasMajority(seat -> seat.equals(context.name()) || (caughtUp(peers.get(seat)) && (!current.contains(seat) || peers.get(seat).up())))) {
+        Roster next = roster.beginChange(
+                order.seats(), joiners.stream().map(Peer::process).toList());
+        if (!next.hasMajority(seat -> seat.equals(context.name())
+                || (caughtUp(peers.get(seat))
+                        && (!current.contains(seat) || peers.get(seat).up())))) {
             return waiting(order, "a majority of the old seats, and of the new, must be up");
         }
         LOG.info("The seats change from {} to {}", current, wanted);
@@ -120,9 +135,11 @@ final class Steward {
         if (context.addressOf(seat.name()).equals(seat.address())) {
             return null;
         }
-        String answeringAs = seat.name().equals(context.name()) ? context.settings.self().address() : null;
+        String answeringAs =
+                seat.name().equals(context.name()) ? context.settings.self().address() : null;
         if (answeringAs == null && peers.get(seat.name()).inTouch()) {
-            answeringAs = Objects.requireNonNull(peers.get(seat.name()).lastBeacon()).fromAddress();
+            answeringAs =
+                    Objects.requireNonNull(peers.get(seat.name()).lastBeacon()).fromAddress();
         }
         if (answeringAs == null) {
             LOG.info("Seat {} moves to {}", seat.name(), seat.address());
@@ -131,16 +148,23 @@ final class Steward {
         }
         return answeringAs.equals(seat.address())
                 ? null
-                : finished(order, false, seat.name() + " still runs at " + answeringAs + ": stop it first, or use a new name");
+                : finished(
+                        order,
+                        false,
+                        seat.name() + " still runs at " + answeringAs + ": stop it first, or use a new name");
     }
 
     private boolean caughtUp(Peer peer) {
-        return peer.inTouch() && peer.inOurEpoch() && peer.standing().diskCaughtUp() && peer.standing().memoryCaughtUp();
+        return peer.inTouch()
+                && peer.inOurEpoch()
+                && peer.standing().diskCaughtUp()
+                && peer.standing().memoryCaughtUp();
     }
 
     private boolean memorySeated(Standing own) {
         return Stream.concat(Stream.of(own), peers.present().stream().map(Peer::standing))
-                .anyMatch(standing -> standing.memorySeated() && standing.revision() == context.roster().revision());
+                .anyMatch(standing -> standing.memorySeated()
+                        && standing.revision() == context.roster().revision());
     }
 
     /** Founders start together, so the first epoch waits a little for all of them. */
@@ -155,9 +179,13 @@ final class Steward {
     private void reset(DiskMember disk, String cause) {
         Roster roster = context.roster();
         if (roster.hasMajority(seat -> !voterOf(seat).equals(Voters.dead(seat)))) {
-            long number = Math.max(roster.epoch().number() + 1, Objects.requireNonNull(context.charter()).firstEpoch());
+            long number = Math.max(
+                    roster.epoch().number() + 1,
+                    Objects.requireNonNull(context.charter()).firstEpoch());
             Configuration voters = new Configuration(votersOf(roster.seats()), votersOf(roster.outgoing()));
-            amend(disk, roster.reset(new Epoch(number, voters, context.ports.clock().wallMillis(), cause)));
+            amend(
+                    disk,
+                    roster.reset(new Epoch(number, voters, context.ports.clock().wallMillis(), cause)));
         }
     }
 

@@ -23,11 +23,13 @@ final class Voters {
     }
 
     void tendDisk(DiskMember disk) {
-        List<Peer> running = expected(peer -> peer.inOurCluster() && peer.standing().diskPhase().inGroup());
+        List<Peer> running = expected(
+                peer -> peer.inOurCluster() && peer.standing().diskPhase().inGroup());
         running.forEach(peer -> disk.group.raft.addLearner(peer.disk()));
         if (disk.inCharge()) {
             List<Member> caughtUp = running.stream()
-                    .filter(peer -> peer.standing().diskCaughtUp() && peer.standing().diskHealthy())
+                    .filter(peer ->
+                            peer.standing().diskCaughtUp() && peer.standing().diskHealthy())
                     .map(Peer::disk)
                     .toList();
             seat(disk.group, Seat.names(disk.tables.header().roster().seats()), caughtUp, List.of());
@@ -63,8 +65,10 @@ final class Voters {
     private void seat(Group group, List<String> seats, List<Member> caughtUp, List<Member> joiners) {
         Raft raft = group.raft;
         List<Member> current = raft.log().configuration().voters();
-        Predicate<Member> answering = member -> member.equals(raft.self()) || group.responsive(member).isPresent();
-        List<Member> byPreference = Stream.of(caughtUp.stream().filter(answering).toList(), current, joiners)
+        Predicate<Member> answering =
+                member -> member.equals(raft.self()) || group.responsive(member).isPresent();
+        List<Member> byPreference = Stream.of(
+                        caughtUp.stream().filter(answering).toList(), current, joiners)
                 .flatMap(List::stream)
                 .toList();
         Configuration next = Configuration.of(seats.stream()

@@ -79,7 +79,8 @@ final class Witness {
         Sighting known = sightings.get(peer.disk());
         boolean exposed = known != null && disk.boots().lacks(known.bootCount(), known.bootId());
         if ((phase == DiskPhase.CHECKING || phase.inGroup()) && !exposed) {
-            merge(new Sighting(peer.disk(), disk.boots().count(), disk.boots().current(), phase.inGroup(), disk.acknowledged()));
+            merge(new Sighting(
+                    peer.disk(), disk.boots().count(), disk.boots().current(), phase.inGroup(), disk.acknowledged()));
         }
     }
 
@@ -103,7 +104,8 @@ final class Witness {
         boolean sync = bootsChanged;
         int during = opening;
         Map<Member, Sighting> written = new TreeMap<>(sightings);
-        byte[] value = new ByteSink().writeList(written.values(), Sighting::write).toByteArray();
+        byte[] value =
+                new ByteSink().writeList(written.values(), Sighting::write).toByteArray();
         changed = false;
         bootsChanged = false;
         writing = true;
