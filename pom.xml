@@ -13,6 +13,7 @@
     <module>raft</module>
     <module>server</module>
     <module>checker</module>
+    <module>workload</module>
     <module>simulation</module>
     <module>launcher</module>
     <module>bench</module>
@@ -73,6 +74,11 @@
       <dependency>
         <groupId>io.twinlog</groupId>
         <artifactId>twinlog-checker</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.twinlog</groupId>
+        <artifactId>twinlog-workload</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
