@@ -5,9 +5,11 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.cert.Certificate;
@@ -16,6 +18,7 @@ import java.util.List;
 import javax.naming.InvalidNameException;
 import javax.naming.ldap.LdapName;
 import javax.naming.ldap.Rdn;
+import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
 
@@ -28,14 +31,14 @@ public final class Tls {
     private static final List<String> CIPHERS =
             List.of("TLS_AES_128_GCM_SHA256", "TLS_AES_256_GCM_SHA384", "TLS_CHACHA20_POLY1305_SHA256");
 
-    private final Path authority;
+    private final SSLContext clients;
     private final SslContext seat;
     private final SslContext http;
     private final SslContext dialer;
 
     /** All three files are PEM, the key in PKCS #8. */
     public Tls(Path certificate, Path key, Path authority) throws IOException {
-        this.authority = authority;
+        clients = trusting(authority);
         seat = build(SslContextBuilder.forServer(certificate.toFile(), key.toFile())
                 .trustManager(authority.toFile())
                 .clientAuth(ClientAuth.OPTIONAL));
@@ -75,8 +78,14 @@ public final class Tls {
         return bytes != null;
     }
 
-    public Path authority() {
-        return authority;
+    /** For a Java client of the nodes whose certificates this authority signed. */
+    public static SSLContext trusting(Path authority) throws IOException {
+        SslContextBuilder builder = SslContextBuilder.forClient().sslProvider(SslProvider.JDK);
+        return ((JdkSslContext) builder.trustManager(authority.toFile()).build()).context();
+    }
+
+    public SSLContext forClients() {
+        return clients;
     }
 
     public SslContext forHttp() {

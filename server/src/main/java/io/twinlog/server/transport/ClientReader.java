@@ -3,6 +3,7 @@ package io.twinlog.server.transport;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.twinlog.protocol.ByteSource;
+import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.MalformedException;
@@ -16,13 +17,10 @@ import io.twinlog.server.transport.RequestMemory.Loan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
-/** Decodes a client's frames and checks its rights, on its I/O thread. It reads no further ahead than there is room. */
+/** Decodes a client's frames and checks its rights, on its I/O thread. Its {@link Backlog} sets the pace. */
 final class ClientReader extends FrameReader {
-    /** In the bytes of {@link Loan}s: some two thousand small requests. */
-    private static final long READ_AHEAD_BYTES = 4 << 20;
     /** A hello, and the few messages that a client sends without waiting for its answer. */
     private static final int FIRST_FRAME_BYTES = 2 * Wire.BATCH_BYTES;
     /** A frame holds its loan from its first byte, so it must not take for ever. */
@@ -33,7 +31,7 @@ final class ClientReader extends FrameReader {
     private final Authenticator authenticator;
     private final Runnable onOpen;
     private final RequestDecoder decoder = new RequestDecoder();
-    private final AtomicLong undeliveredBytes = new AtomicLong();
+    private final Backlog backlog = new Backlog();
 
     private @Nullable Loan loan;
     private boolean awaitingLoan;
@@ -58,11 +56,10 @@ final class ClientReader extends FrameReader {
         }
         Wire.checkFrameLength(frameLength, client == null ? FIRST_FRAME_BYTES : Wire.REQUEST_FRAME_BYTES);
         if (loan == null) {
-            long undelivered = undeliveredBytes.get();
-            if (undelivered >= READ_AHEAD_BYTES) {
+            if (backlog.isFull()) {
                 return false;
             }
-            loan = memory.loanFor(frameLength, undelivered == 0);
+            loan = memory.loanFor(frameLength, backlog.isEmpty());
             awaitingLoan = !loan.take(() -> channel.eventLoop().execute(this::onLoanGranted));
         }
         return !awaitingLoan;
@@ -113,17 +110,39 @@ final class ClientReader extends FrameReader {
         List<Request> requests = new ArrayList<>();
         List<Reply.Failed> refusals = new ArrayList<>(0);
         decoder.decode(new ByteSource(frame), request -> screen(request, requests, refusals), refusals::add);
-        Loan used = loan;
-        if (client == null || used == null) {
+        long now = System.nanoTime();
+        // A client that does not read its answers gets no more of them, and is soon not read either.
+        if (backlog.isLate(now) && channel.isWritable()) {
+            shed(requests);
+        }
+        if (client == null || loan == null || (requests.isEmpty() && refusals.isEmpty())) {
             repayUnusedLoan();
-            if (!rejected) {
-                throw new MalformedException("a connection must begin with a hello");
-            }
             return;
         }
+        Loan used = loan;
         loan = null;
-        undeliveredBytes.addAndGet(used.bytes());
+        backlog.add(used.bytes(), now);
         clients.receive(client, new RemoteClient.Batch(requests, refusals, () -> onDelivered(used)));
+    }
+
+    /** Refuses new work without troubling the loop. */
+    private void shed(List<Request> requests) {
+        List<Reply> refusals = new ArrayList<>();
+        long epoch = clients.epoch();
+        requests.removeIf(request -> request instanceof Request.Call call
+                && isNewWork(call)
+                && refusals.add(new Reply.Failed(call.sequence(), epoch, ErrorCode.OVERLOADED, "the node is busy")));
+        if (!refusals.isEmpty()) {
+            var _ = ReplyWriter.write(channel, refusals);
+        }
+    }
+
+    /** A call that was sent before may have committed, and only the node can say. */
+    private static boolean isNewWork(Request.Call call) {
+        return call.firstSent() == null
+                && (call.command() instanceof Command.Run
+                        || call.command() instanceof Command.Read
+                        || (call.command() instanceof Command.Part part && part.first()));
     }
 
     private void screen(Request request, List<Request> allowed, List<Reply.Failed> refusals) {
@@ -161,8 +180,7 @@ final class ClientReader extends FrameReader {
     /** On the loop. */
     private void onDelivered(Loan used) {
         used.repay();
-        long before = undeliveredBytes.getAndAdd(-used.bytes());
-        if (before >= READ_AHEAD_BYTES && before - used.bytes() < READ_AHEAD_BYTES) {
+        if (backlog.removeOldest()) {
             channel.eventLoop().execute(() -> {
                 resume();
                 watchUnfinishedFrame();

@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.LongSupplier;
 
 /**
  * Feeds the node its clients' requests. They take turns, so that a greedy one starves nobody, and a pass takes only so
@@ -21,16 +20,20 @@ public final class Clients {
 
     private final Loop loop;
     private final ClientConnection.Listener node;
-    private final LongSupplier epoch;
     private final ArrayDeque<RemoteClient> line = new ArrayDeque<>();
     private final List<RemoteClient> unflushed = new ArrayList<>();
     private final AtomicLong unwrittenBytes = new AtomicLong();
 
-    /** @param epoch for the refusals that never reach the node; asked on the loop */
-    public Clients(Loop loop, ClientConnection.Listener node, LongSupplier epoch) {
+    private volatile long epoch;
+
+    public Clients(Loop loop, ClientConnection.Listener node) {
         this.loop = loop;
         this.node = node;
-        this.epoch = epoch;
+    }
+
+    /** For the refusals that never reach the node. From any thread. */
+    long epoch() {
+        return epoch;
     }
 
     /** From an I/O thread. */
@@ -69,7 +72,7 @@ public final class Clients {
         int left = REQUESTS_PER_PASS;
         do {
             RemoteClient client = line.removeFirst();
-            left -= client.takeTurn(REQUESTS_PER_TURN, node, epoch);
+            left -= client.takeTurn(REQUESTS_PER_TURN, node);
             lineUp(client);
         } while (!line.isEmpty() && left > 0 && System.nanoTime() - start < NANOS_PER_PASS);
     }
@@ -79,7 +82,10 @@ public final class Clients {
     }
 
     /** Ends a pass of the loop. Returns whether requests wait for the next. */
-    public boolean flush() {
+    public boolean flush(long currentEpoch) {
+        if (epoch != currentEpoch) {
+            epoch = currentEpoch;
+        }
         for (RemoteClient client : unflushed) {
             if (client.congested() && unwrittenBytes.get() >= UNWRITTEN_BYTES) {
                 client.cutOff();

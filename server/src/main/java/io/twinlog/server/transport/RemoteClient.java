@@ -9,7 +9,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.LongSupplier;
 
 /** A client's connection as the loop sees it: requests that wait for their turn, and the replies of this pass. */
 final class RemoteClient implements ClientConnection {
@@ -109,7 +108,7 @@ final class RemoteClient implements ClientConnection {
     }
 
     /** Gives the node at most {@code limit} requests, and returns how many. */
-    int takeTurn(int limit, Listener node, LongSupplier epoch) {
+    int takeTurn(int limit, Listener node) {
         inLine = false;
         int given = 0;
         while (given < limit && !batches.isEmpty() && !congested()) {
@@ -123,7 +122,7 @@ final class RemoteClient implements ClientConnection {
             given += to - from;
             if (!closed && to == batch.requests().size()) {
                 for (Reply.Failed refusal : batch.refusals()) {
-                    send(new Reply.Failed(refusal.sequence(), epoch.getAsLong(), refusal.code(), refusal.message()));
+                    send(new Reply.Failed(refusal.sequence(), clients.epoch(), refusal.code(), refusal.message()));
                 }
                 given += batch.refusals().size();
                 deliveredOfFirst = 0;

@@ -20,6 +20,7 @@ import java.util.function.BiConsumer;
 
 /** The whole transport on a loopback port, with queues in place of a node. */
 final class TestEndpoint implements PeerNetwork.Listener, ClientConnection.Listener, AutoCloseable {
+    static final long EPOCH = 7;
     static final SeatPort.Guard OPEN = new SeatPort.Guard(null, Authenticator.OPEN, 100);
 
     final BlockingQueue<byte[]> messages = new LinkedBlockingQueue<>();
@@ -40,12 +41,12 @@ final class TestEndpoint implements PeerNetwork.Listener, ClientConnection.Liste
     TestEndpoint(int wantedPort, SeatPort.Guard guard) throws IOException {
         peers = new Peers(loop, guard.tls());
         peers.deliverTo(this);
-        Clients clients = new Clients(loop, this, () -> 7);
+        Clients clients = new Clients(loop, this);
         seat = new SeatPort(loop, peers, clients, guard);
         loop.start(() -> {
             clients.deliver();
             peers.flush();
-            return clients.flush() ? 0 : Long.MAX_VALUE;
+            return clients.flush(EPOCH) ? 0 : Long.MAX_VALUE;
         });
         port = seat.listen(new InetSocketAddress(InetAddress.getLoopbackAddress(), wantedPort), ioThreads)
                 .getPort();

@@ -1,0 +1,29 @@
+package io.twinlog.server.runtime;
+
+import io.netty.channel.EventLoopGroup;
+import io.netty.handler.ssl.SslContext;
+import io.twinlog.client.Options;
+import io.twinlog.server.security.Authenticator;
+import org.jspecify.annotations.Nullable;
+
+/** A running node, as the parts of its process that are not on the loop see it. Safe on any thread. */
+public interface NodeHandle {
+
+    String name();
+
+    /** The address at which clients and other nodes reach this one. */
+    String address();
+
+    /** The threads that serve clients. Their channels are of the class {@code Sockets.serverChannel()}. */
+    EventLoopGroup ioThreads();
+
+    /** Null if the node does not use TLS. */
+    @Nullable
+    SslContext httpTls();
+
+    /** {@link Authenticator#OPEN} if the node asks for no credentials. */
+    Authenticator authenticator();
+
+    /** For a client of this cluster that holds the token and reads from this node. */
+    Options clientOptions(String token);
+}

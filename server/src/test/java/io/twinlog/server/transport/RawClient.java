@@ -1,0 +1,71 @@
+package io.twinlog.server.transport;
+
+import io.twinlog.protocol.ByteSource;
+import io.twinlog.protocol.Command;
+import io.twinlog.protocol.Reply;
+import io.twinlog.protocol.Request;
+import io.twinlog.protocol.Value;
+import io.twinlog.protocol.Values;
+import io.twinlog.protocol.wire.FrameWriter;
+import io.twinlog.protocol.wire.ReplyCodec;
+import io.twinlog.protocol.wire.Wire;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.net.SocketException;
+import java.util.List;
+
+/** Speaks the wire format over a blocking socket, with none of the client library's good manners. */
+final class RawClient implements AutoCloseable {
+    final Socket socket;
+
+    private ByteSource frame = new ByteSource(new byte[0]);
+
+    RawClient(int port) throws IOException {
+        this(new Socket(InetAddress.getLoopbackAddress(), port));
+    }
+
+    RawClient(Socket socket) throws IOException {
+        this.socket = socket;
+        socket.setSoTimeout(20_000);
+        socket.getOutputStream().write(new FrameWriter().addMagic().finish().toByteArray());
+    }
+
+    static Request.Call run(long sequence, int argumentBytes) {
+        byte[] arguments = Values.encode(List.of(Value.of(new byte[argumentBytes])));
+        return new Request.Call(sequence, 1000, 0, null, new Command.Run(new Command.ProgramRef(1, null), arguments));
+    }
+
+    RawClient hello(String token) throws IOException {
+        send(List.of(new Request.Hello(Wire.LOWEST_VERSION, Wire.HIGHEST_VERSION, 0, token)));
+        return this;
+    }
+
+    void send(List<? extends Request> requests) throws IOException {
+        FrameWriter frames = new FrameWriter();
+        requests.forEach(frames::add);
+        socket.getOutputStream().write(frames.finish().toByteArray());
+    }
+
+    Reply next() throws IOException {
+        if (!frame.hasRemaining()) {
+            DataInputStream in = new DataInputStream(socket.getInputStream());
+            frame = new ByteSource(in.readNBytes(in.readInt()));
+        }
+        return ReplyCodec.read(frame);
+    }
+
+    boolean closedByNode() throws IOException {
+        try {
+            return socket.getInputStream().read() < 0;
+        } catch (SocketException reset) {
+            return true;
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        socket.close();
+    }
+}

@@ -1,0 +1,145 @@
+package io.twinlog.server.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.twinlog.protocol.Command;
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Reply;
+import io.twinlog.protocol.Request;
+import io.twinlog.protocol.Version;
+import io.twinlog.server.port.Lane;
+import io.twinlog.server.security.Certificates;
+import io.twinlog.server.security.Credential;
+import io.twinlog.server.security.Credentials;
+import io.twinlog.server.security.Rights;
+import io.twinlog.server.security.Tls;
+import io.twinlog.server.security.Tokens;
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class SecuredPortTest {
+    @TempDir
+    Path folder;
+
+    private final Credentials credentials = new Credentials(Tokens.hash("root-token"));
+    private Certificates ours;
+    private Certificates theirs;
+    private TestEndpoint node;
+
+    @BeforeEach
+    void start() throws Exception {
+        ours = authority("ours");
+        theirs = authority("theirs");
+        node = endpoint(tls(ours, ours));
+        node.onRequest = (client, _) -> client.send(new Reply.Welcome(1, 1, client.principal(), List.of()));
+    }
+
+    @AfterEach
+    void stop() {
+        node.close();
+    }
+
+    private Certificates authority(String name) throws Exception {
+        Certificates made = new Certificates(folder.resolve(name));
+        made.createAuthority();
+        made.createNode("n", List.of("127.0.0.1"), Duration.ofDays(1));
+        return made;
+    }
+
+    private static Tls tls(Certificates own, Certificates trusted) throws IOException {
+        return new Tls(own.certificate("n"), own.key("n"), trusted.authority());
+    }
+
+    private TestEndpoint endpoint(Tls tls) throws IOException {
+        return new TestEndpoint(0, new SeatPort.Guard(tls, credentials, 10));
+    }
+
+    private Socket encryptedSocket() throws IOException {
+        return Tls.trusting(ours.authority()).getSocketFactory().createSocket("127.0.0.1", node.port);
+    }
+
+    @Test
+    void nodesOfOneAuthorityTalkOnEveryLane() throws Exception {
+        try (TestEndpoint peer = endpoint(tls(ours, ours))) {
+            peer.sendUntilHeard(node.address(), node);
+            for (Lane lane : Lane.values()) {
+                peer.send(node.address(), lane, new byte[100_000]);
+                while (node.nextMessage().length != 100_000) {}
+            }
+        }
+    }
+
+    @Test
+    void aNodeOfAnotherAuthorityOrWithNoTlsIsNotHeard() throws Exception {
+        try (TestEndpoint foreign = endpoint(tls(theirs, ours));
+                TestEndpoint plain = endpoint(null)) {
+            for (TestEndpoint stranger : List.of(foreign, plain)) {
+                stranger.send(node.address(), Lane.CONTROL, new byte[] {1});
+                stranger.awaitEvent("connected");
+            }
+            assertThat(node.messages.poll(2, TimeUnit.SECONDS)).isNull();
+        }
+    }
+
+    @Test
+    void aClientCannotPassAsANode() throws Exception {
+        try (Socket socket = encryptedSocket()) {
+            socket.getOutputStream().write(new PeerHello(1, 1, Lane.CONTROL, 1).encode());
+            assertThat(socket.getInputStream().read()).isEqualTo(-1);
+        }
+    }
+
+    @Test
+    void aWrongKeyAuthorityOrHostIsFoundAtTheStart() throws Exception {
+        tls(ours, ours).checkFor("127.0.0.1");
+        assertThatThrownBy(() -> tls(ours, ours).checkFor("127.0.0.2")).hasMessageContaining("127.0.0.2");
+        assertThatThrownBy(() -> tls(ours, theirs).checkFor("127.0.0.1")).hasMessageContaining("--tls-cert");
+        assertThatThrownBy(
+                        () -> new Tls(ours.certificate("n"), theirs.key("n"), ours.authority()).checkFor("127.0.0.1"))
+                .hasMessageContaining("--tls-key");
+    }
+
+    @Test
+    void aTokenWorksUntilItIsRevoked() throws Exception {
+        assertRejected("reader-token", ErrorCode.UNAVAILABLE);
+        credentials.replace(List.of(new Credential("reader", Tokens.hash("reader-token"), Rights.parse("read:t"))));
+        assertRejected("", ErrorCode.UNAUTHENTICATED);
+        assertRejected(Tokens.hash("reader-token"), ErrorCode.UNAUTHENTICATED);
+        try (RawClient reader = new RawClient(encryptedSocket()).hello("reader-token");
+                RawClient root = new RawClient(encryptedSocket()).hello("root-token")) {
+            assertThat(((Reply.Welcome) reader.next()).node()).isEqualTo("reader");
+            assertThat(((Reply.Welcome) root.next()).node()).isEqualTo("root");
+
+            Command drop = new Command.DropTable("t");
+            reader.send(List.of(
+                    new Request.Call(1, 1000, 0, null, drop),
+                    new Request.Call(2, 1000, 0, new Request.FirstSent(Version.ZERO, 0), drop)));
+            assertThat(((Reply.Failed) reader.next()).code()).isEqualTo(ErrorCode.FORBIDDEN);
+            assertThat(((Reply.Failed) reader.next()).code()).isEqualTo(ErrorCode.UNKNOWN_OUTCOME);
+
+            credentials.replace(List.of());
+            assertThat(reader.closedByNode()).isTrue();
+            assertRejected("reader-token", ErrorCode.UNAUTHENTICATED);
+            root.send(List.of(new Request.Ping()));
+            assertThat(root.next()).isInstanceOf(Reply.Welcome.class);
+        }
+    }
+
+    private void assertRejected(String token, ErrorCode code) throws IOException {
+        try (RawClient client = new RawClient(encryptedSocket()).hello(token)) {
+            assertThat(((Reply.Rejected) client.next()).code()).isEqualTo(code);
+            assertThat(client.closedByNode()).isTrue();
+        }
+    }
+}
