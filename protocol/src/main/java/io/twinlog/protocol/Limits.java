@@ -36,6 +36,7 @@ public final class Limits {
     public static final int SCAN_BYTES = 2 << 20;
     public static final int LOCKS_PER_TRANSACTION = 100_000;
     public static final int PREPARED_PROGRAMS_PER_CONNECTION = 1024;
+    public static final int PREPARED_STEPS_PER_CONNECTION = 100_000;
     public static final int WATCHES_PER_CONNECTION = 1024;
     /** Calls that one client may have sent and not yet had answered. */
     public static final int CALLS_IN_FLIGHT = 65_536;

@@ -73,6 +73,11 @@ public final class Table {
         return slot;
     }
 
+    public Failure wrongType(int slot, int givenTag) {
+        return ErrorCode.WRONG_TYPE.failure("column " + columnAt(slot).name() + " of table " + name() + " takes "
+                + columnAt(slot).type().label() + ", not " + Values.typeName(givenTag));
+    }
+
     public void write(ByteSink out) {
         definition.write(out.writeVarLong(id));
         out.writeList(indexes, Index::write);

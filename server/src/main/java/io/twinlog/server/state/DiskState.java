@@ -46,6 +46,7 @@ public final class DiskState implements DiskMachine {
     private long writtenThrough;
     private long abandonedThrough;
     private long outcomeBytes;
+    private long outboxBytes;
     private Schema schema = Schema.EMPTY;
 
     public boolean isLoaded() {
@@ -104,6 +105,10 @@ public final class DiskState implements DiskMachine {
         return Collections.unmodifiableMap(outcomes);
     }
 
+    public long outboxBytes() {
+        return outboxBytes;
+    }
+
     public long outcomeBytes() {
         return outcomeBytes;
     }
@@ -116,7 +121,7 @@ public final class DiskState implements DiskMachine {
         outcomes.clear();
         unwritten.clear();
         applied = epoch = registration = registeredAt = 0;
-        settledThrough = writtenThrough = abandonedThrough = outcomeBytes = 0;
+        settledThrough = writtenThrough = abandonedThrough = outcomeBytes = outboxBytes = 0;
         schema = Schema.EMPTY;
     }
 
@@ -130,7 +135,7 @@ public final class DiskState implements DiskMachine {
                 case DiskKeys.HEAD -> readHead(value);
                 case DiskKeys.SCHEMA -> schema = Schema.read(value);
                 case DiskKeys.OUTBOX ->
-                    outbox.put(key.readLong(), (DiskCommand.Commit) DiskCommand.decode(row.value()));
+                    enqueue(key.readLong(), (DiskCommand.Commit) DiskCommand.decode(row.value()));
                 case DiskKeys.OUTCOME ->
                     remember(
                             CallId.read(key),
@@ -157,7 +162,7 @@ public final class DiskState implements DiskMachine {
             }
             case DiskCommand.Commit commit
             when current -> {
-                outbox.put(index, commit);
+                enqueue(index, commit);
                 effects.put(outboxKey(index), encoded);
                 if (commit.call().clientId() != 0) {
                     putOutcome(commit.call(), new Committed(index, epoch, 0, commit.result()), effects);
@@ -193,10 +198,16 @@ public final class DiskState implements DiskMachine {
         }
     }
 
+    private void enqueue(long index, DiskCommand.Commit commit) {
+        outbox.put(index, commit);
+        outboxBytes += commit.writes().length;
+    }
+
     private void settleOldest(long position, WriteBatch effects) {
         Map.Entry<Long, DiskCommand.Commit> oldest = Objects.requireNonNull(outbox.pollFirstEntry());
         DiskCommand.Commit commit = oldest.getValue();
         settledThrough = oldest.getKey();
+        outboxBytes -= commit.writes().length;
         effects.delete(outboxKey(settledThrough));
         for (Writes writes = new Writes(new ByteSource(commit.writes())); writes.next(); ) {
             if (writes.onDisk()) {

@@ -45,8 +45,7 @@ final class ColumnValue {
                 || (found == Values.NULL && slot >= table.keyColumns())
                 || (found == Values.INT64 && tag == Values.DOUBLE);
         if (!fits) {
-            throw ErrorCode.WRONG_TYPE.failure("column " + name() + " of table " + table.name() + " takes "
-                    + Values.typeName(tag) + ", not " + Values.typeName(found));
+            throw table.wrongType(slot, found);
         }
     }
 

@@ -6,4 +6,9 @@ import io.twinlog.protocol.ByteSink;
 public interface Operation {
     /** Throws a {@link Failure} to end the transaction with nothing applied. */
     void run(Workspace workspace, ByteSink result);
+
+    /** About what it costs to keep while it waits. */
+    default long heapBytes() {
+        return 256;
+    }
 }

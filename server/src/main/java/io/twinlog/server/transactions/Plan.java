@@ -8,7 +8,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A program compiled for one schema. */
-record Plan(Schema schema, Action[] actions, int steps, List<KeyHint> hints) {
+record Plan(Schema schema, Action[] actions, int steps, long heapBytes, List<KeyHint> hints) {
     /**
      * A key, or the start of one, that a step will look up if it runs.
      *

@@ -1,4 +1,5 @@
 package io.twinlog.server.transactions;
+import io.twinlog.protocol.ByteSink;
 
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.program.Program;
@@ -22,11 +23,21 @@ public final class PreparedProgram {
 
     /** The frame is the calling thread's one. */
     public Operation bind(byte[] arguments, String principal, Frame frame) {
-        return (workspace, result) -> {
-            Plan current = planFor(workspace.schema());
-            frame.begin(arguments, current.steps(), principal);
-            Action.runAll(current.actions(), frame, workspace, result);
-        };
+        return new Bound(this, arguments, principal, frame);
+    }
+
+    private record Bound(PreparedProgram program, byte[] arguments, String principal, Frame frame) implements Operation {
+        @Override
+        public void run(Workspace workspace, ByteSink result) {
+            Plan plan = program.planFor(workspace.schema());
+            frame.begin(arguments, plan.steps(), principal);
+            Action.runAll(plan.actions(), frame, workspace, result);
+        }
+
+        @Override
+        public long heapBytes() {
+            return Operation.super.heapBytes() + arguments.length + (program.plan == null ? 0 : program.plan.heapBytes());
+        }
     }
 
     @SuppressWarnings("ReferenceEquality") // A schema is never changed in place, and comparing two is slow.

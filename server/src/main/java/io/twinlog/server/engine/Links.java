@@ -1,0 +1,68 @@
+package io.twinlog.server.engine;
+import io.twinlog.protocol.Reply;
+import io.twinlog.protocol.Request;
+import io.twinlog.protocol.Schema;
+import io.twinlog.server.port.ClientConnection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+import io.twinlog.server.manager.Link;
+
+/** The open client connections, and what all of them are told unasked. */
+final class Links {
+    private final Map<ClientConnection, Link> links = new LinkedHashMap<>();
+    /** Those that have asked to attach here. With the request while it waits for this node's registration. */
+    private final Map<Link, Optional<Request.Attach>> attaching = new LinkedHashMap<>();
+
+    private boolean waitingAttach;
+
+    int count() {
+        return links.size();
+    }
+
+    Link of(ClientConnection connection) {
+        return links.computeIfAbsent(connection, Link::new);
+    }
+
+    @Nullable
+    Link remove(ClientConnection connection) {
+        Link link = links.remove(connection);
+        attaching.remove(link);
+        return link;
+    }
+
+    void noteAttach(Link link, Request.@Nullable Attach waiting) {
+        attaching.put(link, Optional.ofNullable(waiting));
+        waitingAttach |= waiting != null;
+    }
+
+    /** Hands over the attaches that waited. The other clients that have asked are told to ask again. */
+    void onRegistered(BiConsumer<Link, Request.Attach> attach, Reply.Detached askAgain) {
+        waitingAttach = false;
+        List.copyOf(attaching.keySet()).forEach(link -> Objects.requireNonNull(attaching.put(link, Optional.empty()))
+                .ifPresentOrElse(waiting -> attach.accept(link, waiting), () -> link.accept(askAgain)));
+    }
+
+    boolean hasWaitingAttach() {
+        return waitingAttach;
+    }
+
+    void detachAll(Reply.Detached detached) {
+        waitingAttach = false;
+        attaching.replaceAll((_, _) -> Optional.empty());
+        attaching.keySet().forEach(link -> link.accept(detached));
+    }
+
+    void sendAll(Reply reply) {
+        links.values().forEach(link -> link.accept(reply));
+    }
+
+    void sendAll(Schema schema) {
+        links.values().forEach(link -> link.sendIfNewer(schema));
+    }
+}

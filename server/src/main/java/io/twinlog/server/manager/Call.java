@@ -1,0 +1,24 @@
+package io.twinlog.server.manager;
+import io.twinlog.protocol.Command;
+import io.twinlog.protocol.Reply;
+import io.twinlog.server.transactions.Operation;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A request on its way through the lock manager.
+ *
+ * @param client null for the store's own work
+ */
+record Call(
+        Consumer<Reply> caller,
+        @Nullable Client client,
+        long sequence,
+        long deadlineNanos,
+        Operation operation,
+        Command.Ending ending) {
+
+    long clientId() {
+        return client == null ? 0 : client.id;
+    }
+}

@@ -1,0 +1,72 @@
+package io.twinlog.server.manager;
+import io.twinlog.protocol.Command;
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Failure;
+import io.twinlog.protocol.Limits;
+import io.twinlog.protocol.Reply;
+import io.twinlog.protocol.Schema;
+import io.twinlog.protocol.program.Program;
+import io.twinlog.server.port.ClientConnection;
+import io.twinlog.server.transactions.PreparedProgram;
+import java.util.function.Consumer;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** What the node keeps for one client connection. */
+public final class Link implements Consumer<Reply> {
+    private final ClientConnection connection;
+    private final Int2ObjectHashMap<PreparedProgram> prepared = new Int2ObjectHashMap<>();
+    private long preparedSteps;
+    private long schemaRevisionSent;
+    long lastSequence;
+
+    @Nullable
+    Client client;
+
+    public Link(ClientConnection connection) {
+        this.connection = connection;
+    }
+
+    public ClientConnection connection() {
+        return connection;
+    }
+
+    @Override
+    public void accept(Reply reply) {
+        connection.send(reply);
+    }
+
+    public void reject(Failure failure) {
+        connection.send(new Reply.Rejected(failure.code(), failure.getMessage()));
+        connection.close();
+    }
+
+    public void sendIfNewer(Schema schema) {
+        if (schema.revision() > schemaRevisionSent) {
+            schemaRevisionSent = schema.revision();
+            connection.send(new Reply.SchemaChanged(schema));
+        }
+    }
+
+    public void prepare(int id, Program program) {
+        PreparedProgram replaced = prepared.put(id, new PreparedProgram(program));
+        preparedSteps += program.allSteps().size() - (replaced == null ? 0 : replaced.program().allSteps().size());
+        Failure.checkLimit(prepared.size(), Limits.PREPARED_PROGRAMS_PER_CONNECTION, "prepared programs");
+        Failure.checkLimit(preparedSteps, Limits.PREPARED_STEPS_PER_CONNECTION, "steps in prepared programs");
+    }
+
+    /** Null unless the reference is to a prepared program. */
+    @Nullable
+    PreparedProgram prepared(Command.ProgramRef reference) {
+        return reference.inline() == null ? prepared.get(reference.preparedId()) : null;
+    }
+
+    public PreparedProgram program(Command.ProgramRef reference) {
+        Program inline = reference.inline();
+        PreparedProgram program = inline != null ? new PreparedProgram(inline) : prepared(reference);
+        if (program == null) {
+            throw ErrorCode.BAD_REQUEST.failure("program " + reference.preparedId() + " was not prepared here");
+        }
+        return program;
+    }
+}

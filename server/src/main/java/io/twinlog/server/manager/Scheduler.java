@@ -1,0 +1,324 @@
+package io.twinlog.server.manager;
+import io.twinlog.protocol.ByteSink;
+import io.twinlog.protocol.Command;
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Failure;
+import io.twinlog.protocol.Limits;
+import io.twinlog.protocol.Reply;
+import io.twinlog.server.disk.Fetched;
+import io.twinlog.server.disk.Wanted;
+import io.twinlog.server.locks.LockOwner;
+import io.twinlog.server.locks.LockTable;
+import io.twinlog.server.transactions.DirectWorkspace;
+import io.twinlog.server.transactions.LockingWorkspace;
+import io.twinlog.server.transactions.Operation;
+import io.twinlog.server.transactions.WritingWorkspace;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs transactions. A run goes from start to end without a break; one that meets a lock or misses a disk row is
+ * discarded, waits on its own, and is run again from the start.
+ */
+final class Scheduler {
+    private static final Logger LOG = LoggerFactory.getLogger(Scheduler.class);
+    private static final byte[] NO_RESULT = {};
+    /** A transaction without locks that is passed over this often takes locks, and with them a place in line. */
+    private static final int BLOCKS_BEFORE_LOCKING = 8;
+
+    private static final int MAX_WAITING = 100_000;
+    private static final int MAX_LOCKS = 1_000_000;
+    private static final int RERUNS_PER_PASS = 2_000;
+    private static final long OWN_WORK_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+    private final Context context;
+    private final Sequencer sequencer;
+    private final LockTable locks;
+    private final DiskCommits diskCommits;
+    private final DirectWorkspace direct;
+    private final ByteSink result = new ByteSink(1024);
+    /** Those that wait: for a lock, for the disk, or for their client's next part. */
+    private final Set<Transaction> waiting = new LinkedHashSet<>();
+
+    private final Deque<Runnable> ready = new ArrayDeque<>();
+    private long waitingBytes;
+    private long serial;
+
+    Scheduler(Context context, Sequencer sequencer, LockTable locks, DiskCommits diskCommits) {
+        this.context = context;
+        this.sequencer = sequencer;
+        this.locks = locks;
+        this.diskCommits = diskCommits;
+        this.direct = sequencer.newDirectWorkspace(locks);
+    }
+
+    int waitingCount() {
+        return waiting.size();
+    }
+
+    boolean hasReady() {
+        return !ready.isEmpty();
+    }
+
+    void runOneShot(Call call) {
+        Transaction transaction = new Transaction();
+        transaction.call = call;
+        run(transaction, call);
+    }
+
+    /** The store's own work. The callback gets the failure, or nothing, and must not run transactions itself. */
+    void runOwn(Operation operation, Consumer<Optional<Reply.Failed>> done) {
+        Consumer<Reply> caller = reply -> done.accept(reply instanceof Reply.Failed failed ? Optional.of(failed) : Optional.empty());
+        long deadline = context.clock().nowNanos() + OWN_WORK_TIMEOUT_NANOS;
+        runOneShot(new Call(caller, null, 0, deadline, operation, Command.Ending.COMMIT));
+    }
+
+    void runPart(Client client, Command.Part part, Call call) {
+        Transaction transaction = client.transactions.get(part.transactionId());
+        if (transaction == null && part.first()) {
+            transaction = new Transaction();
+            transaction.owner = client;
+            transaction.id = part.transactionId();
+            transaction.age = part.age();
+            transaction.lifetimeEndNanos = context.clock().nowNanos() + millis(Limits.TRANSACTION_LIFETIME_MS);
+            client.transactions.put(transaction.id, transaction);
+            takeLocks(transaction);
+        } else if (transaction == null) {
+            refuse(call, ErrorCode.CONFLICT.failure("the transaction lost its locks to an older one, a time limit or a failover"));
+            return;
+        } else if (transaction.call != null || part.first()) {
+            Failure overlap = ErrorCode.BAD_REQUEST.failure("a transaction runs one part at a time, and begins once");
+            fail(transaction, overlap);
+            refuse(call, overlap);
+            return;
+        }
+        transaction.call = call;
+        transaction.fetched = null;
+        run(transaction, call);
+    }
+
+    private void run(Transaction transaction, Call call) {
+        WritingWorkspace workspace = transaction.locking != null ? transaction.locking : direct;
+        Failure failure;
+        try {
+            failure = workspace.run(call.operation(), transaction.fetched, result);
+        } catch (RuntimeException bug) {
+            LOG.error("A transaction failed unexpectedly", bug);
+            failure = ErrorCode.INTERNAL.failure("the request failed unexpectedly and was undone: " + bug);
+        }
+        LockOwner blocker = workspace.blocker();
+        if (!workspace.missed().isEmpty()) {
+            workspace.discard();
+            waitForDisk(transaction, workspace.missed());
+        } else if (workspace.isSuspended()) {
+            workspace.discard();
+            if (blocker == null || (transaction.locking == null && ++transaction.timesBlocked > BLOCKS_BEFORE_LOCKING)) {
+                takeLocks(transaction);
+                run(transaction, call);
+            } else if (park(transaction, "a lock")) {
+                blocker.whenReleased(wakeUp(transaction), transaction.locking != null);
+            }
+        } else {
+            failure = failure != null ? failure : refusalToCommit(call, workspace);
+            if (failure != null) {
+                workspace.discard();
+                fail(transaction, failure);
+            } else {
+                finish(transaction, call, result.size() == 0 ? NO_RESULT : result.toByteArray());
+            }
+        }
+    }
+
+    private @Nullable Failure refusalToCommit(Call call, WritingWorkspace workspace) {
+        if (call.ending() != Command.Ending.COMMIT) {
+            return null;
+        }
+        long growth = workspace.growthBytes();
+        long budget = context.settings().tableBytes();
+        if (growth > 0 && context.memory().tables().store().usedBytes() + diskCommits.reservedBytes() + growth > budget) {
+            return ErrorCode.MEMORY_FULL.failure("the memory tables are at their limit of " + budget + " bytes; deletes still work");
+        }
+        if (workspace instanceof LockingWorkspace locking && locking.commitsOnDisk() && !diskCommits.hasRoomFor(result.size())) {
+            return ErrorCode.OVERLOADED.failure("too many disk commits are waiting for the disks");
+        }
+        return null;
+    }
+
+    private void finish(Transaction transaction, Call call, byte[] results) {
+        LockingWorkspace locking = transaction.locking;
+        long before = context.memory().position();
+        long position = before;
+        if (locking == null) {
+            position = direct.commit(call.clientId(), call.sequence(), results);
+            forget(transaction);
+        } else if (call.ending() == Command.Ending.CONTINUE) {
+            if (!park(transaction, "its client")) {
+                return;
+            }
+            transaction.call = null;
+            transaction.idleEndNanos = context.clock().nowNanos() + millis(Limits.TRANSACTION_IDLE_MS);
+        } else if (call.ending() == Command.Ending.COMMIT && locking.commitsOnDisk()) {
+            forget(transaction);
+            diskCommits.submit(call, locking, results);
+            return;
+        } else {
+            byte[] writes = call.ending() == Command.Ending.COMMIT ? locking.writes() : NO_RESULT;
+            if (writes.length > 0) {
+                position = sequencer.commit(writes, call.clientId(), call.sequence(), results);
+            }
+            end(transaction);
+        }
+        if (position == before) {
+            context.counters().reads++;
+        } else {
+            context.counters().memoryCommits++;
+        }
+        sequencer.hold(call.caller(), new Reply.Done(call.sequence(), context.memory().epoch(), position, results));
+        sequencer.proposeIfLarge();
+    }
+
+    private void takeLocks(Transaction transaction) {
+        if (transaction.age == 0) {
+            transaction.age = context.clock().wallMillis() * 1_000;
+        }
+        LockOwner owner = new LockOwner(transaction.age, ++serial, () -> wounded(transaction));
+        transaction.locking = new LockingWorkspace(context.memory(), context.diskRows(), locks, owner);
+    }
+
+    /** An interactive transaction is run again by its client, which has seen its reads; a one-shot one, here. */
+    private void wounded(Transaction transaction) {
+        context.counters().wounds++;
+        if (transaction.owner != null) {
+            fail(transaction, ErrorCode.CONFLICT.failure("an older transaction needed one of this transaction's locks"));
+        } else {
+            transaction.waitNumber++;
+            wakeUp(transaction).run();
+        }
+    }
+
+    private void waitForDisk(Transaction transaction, List<Wanted> missed) {
+        Fetched fetched = transaction.fetched != null ? transaction.fetched : new Fetched();
+        transaction.fetched = fetched;
+        if (park(transaction, "a disk read")) {
+            context.fetcher().fetch(missed, fetched, wakeUp(transaction));
+        }
+    }
+
+    /** Returns false, having failed the transaction, if there is no room for another that waits. */
+    private boolean park(Transaction transaction, String waitingFor) {
+        long bytes = (transaction.call == null ? 0 : transaction.call.operation().heapBytes())
+                + (transaction.locking == null ? 0 : transaction.locking.privateBytes())
+                + (transaction.fetched == null ? 0 : transaction.fetched.bytes());
+        waiting.add(transaction);
+        waitingBytes += bytes - transaction.chargedBytes;
+        transaction.chargedBytes = bytes;
+        transaction.waitingFor = waitingFor;
+        transaction.waitNumber++;
+        boolean room = waiting.size() <= MAX_WAITING
+                && locks.count() <= MAX_LOCKS
+                && waitingBytes - bytes <= 2 * context.settings().pendingBytes();
+        if (!room) {
+            fail(transaction, ErrorCode.OVERLOADED.failure("too many transactions are waiting or holding locks"));
+        }
+        return room;
+    }
+
+    private Runnable wakeUp(Transaction transaction) {
+        int waitNumber = transaction.waitNumber;
+        return () -> ready.add(() -> {
+            if (transaction.waitNumber == waitNumber && transaction.call != null) {
+                run(transaction, transaction.call);
+            }
+        });
+    }
+
+    void runReady() {
+        for (int runs = 0; runs < RERUNS_PER_PASS && !ready.isEmpty(); runs++) {
+            ready.removeFirst().run();
+        }
+    }
+
+    void expire(long nowNanos) {
+        for (Transaction transaction : waiting.stream().filter(one -> nowNanos >= deadline(one)).toList()) {
+            Call call = transaction.call;
+            fail(transaction, call != null && nowNanos >= call.deadlineNanos()
+                    ? ErrorCode.TIMED_OUT.failure("the request's time ran out while it waited for " + transaction.waitingFor)
+                    : ErrorCode.CONFLICT.failure("the transaction held its locks past its time limit"));
+        }
+    }
+
+    private static long deadline(Transaction transaction) {
+        long deadline = transaction.call == null ? transaction.idleEndNanos : transaction.call.deadlineNanos();
+        return transaction.owner == null ? deadline : Math.min(deadline, transaction.lifetimeEndNanos);
+    }
+
+    /** Ends, unanswered, all of a client's transactions that could still be refused. It will send them again. */
+    void abandon(Client client) {
+        waiting.stream()
+                .filter(one -> one.owner == client || (one.call != null && one.call.client() == client))
+                .toList()
+                .forEach(this::end);
+    }
+
+    /** Ends an interactive transaction, if it is still open, whose next part was refused. */
+    void abandon(Client client, long transactionId) {
+        Transaction transaction = client.transactions.get(transactionId);
+        if (transaction != null) {
+            fail(transaction, ErrorCode.CONFLICT.failure("another part of the transaction was refused"));
+        }
+    }
+
+    private void fail(Transaction transaction, Failure failure) {
+        Call call = transaction.call;
+        end(transaction);
+        if (call != null) {
+            refuse(call, failure);
+        }
+    }
+
+    void refuse(Call call, Failure failure) {
+        refuse(call.caller(), call.sequence(), failure);
+    }
+
+    /** A failure that says something about the data is a read, and is held like one. Others go at once. */
+    void refuse(Consumer<Reply> caller, long sequence, Failure failure) {
+        context.counters().countFailure(failure.code());
+        Reply reply = new Reply.Failed(sequence, context.memory().epoch(), failure.code(), failure.getMessage());
+        switch (failure.code()) {
+            case OVERLOADED, TIMED_OUT, CONFLICT -> caller.accept(reply);
+            default -> sequencer.hold(caller, reply);
+        }
+    }
+
+    private void end(Transaction transaction) {
+        forget(transaction);
+        if (transaction.locking != null) {
+            locks.release(transaction.locking.owner());
+        }
+    }
+
+    private void forget(Transaction transaction) {
+        if (transaction.waitNumber++ > 0) {
+            waiting.remove(transaction);
+            waitingBytes -= transaction.chargedBytes;
+            transaction.chargedBytes = 0;
+        }
+        transaction.call = null;
+        if (transaction.owner != null) {
+            transaction.owner.transactions.remove(transaction.id);
+        }
+    }
+
+    private static long millis(int millis) {
+        return TimeUnit.MILLISECONDS.toNanos(millis);
+    }
+}

@@ -1,0 +1,164 @@
+package io.twinlog.server.manager;
+import io.twinlog.protocol.ByteSink;
+import io.twinlog.protocol.ByteSource;
+import io.twinlog.protocol.Reply;
+import io.twinlog.server.locks.LockTable;
+import io.twinlog.server.state.Cut;
+import io.twinlog.server.state.DiskCommand;
+import io.twinlog.server.state.MemoryEntry;
+import io.twinlog.server.state.MemoryState;
+import io.twinlog.server.state.Writes;
+import io.twinlog.server.transactions.DirectWorkspace;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * The tail of the memory log. Transactions are added to an open entry, which is proposed at the end of the pass. Every
+ * answer is held until the entry that was open when it was computed is committed: that commits all that the answer saw,
+ * and confirms the lock manager in a round that began after the request arrived.
+ */
+final class Sequencer {
+    /**
+     * With this many entries on their way, a small one stays open until one of them commits. It costs a fraction of a
+     * round trip, and it bounds the messages that every node must wake for.
+     */
+    private static final int SMALL_ENTRIES_IN_FLIGHT = 2;
+
+    private static final class Batch {
+        final List<Consumer<Reply>> callers = new ArrayList<>();
+        final List<Reply> replies = new ArrayList<>();
+        final List<Runnable> actions = new ArrayList<>();
+        long openedNanos;
+    }
+
+    /** An entry that was proposed, with the rows that it replaced and the state after it. */
+    record Proposed(long index, byte[] entry, byte[] undo, Cut after, Batch batch) {}
+
+    private final Context context;
+    private final MemoryState memory;
+    private final long registration;
+    private final ByteSink entry = new ByteSink(4096);
+    private final ByteSink undo = new ByteSink(4096);
+    private final Deque<Proposed> proposed = new ArrayDeque<>();
+    private Batch open = new Batch();
+    private int emptySize;
+    private long proposedBytes;
+
+    Sequencer(Context context, long registration) {
+        this.context = context;
+        this.memory = context.memory();
+        this.registration = registration;
+        beginEntry();
+    }
+
+    /** The open entry, for records that change no table. */
+    ByteSink entry() {
+        return entry;
+    }
+
+    DirectWorkspace newDirectWorkspace(LockTable locks) {
+        return new DirectWorkspace(memory, context.diskRows(), locks, entry, undo);
+    }
+
+    boolean isBacklogged() {
+        return proposedBytes > context.settings().pendingBytes();
+    }
+
+    boolean isAllCommitted() {
+        return memory.position() == memory.committed().position();
+    }
+
+    void hold(Consumer<Reply> caller, Reply reply) {
+        noteOpened();
+        open.callers.add(caller);
+        open.replies.add(reply);
+    }
+
+    /** Runs the action when exactly the open entry is committed, or never. It must not propose. */
+    void afterCommit(Runnable action) {
+        noteOpened();
+        open.actions.add(action);
+    }
+
+    private void noteOpened() {
+        if (open.replies.isEmpty() && open.actions.isEmpty()) {
+            open.openedNanos = context.clock().nowNanos();
+        }
+    }
+
+    /** Orders a transaction that kept its memory writes private, and returns its position. */
+    long commit(byte[] writes, long clientId, long sequence, byte[] result) {
+        int writesStart = MemoryEntry.beginCommit(entry);
+        MemoryEntry.endCommit(entry.writeRaw(writes), writesStart, clientId, sequence, result);
+        memory.write(new Writes(new ByteSource(writes)), undo);
+        return memory.takePosition();
+    }
+
+    /** Makes both parts of a disk commit visible together, and returns its position. */
+    long publish(long diskIndex, DiskCommand.Commit commit) {
+        MemoryEntry.publish(entry, diskIndex, context.disk().settledThrough(), commit);
+        memory.publish(diskIndex, commit.schemaChange(), new Writes(new ByteSource(commit.writes())));
+        memory.write(new Writes(new ByteSource(commit.writes())), undo);
+        return memory.takePosition();
+    }
+
+    void proposeIfLarge() {
+        if (entry.size() >= context.settings().batchBytes()) {
+            propose();
+        }
+    }
+
+    boolean isReadyToPropose() {
+        boolean wanted = entry.size() > emptySize || !open.replies.isEmpty() || !open.actions.isEmpty();
+        return wanted && proposed.size() < SMALL_ENTRIES_IN_FLIGHT;
+    }
+
+    void propose() {
+        byte[] bytes = entry.toByteArray();
+        proposed.add(new Proposed(context.logs().proposeMemory(bytes), bytes, undo.toByteArray(), memory.tail(), open));
+        proposedBytes += bytes.length + (long) undo.size();
+        open = new Batch();
+        beginEntry();
+    }
+
+    private void beginEntry() {
+        entry.truncate(0);
+        undo.truncate(0);
+        MemoryEntry.begin(entry, registration, memory.position());
+        emptySize = entry.size();
+    }
+
+    /** The entry at this index is committed. It must be the oldest that was proposed. */
+    Proposed commitOldest(long index) {
+        Proposed oldest = proposed.removeFirst();
+        if (oldest.index != index) {
+            throw new IllegalStateException("entry " + index + " is committed, but the oldest proposed is " + oldest.index);
+        }
+        proposedBytes -= oldest.entry.length + (long) oldest.undo.length;
+        memory.commitOwn(oldest.entry, oldest.after);
+        return oldest;
+    }
+
+    /** Answers come before actions, so that none for an earlier attach follows the answer to a later one. */
+    void release(Proposed committed) {
+        Batch batch = committed.batch;
+        for (int i = 0; i < batch.replies.size(); i++) {
+            batch.callers.get(i).accept(batch.replies.get(i));
+        }
+        batch.actions.forEach(Runnable::run);
+        if (!batch.replies.isEmpty()) {
+            context.counters().countLatency(context.clock().nowNanos() - batch.openedNanos, batch.replies.size());
+        }
+    }
+
+    /** Takes all that is not committed out of the tables. Entries that commit after all are applied like any others. */
+    void rollBack() {
+        memory.undo(entry.toByteArray(), undo.toByteArray());
+        proposed.reversed().forEach(uncommitted -> memory.undo(uncommitted.entry, uncommitted.undo));
+        proposed.clear();
+        memory.rollBack();
+    }
+}

@@ -1,0 +1,36 @@
+package io.twinlog.server.manager;
+import io.twinlog.server.disk.Fetched;
+import io.twinlog.server.transactions.LockingWorkspace;
+import org.jspecify.annotations.Nullable;
+
+/** A transaction that has not yet reached its commit point. Most begin and end within one step. */
+final class Transaction {
+    /** Zero for a one-shot transaction until it first takes locks. */
+    long age;
+
+    /** Null while an interactive transaction waits for its client. */
+    @Nullable
+    Call call;
+
+    /** Null while it runs without locks. */
+    @Nullable
+    LockingWorkspace locking;
+
+    @Nullable
+    Fetched fetched;
+
+    /** For an interactive transaction: whose it is, its id there, and when it loses its locks. */
+    @Nullable
+    Client owner;
+
+    long id;
+    long lifetimeEndNanos;
+    long idleEndNanos;
+
+    int timesBlocked;
+    /** Changes whenever it stops waiting, so that a late wake-up is known for what it is. */
+    int waitNumber;
+
+    long chargedBytes;
+    String waitingFor = "";
+}

@@ -1,0 +1,9 @@
+package io.twinlog.server.node;
+import io.twinlog.protocol.Command;
+import io.twinlog.server.port.ClientConnection;
+
+/** Answers an operator's {@link Command.Admin}. It is called on the loop thread and must answer there, now or later. */
+public interface AdminHandler {
+    /** Sends one {@link Reply.Done} or {@link Reply.Failed} with this sequence number, or throws a {@link Failure}. */
+    void handle(ClientConnection connection, long sequence, Command.Admin command);
+}

@@ -1,0 +1,175 @@
+package io.twinlog.server.node;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import io.twinlog.protocol.Command;
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Failure;
+import io.twinlog.protocol.Reply;
+import io.twinlog.protocol.Request;
+import io.twinlog.server.engine.Engine;
+import io.twinlog.server.port.ClientConnection;
+import io.twinlog.server.port.PeerNetwork;
+import io.twinlog.server.port.Ports;
+import io.twinlog.server.port.Store;
+import io.twinlog.server.state.DiskState;
+import java.util.List;
+
+import io.twinlog.protocol.wire.Wire;
+import io.twinlog.server.cluster.Cluster;
+import io.twinlog.server.cluster.MemoryMachine;
+
+/**
+ * A whole node, driven by one thread. The driver delivers whatever has arrived to the three listeners, calls
+ * {@link #poll}, sends what was queued, and sleeps until more arrives or the time that {@code poll} returned is up.
+ */
+public final class Node implements ClientConnection.Listener, AutoCloseable {
+    private final String name;
+    private final Cluster cluster;
+    private final Engine engine;
+    /** They are greeted again once this node knows its cluster, which may turn out not to be theirs. */
+    private final Map<ClientConnection, Request.Hello> greetedWithoutCluster = new LinkedHashMap<>();
+
+    private AdminHandler admin = (_, _, _) -> {
+        throw ErrorCode.BAD_REQUEST.failure("this node takes no operator's requests");
+    };
+
+    public Node(NodeSettings settings, Ports ports) {
+        name = settings.cluster().self().name();
+        DiskState disk = new DiskState();
+        cluster = new Cluster(settings.cluster(), ports, disk, new ToEngine());
+        engine = new Engine(settings.engine(), ports, cluster, disk);
+    }
+
+    public PeerNetwork.Listener peers() {
+        return cluster;
+    }
+
+    public ClientConnection.Listener clients() {
+        return this;
+    }
+
+    public Store.Listener stores() {
+        return cluster;
+    }
+
+    public Cluster cluster() {
+        return cluster;
+    }
+
+    public Engine engine() {
+        return engine;
+    }
+
+    public void onAdmin(AdminHandler handler) {
+        admin = handler;
+    }
+
+    /** Whether it is up and caught up in both groups, and has applied the registration of a lock manager. */
+    public boolean ready() {
+        return cluster.ready() && engine.isWhole();
+    }
+
+    /** Ends a pass. Returns the nanoseconds until the next is due; zero means at once. */
+    public long poll() {
+        cluster.poll();
+        if (!greetedWithoutCluster.isEmpty() && cluster.clusterId() != 0) {
+            Map<ClientConnection, Request.Hello> waiting = new LinkedHashMap<>(greetedWithoutCluster);
+            greetedWithoutCluster.clear();
+            waiting.forEach(this::greet);
+        }
+        long wait = engine.poll();
+        wait = Math.min(wait, cluster.poll());
+        return Math.max(0, Math.min(wait, engine.waitNanos()));
+    }
+
+    @Override
+    public void onRequests(ClientConnection connection, List<Request> requests) {
+        int from = 0;
+        for (int i = 0; i < requests.size(); i++) {
+            Request request = requests.get(i);
+            if (request instanceof Request.Hello hello) {
+                if (!greet(connection, hello)) {
+                    return;
+                }
+                from = i + 1;
+            } else if (request instanceof Request.Call call && call.command() instanceof Command.Admin command) {
+                engine.onRequests(connection, requests.subList(from, i));
+                administer(connection, call.sequence(), command);
+                from = i + 1;
+            }
+        }
+        engine.onRequests(connection, from == 0 ? requests : requests.subList(from, requests.size()));
+    }
+
+    @Override
+    public void onClosed(ClientConnection connection) {
+        greetedWithoutCluster.remove(connection);
+        engine.onClosed(connection);
+    }
+
+    private boolean greet(ClientConnection connection, Request.Hello hello) {
+        int version = Math.min(hello.highestVersion(), Wire.HIGHEST_VERSION);
+        long clusterId = cluster.clusterId();
+        String problem = "";
+        if (version < Math.max(hello.lowestVersion(), Wire.LOWEST_VERSION)) {
+            problem = "speaks protocol versions %d to %d, and the client %d to %d"
+                    .formatted(Wire.LOWEST_VERSION, Wire.HIGHEST_VERSION, hello.lowestVersion(), hello.highestVersion());
+        } else if (hello.clusterId() != 0 && clusterId != 0 && hello.clusterId() != clusterId) {
+            problem = "belongs to cluster %016x, and the client to %016x".formatted(clusterId, hello.clusterId());
+        }
+        if (!problem.isEmpty()) {
+            connection.send(new Reply.Rejected(ErrorCode.INCOMPATIBLE, "node " + name + " " + problem));
+            connection.close();
+            return false;
+        }
+        connection.send(new Reply.Welcome(version, clusterId, name, cluster.seatAddresses()));
+        engine.onConnected(connection);
+        if (clusterId == 0) {
+            greetedWithoutCluster.put(connection, hello);
+        }
+        return true;
+    }
+
+    private void administer(ClientConnection connection, long sequence, Command.Admin command) {
+        try {
+            admin.handle(connection, sequence, command);
+        } catch (Failure failure) {
+            connection.send(new Reply.Failed(sequence, engine.epoch(), failure.code(), failure.getMessage()));
+        }
+    }
+
+    @Override
+    public void close() {
+        cluster.close();
+        engine.close();
+    }
+
+    /** The logs and the engine each need the other to be made, so the logs get this stand-in. */
+    private final class ToEngine implements MemoryMachine {
+        @Override
+        public void clear(long epoch, long hashSeed) {
+            engine.clear(epoch, hashSeed);
+        }
+
+        @Override
+        public void apply(long index, byte[] entry) {
+            engine.apply(index, entry);
+        }
+
+        @Override
+        public void readCopy(byte[] cursor, Consumer<CopyPart> done) {
+            engine.readCopy(cursor, done);
+        }
+
+        @Override
+        public void installCopy(CopyPart part) {
+            engine.installCopy(part);
+        }
+
+        @Override
+        public void onMessage(String fromAddress, byte[] message) {
+            engine.onMessage(fromAddress, message);
+        }
+    }
+}
