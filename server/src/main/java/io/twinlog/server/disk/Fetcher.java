@@ -1,4 +1,5 @@
 package io.twinlog.server.disk;
+
 import io.twinlog.server.port.Clock;
 import java.util.ArrayDeque;
 import java.util.Deque;

@@ -1,5 +1,5 @@
 package io.twinlog.server.engine;
-import java.util.function.Supplier;
+
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.Command;
@@ -9,11 +9,19 @@ import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Request;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.Version;
+import io.twinlog.server.cluster.Logs;
+import io.twinlog.server.cluster.MemoryMachine;
 import io.twinlog.server.disk.DiskRows;
 import io.twinlog.server.disk.Fetcher;
 import io.twinlog.server.disk.Found;
 import io.twinlog.server.disk.StoreReader;
 import io.twinlog.server.disk.Wanted;
+import io.twinlog.server.manager.Context;
+import io.twinlog.server.manager.Counters;
+import io.twinlog.server.manager.EngineSettings;
+import io.twinlog.server.manager.Link;
+import io.twinlog.server.manager.LockManager;
+import io.twinlog.server.memory.MemoryStore;
 import io.twinlog.server.port.ClientConnection;
 import io.twinlog.server.port.Clock;
 import io.twinlog.server.port.Ports;
@@ -25,19 +33,10 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-
-import io.twinlog.server.cluster.DiskMachine;
-import io.twinlog.server.cluster.Logs;
-import io.twinlog.server.cluster.MemoryMachine;
-import io.twinlog.server.manager.Context;
-import io.twinlog.server.manager.Counters;
-import io.twinlog.server.manager.EngineSettings;
-import io.twinlog.server.manager.Link;
-import io.twinlog.server.manager.LockManager;
-import io.twinlog.server.memory.MemoryStore;
 
 /** Routes client requests and committed entries to the parts of the engine, and starts and stops the lock manager. */
 public final class Engine implements MemoryMachine, AutoCloseable {
@@ -76,7 +75,8 @@ public final class Engine implements MemoryMachine, AutoCloseable {
         watches = new Watches(logs, settings.historyBytes());
         registrar = new Registrar(logs, disk);
         Fetcher fetcher = new Fetcher(clock, this::fetch, diskRows);
-        context = new Context(settings, clock, logs, new MemoryState(0, 0, diskRows), disk, diskRows, fetcher, new Counters());
+        context = new Context(
+                settings, clock, logs, new MemoryState(0, 0, diskRows), disk, diskRows, fetcher, new Counters());
         reads = new LocalReads(context, barrier, watches);
     }
 
@@ -94,7 +94,8 @@ public final class Engine implements MemoryMachine, AutoCloseable {
         }
         for (Request request : requests) {
             switch (request) {
-                case Request.Call call when call.command() instanceof Command.Local -> reads.start(link, call, isWhole(), now);
+                case Request.Call call
+                when call.command() instanceof Command.Local -> reads.start(link, call, isWhole(), now);
                 case Request.Call call -> {
                     if (manager != null) {
                         manager.call(link, call, now);
@@ -157,7 +158,9 @@ public final class Engine implements MemoryMachine, AutoCloseable {
         }
         storeReader.poll();
         wait = Math.min(wait, watches.poll(now));
-        long written = logs.replicaSource() != null ? context.memory().committed().publishedDiskIndex() : disk.writtenThrough();
+        long written = logs.replicaSource() != null
+                ? context.memory().committed().publishedDiskIndex()
+                : disk.writtenThrough();
         wait = Math.min(wait, diskRows.poll(now, written));
         if (!retired.isEmpty() && !retired.getFirst().releaseSome()) {
             retired.removeFirst().close();
@@ -170,7 +173,8 @@ public final class Engine implements MemoryMachine, AutoCloseable {
         if (manager != null) {
             return registrar.isCurrent() ? manager.waitNanos(clock.nowNanos()) : 0;
         }
-        boolean news = !logs.leaderAddress().equals(leaderAddressSent) || barrier.canRelease(context.memory().position());
+        boolean news = !logs.leaderAddress().equals(leaderAddressSent)
+                || barrier.canRelease(context.memory().position());
         return news || registrar.canAdvance(appliedIndex) ? 0 : Long.MAX_VALUE;
     }
 
@@ -182,7 +186,8 @@ public final class Engine implements MemoryMachine, AutoCloseable {
             manager = started;
             reads.setManager(started);
             links.onRegistered(started::attach, detached());
-        } else if (logs.leadership() == 0 && (links.hasWaitingAttach() || !logs.leaderAddress().equals(leaderAddressSent))) {
+        } else if (logs.leadership() == 0
+                && (links.hasWaitingAttach() || !logs.leaderAddress().equals(leaderAddressSent))) {
             links.detachAll(detached());
         }
         leaderAddressSent = logs.leaderAddress();
@@ -214,7 +219,12 @@ public final class Engine implements MemoryMachine, AutoCloseable {
 
     private void onCommitted(long index, byte[] entry, byte[] oldRows, int oldRowsLength) {
         announceSchema();
-        watches.onApplied(index, entry, oldRows, oldRowsLength, context.memory().committed().position());
+        watches.onApplied(
+                index,
+                entry,
+                oldRows,
+                oldRowsLength,
+                context.memory().committed().position());
     }
 
     private void announceSchema() {
@@ -249,7 +259,8 @@ public final class Engine implements MemoryMachine, AutoCloseable {
     public void readCopy(byte[] cursor, Consumer<CopyPart> done) {
         stopManagerIfDeposed();
         Supplier<Runnable> reader = () -> {
-            MemoryCopy copy = new MemoryCopy(context.memory(), cursor, context.settings().copyPartBytes());
+            MemoryCopy copy =
+                    new MemoryCopy(context.memory(), cursor, context.settings().copyPartBytes());
             return () -> done.accept(new CopyPart(appliedIndex, copy.content(), copy.next()));
         };
         if (manager == null) {
@@ -278,12 +289,16 @@ public final class Engine implements MemoryMachine, AutoCloseable {
 
     private void answerPeer(PeerCalls.Question question, ByteSource argument, Consumer<byte[]> reply) {
         if (question == PeerCalls.Question.DISK_ROWS) {
-            fetch(argument.readList(Wanted::read), found -> reply.accept(new ByteSink().writeList(found, Found::write).toByteArray()));
+            fetch(
+                    argument.readList(Wanted::read),
+                    found -> reply.accept(
+                            new ByteSink().writeList(found, Found::write).toByteArray()));
         } else if (manager == null) {
             reply.accept(new ByteSink().writeVarLong(0).toByteArray());
         } else {
             // The tail, since another follower may already have shown a reader more than is applied here.
-            byte[] position = new ByteSink().writeVarLong(context.memory().position() + 1).toByteArray();
+            byte[] position =
+                    new ByteSink().writeVarLong(context.memory().position() + 1).toByteArray();
             manager.afterCommit(() -> reply.accept(position));
         }
     }
@@ -294,7 +309,11 @@ public final class Engine implements MemoryMachine, AutoCloseable {
             storeReader.fetch(wanted, done);
         } else {
             byte[] question = new ByteSink().writeList(wanted, Wanted::write).toByteArray();
-            calls.ask(source, PeerCalls.Question.DISK_ROWS, question, answer -> done.accept(answer.readList(Found::read)));
+            calls.ask(
+                    source,
+                    PeerCalls.Question.DISK_ROWS,
+                    question,
+                    answer -> done.accept(answer.readList(Found::read)));
         }
     }
 

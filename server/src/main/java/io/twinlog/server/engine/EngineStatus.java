@@ -1,8 +1,8 @@
 package io.twinlog.server.engine;
-import io.twinlog.protocol.Version;
-import java.util.Map;
 
+import io.twinlog.protocol.Version;
 import io.twinlog.server.manager.Counters;
+import java.util.Map;
 
 /**
  * One node's engine at one moment.
@@ -37,7 +37,14 @@ public record EngineStatus(
      * @param waiters how many wait for this transaction to end
      */
     public record LockView(
-            long transaction, String table, String key, boolean range, boolean exclusive, boolean granted, boolean committing, int waiters) {}
+            long transaction,
+            String table,
+            String key,
+            boolean range,
+            boolean exclusive,
+            boolean granted,
+            boolean committing,
+            int waiters) {}
 
     /** @param remainingMs known only on the lock manager; elsewhere zero */
     public record LeaseView(String lease, int ttlMs, long remainingMs, boolean closed, String principal) {}

@@ -1,8 +1,11 @@
 package io.twinlog.server.engine;
+
 import io.twinlog.protocol.Keys;
 import io.twinlog.protocol.Table;
 import io.twinlog.protocol.Version;
 import io.twinlog.server.locks.Lock;
+import io.twinlog.server.manager.Context;
+import io.twinlog.server.manager.LockManager;
 import io.twinlog.server.state.MemoryState;
 import io.twinlog.server.state.MemoryTables;
 import io.twinlog.server.state.TableRef;
@@ -13,9 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-
-import io.twinlog.server.manager.Context;
-import io.twinlog.server.manager.LockManager;
 
 /** What an operator can see of the engine. It holds for the moment at which it is made. */
 public final class Inspector {
@@ -58,10 +58,13 @@ public final class Inspector {
 
     /** Empty unless this node is the lock manager. */
     public List<EngineStatus.LockView> locks(int limit) {
-        Map<Integer, String> names = new HashMap<>(Map.of(TableRef.LEASES.id(), "(leases)", TableRef.CATALOG.id(), "(schema)"));
+        Map<Integer, String> names =
+                new HashMap<>(Map.of(TableRef.LEASES.id(), "(leases)", TableRef.CATALOG.id(), "(schema)"));
         for (Table table : memory.schema().tables()) {
             names.put(table.id(), table.name());
-            table.indexes().forEach(index -> names.put(index.id(), table.name() + " (" + index.definition().name() + ")"));
+            table.indexes()
+                    .forEach(index -> names.put(
+                            index.id(), table.name() + " (" + index.definition().name() + ")"));
         }
         List<Lock> locks = manager == null ? List.of() : manager.locks().list(limit);
         return locks.stream()

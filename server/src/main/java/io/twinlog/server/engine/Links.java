@@ -1,7 +1,9 @@
 package io.twinlog.server.engine;
+
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Request;
 import io.twinlog.protocol.Schema;
+import io.twinlog.server.manager.Link;
 import io.twinlog.server.port.ClientConnection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -10,8 +12,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
-
-import io.twinlog.server.manager.Link;
 
 /** The open client connections, and what all of them are told unasked. */
 final class Links {
@@ -44,8 +44,9 @@ final class Links {
     /** Hands over the attaches that waited. The other clients that have asked are told to ask again. */
     void onRegistered(BiConsumer<Link, Request.Attach> attach, Reply.Detached askAgain) {
         waitingAttach = false;
-        List.copyOf(attaching.keySet()).forEach(link -> Objects.requireNonNull(attaching.put(link, Optional.empty()))
-                .ifPresentOrElse(waiting -> attach.accept(link, waiting), () -> link.accept(askAgain)));
+        List.copyOf(attaching.keySet())
+                .forEach(link -> Objects.requireNonNull(attaching.put(link, Optional.empty()))
+                        .ifPresentOrElse(waiting -> attach.accept(link, waiting), () -> link.accept(askAgain)));
     }
 
     boolean hasWaitingAttach() {

@@ -1,4 +1,5 @@
 package io.twinlog.server.engine;
+
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;
@@ -7,6 +8,9 @@ import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Request;
 import io.twinlog.server.disk.Fetched;
+import io.twinlog.server.manager.Context;
+import io.twinlog.server.manager.Link;
+import io.twinlog.server.manager.LockManager;
 import io.twinlog.server.state.MemoryState;
 import io.twinlog.server.transactions.Frame;
 import io.twinlog.server.transactions.Operation;
@@ -19,10 +23,6 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-
-import io.twinlog.server.manager.Context;
-import io.twinlog.server.manager.Link;
-import io.twinlog.server.manager.LockManager;
 
 /**
  * Read-only transactions and the start of watches, on whichever node gets them. A follower first passes the
@@ -77,7 +77,8 @@ final class LocalReads {
     }
 
     void refuseAll() {
-        List.copyOf(waiting).forEach(read -> refuse(read, ErrorCode.UNAVAILABLE.failure("this node's role has just changed")));
+        List.copyOf(waiting)
+                .forEach(read -> refuse(read, ErrorCode.UNAVAILABLE.failure("this node's role has just changed")));
         barrier.clear();
     }
 
@@ -120,7 +121,8 @@ final class LocalReads {
             whenCommitted(() -> refuse(read, seen));
         } else {
             MemoryState memory = context.memory();
-            Reply done = new Reply.Done(read.request.sequence(), memory.epoch(), memory.position(), result.toByteArray());
+            Reply done =
+                    new Reply.Done(read.request.sequence(), memory.epoch(), memory.position(), result.toByteArray());
             context.counters().countRead();
             whenCommitted(() -> answer(read, done));
         }
@@ -129,7 +131,8 @@ final class LocalReads {
     private Operation operation(Read read, Command.Read command) {
         return (readOnly, out) -> {
             LockManager.checkEpoch(read.request, context.memory().epoch());
-            read.link.program(command.program())
+            read.link
+                    .program(command.program())
                     .bind(command.arguments(), read.link.connection().principal(), frame)
                     .run(readOnly, out);
         };
@@ -138,7 +141,11 @@ final class LocalReads {
     private void startWatch(Read read) {
         try {
             if (waiting.contains(read) && read.request.command() instanceof Command.Watch watch) {
-                watches.start(read.link.connection(), read.request.sequence(), watch, context.memory().committed().schema());
+                watches.start(
+                        read.link.connection(),
+                        read.request.sequence(),
+                        watch,
+                        context.memory().committed().schema());
                 waiting.remove(read);
             }
         } catch (Failure failure) {
@@ -156,7 +163,10 @@ final class LocalReads {
 
     private void refuse(Read read, Failure failure) {
         context.counters().countFailure(failure.code());
-        answer(read, new Reply.Failed(read.request.sequence(), context.memory().epoch(), failure.code(), failure.getMessage()));
+        answer(
+                read,
+                new Reply.Failed(
+                        read.request.sequence(), context.memory().epoch(), failure.code(), failure.getMessage()));
     }
 
     private void answer(Read read, Reply reply) {
@@ -178,7 +188,10 @@ final class LocalReads {
         if (nowNanos >= nextExpiryNanos) {
             nextExpiryNanos = nowNanos + EXPIRY_PERIOD_NANOS;
             Failure late = ErrorCode.UNAVAILABLE.failure("this node could not reach a confirmed state in time");
-            waiting.stream().filter(read -> nowNanos >= read.deadlineNanos).toList().forEach(read -> refuse(read, late));
+            waiting.stream()
+                    .filter(read -> nowNanos >= read.deadlineNanos)
+                    .toList()
+                    .forEach(read -> refuse(read, late));
         }
         return Math.min(wait, nextExpiryNanos - nowNanos);
     }

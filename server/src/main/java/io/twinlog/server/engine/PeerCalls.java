@@ -1,13 +1,13 @@
 package io.twinlog.server.engine;
+
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
+import io.twinlog.server.cluster.Logs;
 import io.twinlog.server.port.Clock;
 import io.twinlog.server.port.Lane;
 import java.util.LinkedHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-
-import io.twinlog.server.cluster.Logs;
 
 /** Questions from one node's engine to another's. An answer may never come. */
 final class PeerCalls {
@@ -76,6 +76,10 @@ final class PeerCalls {
     }
 
     private static byte[] message(int kind, long id, byte[] body) {
-        return new ByteSink(1 + Long.BYTES + body.length).writeByte(kind).writeLong(id).writeRaw(body).array();
+        return new ByteSink(1 + Long.BYTES + body.length)
+                .writeByte(kind)
+                .writeLong(id)
+                .writeRaw(body)
+                .array();
     }
 }

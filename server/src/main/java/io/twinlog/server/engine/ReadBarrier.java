@@ -1,11 +1,11 @@
 package io.twinlog.server.engine;
+
+import io.twinlog.server.cluster.Logs;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-
-import io.twinlog.server.cluster.Logs;
 
 /**
  * Lets a node that is not the lock manager wait until it has applied every transaction acknowledged before now. All

@@ -1,11 +1,11 @@
 package io.twinlog.server.engine;
+
 import io.twinlog.protocol.ByteSink;
+import io.twinlog.server.cluster.Logs;
 import io.twinlog.server.state.DiskCommand;
 import io.twinlog.server.state.DiskState;
 import io.twinlog.server.state.MemoryEntry;
 import io.twinlog.server.state.MemoryState;
-
-import io.twinlog.server.cluster.Logs;
 
 /** Takes a leader through its registration: the next number in the disk log, then the same number in the memory log. */
 final class Registrar {
@@ -23,7 +23,9 @@ final class Registrar {
 
     /** Whether the leadership, and the registration in the disk log, are still those that this began under. */
     boolean isCurrent() {
-        return leadership != 0 && leadership == logs.leadership() && (disk.applied() < diskIndex || disk.registeredAt() == diskIndex);
+        return leadership != 0
+                && leadership == logs.leadership()
+                && (disk.applied() < diskIndex || disk.registeredAt() == diskIndex);
     }
 
     /** Whether {@link #advance} has something to do. */
@@ -36,7 +38,8 @@ final class Registrar {
 
     /** Returns the registration once both logs have committed it, and zero until then. */
     long advance(MemoryState memory, long appliedMemoryIndex) {
-        boolean rejected = memoryIndex != 0 && appliedMemoryIndex >= memoryIndex && memory.registration() != registration;
+        boolean rejected =
+                memoryIndex != 0 && appliedMemoryIndex >= memoryIndex && memory.registration() != registration;
         if (!isCurrent() || rejected) {
             leadership = logs.leadership();
             memoryIndex = 0;

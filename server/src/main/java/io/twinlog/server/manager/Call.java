@@ -1,4 +1,5 @@
 package io.twinlog.server.manager;
+
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.Reply;
 import io.twinlog.server.transactions.Operation;

@@ -1,4 +1,5 @@
 package io.twinlog.server.manager;
+
 import io.twinlog.server.state.Session;
 import java.util.LinkedHashMap;
 import java.util.Map;

@@ -1,4 +1,5 @@
 package io.twinlog.server.manager;
+
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Request;
@@ -73,7 +74,8 @@ final class Clients {
     }
 
     private Reply movedOn() {
-        return new Reply.Detached(context.memory().epoch(), context.logs().leaderAddress(), "the client has attached again");
+        return new Reply.Detached(
+                context.memory().epoch(), context.logs().leaderAddress(), "the client has attached again");
     }
 
     private void answer(Client client, long attempt) {
@@ -104,13 +106,17 @@ final class Clients {
 
     /** At the end of the registration, when nothing else is worth tidying. */
     void dropAll() {
-        clients.values().stream().map(client -> client.link).filter(Objects::nonNull).forEach(link -> link.client = null);
+        clients.values().stream()
+                .map(client -> client.link)
+                .filter(Objects::nonNull)
+                .forEach(link -> link.client = null);
     }
 
     boolean hasRoomForOutcome(Session session) {
         long budget = context.settings().pendingBytes();
         return session.unconfirmedBytes() <= SMALL_BACKLOG_BYTES
-                || (session.unconfirmedBytes() <= budget && context.memory().outcomes().unconfirmedBytes() <= 2 * budget);
+                || (session.unconfirmedBytes() <= budget
+                        && context.memory().outcomes().unconfirmedBytes() <= 2 * budget);
     }
 
     /** Returns the nanoseconds until it has more to do. */
@@ -129,7 +135,8 @@ final class Clients {
             client.heard = false;
             client.lastHeardNanos = nowNanos;
         }
-        if (nowNanos - client.lastHeardNanos <= context.settings().sessionTimeout().toNanos()) {
+        if (nowNanos - client.lastHeardNanos
+                <= context.settings().sessionTimeout().toNanos()) {
             // A client that is too busy to ping must still know that its calls are newer than any abandoned outcome.
             if (link != null && client.diskPositionSent != context.disk().applied()) {
                 client.diskPositionSent = context.disk().applied();

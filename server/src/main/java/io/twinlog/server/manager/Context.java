@@ -1,15 +1,22 @@
 package io.twinlog.server.manager;
+
+import io.twinlog.server.cluster.Logs;
 import io.twinlog.server.disk.DiskRows;
 import io.twinlog.server.disk.Fetcher;
 import io.twinlog.server.port.Clock;
 import io.twinlog.server.state.DiskState;
 import io.twinlog.server.state.MemoryState;
 
-import io.twinlog.server.cluster.Logs;
-
 /** What the parts of a lock manager share with the rest of the node. */
 public record Context(
-        EngineSettings settings, Clock clock, Logs logs, MemoryState memory, DiskState disk, DiskRows diskRows, Fetcher fetcher, Counters counters) {
+        EngineSettings settings,
+        Clock clock,
+        Logs logs,
+        MemoryState memory,
+        DiskState disk,
+        DiskRows diskRows,
+        Fetcher fetcher,
+        Counters counters) {
 
     public Context with(MemoryState newMemory) {
         return new Context(settings, clock, logs, newMemory, disk, diskRows, fetcher, counters);

@@ -1,4 +1,5 @@
 package io.twinlog.server.manager;
+
 import io.twinlog.protocol.ErrorCode;
 import java.util.Arrays;
 import java.util.List;

@@ -1,4 +1,5 @@
 package io.twinlog.server.manager;
+
 import io.twinlog.protocol.Reply;
 import io.twinlog.server.locks.LockOwner;
 import io.twinlog.server.locks.LockTable;
@@ -139,6 +140,7 @@ final class DiskCommits {
         CallId id = pending.commit.call();
         unanswered.remove(id, pending);
         context.counters().diskCommits++;
-        pending.caller.accept(new Reply.Done(id.sequence(), context.memory().epoch(), position, pending.commit.result()));
+        pending.caller.accept(
+                new Reply.Done(id.sequence(), context.memory().epoch(), position, pending.commit.result()));
     }
 }

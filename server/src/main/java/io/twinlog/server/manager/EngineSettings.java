@@ -1,4 +1,5 @@
 package io.twinlog.server.manager;
+
 import java.time.Duration;
 
 /**
@@ -27,6 +28,13 @@ public record EngineSettings(
 
     public static EngineSettings withBudgets(long tableBytes, long cacheBytes, long historyBytes) {
         return new EngineSettings(
-                tableBytes, cacheBytes, historyBytes, 96L << 20, 32L << 20, 128 << 10, 256 << 10, Duration.ofMinutes(2));
+                tableBytes,
+                cacheBytes,
+                historyBytes,
+                96L << 20,
+                32L << 20,
+                128 << 10,
+                256 << 10,
+                Duration.ofMinutes(2));
     }
 }

@@ -1,4 +1,5 @@
 package io.twinlog.server.manager;
+
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Index;
 import io.twinlog.protocol.Reply;

@@ -1,4 +1,5 @@
 package io.twinlog.server.manager;
+
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.LeaseId;
 import io.twinlog.protocol.Reply;
@@ -82,7 +83,8 @@ final class LeaseKeeper {
 
     private void extend(long number, int ttlMs, long graceNanos) {
         // The next tick also counts the time before now, up to its cap.
-        deadlines.merge(number, runningNanos + 2 * TICK_NANOS + TimeUnit.MILLISECONDS.toNanos(ttlMs) + graceNanos, Math::max);
+        deadlines.merge(
+                number, runningNanos + 2 * TICK_NANOS + TimeUnit.MILLISECONDS.toNanos(ttlMs) + graceNanos, Math::max);
     }
 
     private void closed(long number) {
@@ -121,7 +123,8 @@ final class LeaseKeeper {
     }
 
     private void close(long number) {
-        Operation close = LeaseOperations.close(new LeaseId(new Version(context.memory().epoch(), number)), null);
+        Operation close =
+                LeaseOperations.close(new LeaseId(new Version(context.memory().epoch(), number)), null);
         Operation unlessRenewed = (workspace, result) -> {
             if (deadlines.getOrDefault(number, 0L) > runningNanos) {
                 throw ErrorCode.CONFLICT.failure("the lease was renewed");

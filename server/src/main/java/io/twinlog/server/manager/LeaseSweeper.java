@@ -1,4 +1,5 @@
 package io.twinlog.server.manager;
+
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.Table;
 import io.twinlog.server.transactions.LeaseOperations;
@@ -90,7 +91,8 @@ final class LeaseSweeper {
                     bytesFound += keyLength + valueLength;
                 }
                 rowsSeen += 1 + valueLength / 512;
-                boolean enough = rowsSeen >= ROWS_PER_PASS || found.size() == KEYS_PER_DELETE || bytesFound >= BYTES_PER_DELETE;
+                boolean enough =
+                        rowsSeen >= ROWS_PER_PASS || found.size() == KEYS_PER_DELETE || bytesFound >= BYTES_PER_DELETE;
                 after = enough ? Arrays.copyOf(row, keyLength) : null;
                 return !enough;
             });

@@ -1,4 +1,5 @@
 package io.twinlog.server.manager;
+
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
@@ -50,7 +51,8 @@ public final class Link implements Consumer<Reply> {
 
     public void prepare(int id, Program program) {
         PreparedProgram replaced = prepared.put(id, new PreparedProgram(program));
-        preparedSteps += program.allSteps().size() - (replaced == null ? 0 : replaced.program().allSteps().size());
+        preparedSteps += program.allSteps().size()
+                - (replaced == null ? 0 : replaced.program().allSteps().size());
         Failure.checkLimit(prepared.size(), Limits.PREPARED_PROGRAMS_PER_CONNECTION, "prepared programs");
         Failure.checkLimit(preparedSteps, Limits.PREPARED_STEPS_PER_CONNECTION, "steps in prepared programs");
     }

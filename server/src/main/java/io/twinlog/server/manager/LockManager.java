@@ -1,7 +1,5 @@
 package io.twinlog.server.manager;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.function.Supplier;
+
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
@@ -16,10 +14,12 @@ import io.twinlog.server.transactions.Frame;
 import io.twinlog.server.transactions.Lease;
 import io.twinlog.server.transactions.LeaseOperations;
 import io.twinlog.server.transactions.Operation;
-import io.twinlog.server.transactions.PreparedProgram;
 import io.twinlog.server.transactions.SchemaChanges;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** The lock manager, from the moment that both logs have committed its registration until it loses either. */
 public final class LockManager {
@@ -96,12 +96,15 @@ public final class LockManager {
         Command command = request.command();
         try {
             Request.FirstSent firstSent = request.firstSent();
-            if (firstSent != null && resends.answer(link, session, new CallId(client.id, sequence), firstSent, command)) {
+            if (firstSent != null
+                    && resends.answer(link, session, new CallId(client.id, sequence), firstSent, command)) {
                 return;
             }
             checkEpoch(request, context.memory().epoch());
-            if ((sequencer.isBacklogged() || !clients.hasRoomForOutcome(session)) && !(command instanceof Command.RenewLease)) {
-                throw ErrorCode.OVERLOADED.failure("too many results wait for the memory log, or for their clients to confirm them");
+            if ((sequencer.isBacklogged() || !clients.hasRoomForOutcome(session))
+                    && !(command instanceof Command.RenewLease)) {
+                throw ErrorCode.OVERLOADED.failure(
+                        "too many results wait for the memory log, or for their clients to confirm them");
             }
             start(link, client, request, nowNanos);
         } catch (Failure failure) {
@@ -114,7 +117,8 @@ public final class LockManager {
 
     public static void checkEpoch(Request.Call request, long epoch) {
         if (request.epoch() != 0 && request.epoch() != epoch) {
-            throw ErrorCode.WRONG_EPOCH.failure("the request is for epoch " + request.epoch() + ", but the epoch is " + epoch);
+            throw ErrorCode.WRONG_EPOCH.failure(
+                    "the request is for epoch " + request.epoch() + ", but the epoch is " + epoch);
         }
     }
 
@@ -128,7 +132,8 @@ public final class LockManager {
             case Command.DropTable drop -> SchemaChanges.dropTable(drop.table());
             case Command.CreateIndex create -> SchemaChanges.createIndex(create.table(), create.definition());
             case Command.DropIndex drop -> SchemaChanges.dropIndex(drop.table(), drop.index());
-            case Command.ReadSchema _ -> (workspace, result) -> workspace.schema().write(result);
+            case Command.ReadSchema _ ->
+                (workspace, result) -> workspace.schema().write(result);
             case Command.GrantLease grant -> {
                 caller = leases.onGrant(grant.ttlMs(), link);
                 yield LeaseOperations.grant(grant.ttlMs(), principal);
@@ -142,9 +147,11 @@ public final class LockManager {
         };
         long deadline = nowNanos + TimeUnit.MILLISECONDS.toNanos(Math.min(request.timeoutMs(), Limits.CALL_TIMEOUT_MS));
         if (request.command() instanceof Command.Part part) {
-            scheduler.runPart(client, part, new Call(caller, client, request.sequence(), deadline, operation, part.ending()));
+            scheduler.runPart(
+                    client, part, new Call(caller, client, request.sequence(), deadline, operation, part.ending()));
         } else {
-            scheduler.runOneShot(new Call(caller, client, request.sequence(), deadline, operation, Command.Ending.COMMIT));
+            scheduler.runOneShot(
+                    new Call(caller, client, request.sequence(), deadline, operation, Command.Ending.COMMIT));
         }
     }
 

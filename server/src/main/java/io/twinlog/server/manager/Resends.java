@@ -1,4 +1,5 @@
 package io.twinlog.server.manager;
+
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Reply;
@@ -42,7 +43,8 @@ final class Resends {
             LOG.debug("A resent call had committed on disk");
             long position = onDisk.position() != 0
                     ? onDisk.position()
-                    : Objects.requireNonNull(context.memory().outcomes().publishedPositions().get(onDisk.diskIndex()));
+                    : Objects.requireNonNull(
+                            context.memory().outcomes().publishedPositions().get(onDisk.diskIndex()));
             sequencer.hold(link, new Reply.Done(id.sequence(), onDisk.epoch(), position, onDisk.result()));
         } else {
             if (!firstSent.session().equals(new Version(epoch, session.openedAt())) && mayWrite(link, command)) {
@@ -62,10 +64,13 @@ final class Resends {
         }
         boolean mayCommitInMemory = command instanceof Command.Run run
                 ? link.program(run.program()).mayCommitInMemory(context.memory().schema())
-                : command instanceof Command.Part || command instanceof Command.GrantLease || command instanceof Command.EndLease;
+                : command instanceof Command.Part
+                        || command instanceof Command.GrantLease
+                        || command instanceof Command.EndLease;
         if (mayCommitInMemory) {
             LOG.debug("A resent call was erased");
-            throw ErrorCode.ERASED.failure("the memory tables were reset while the request was on its way; nothing of it is left");
+            throw ErrorCode.ERASED.failure(
+                    "the memory tables were reset while the request was on its way; nothing of it is left");
         }
     }
 

@@ -1,4 +1,5 @@
 package io.twinlog.server.manager;
+
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;
@@ -77,7 +78,8 @@ final class Scheduler {
 
     /** The store's own work. The callback gets the failure, or nothing, and must not run transactions itself. */
     void runOwn(Operation operation, Consumer<Optional<Reply.Failed>> done) {
-        Consumer<Reply> caller = reply -> done.accept(reply instanceof Reply.Failed failed ? Optional.of(failed) : Optional.empty());
+        Consumer<Reply> caller =
+                reply -> done.accept(reply instanceof Reply.Failed failed ? Optional.of(failed) : Optional.empty());
         long deadline = context.clock().nowNanos() + OWN_WORK_TIMEOUT_NANOS;
         runOneShot(new Call(caller, null, 0, deadline, operation, Command.Ending.COMMIT));
     }
@@ -93,7 +95,10 @@ final class Scheduler {
             client.transactions.put(transaction.id, transaction);
             takeLocks(transaction);
         } else if (transaction == null) {
-            refuse(call, ErrorCode.CONFLICT.failure("the transaction lost its locks to an older one, a time limit or a failover"));
+            refuse(
+                    call,
+                    ErrorCode.CONFLICT.failure(
+                            "the transaction lost its locks to an older one, a time limit or a failover"));
             return;
         } else if (transaction.call != null || part.first()) {
             Failure overlap = ErrorCode.BAD_REQUEST.failure("a transaction runs one part at a time, and begins once");
@@ -121,7 +126,8 @@ final class Scheduler {
             waitForDisk(transaction, workspace.missed());
         } else if (workspace.isSuspended()) {
             workspace.discard();
-            if (blocker == null || (transaction.locking == null && ++transaction.timesBlocked > BLOCKS_BEFORE_LOCKING)) {
+            if (blocker == null
+                    || (transaction.locking == null && ++transaction.timesBlocked > BLOCKS_BEFORE_LOCKING)) {
                 takeLocks(transaction);
                 run(transaction, call);
             } else if (park(transaction, "a lock")) {
@@ -144,10 +150,14 @@ final class Scheduler {
         }
         long growth = workspace.growthBytes();
         long budget = context.settings().tableBytes();
-        if (growth > 0 && context.memory().tables().store().usedBytes() + diskCommits.reservedBytes() + growth > budget) {
-            return ErrorCode.MEMORY_FULL.failure("the memory tables are at their limit of " + budget + " bytes; deletes still work");
+        if (growth > 0
+                && context.memory().tables().store().usedBytes() + diskCommits.reservedBytes() + growth > budget) {
+            return ErrorCode.MEMORY_FULL.failure(
+                    "the memory tables are at their limit of " + budget + " bytes; deletes still work");
         }
-        if (workspace instanceof LockingWorkspace locking && locking.commitsOnDisk() && !diskCommits.hasRoomFor(result.size())) {
+        if (workspace instanceof LockingWorkspace locking
+                && locking.commitsOnDisk()
+                && !diskCommits.hasRoomFor(result.size())) {
             return ErrorCode.OVERLOADED.failure("too many disk commits are waiting for the disks");
         }
         return null;
@@ -182,7 +192,8 @@ final class Scheduler {
         } else {
             context.counters().memoryCommits++;
         }
-        sequencer.hold(call.caller(), new Reply.Done(call.sequence(), context.memory().epoch(), position, results));
+        sequencer.hold(
+                call.caller(), new Reply.Done(call.sequence(), context.memory().epoch(), position, results));
         sequencer.proposeIfLarge();
     }
 
@@ -198,7 +209,9 @@ final class Scheduler {
     private void wounded(Transaction transaction) {
         context.counters().wounds++;
         if (transaction.owner != null) {
-            fail(transaction, ErrorCode.CONFLICT.failure("an older transaction needed one of this transaction's locks"));
+            fail(
+                    transaction,
+                    ErrorCode.CONFLICT.failure("an older transaction needed one of this transaction's locks"));
         } else {
             transaction.waitNumber++;
             wakeUp(transaction).run();
@@ -215,9 +228,10 @@ final class Scheduler {
 
     /** Returns false, having failed the transaction, if there is no room for another that waits. */
     private boolean park(Transaction transaction, String waitingFor) {
-        long bytes = (transaction.call == null ? 0 : transaction.call.operation().heapBytes())
-                + (transaction.locking == null ? 0 : transaction.locking.privateBytes())
-                + (transaction.fetched == null ? 0 : transaction.fetched.bytes());
+        long bytes =
+                (transaction.call == null ? 0 : transaction.call.operation().heapBytes())
+                        + (transaction.locking == null ? 0 : transaction.locking.privateBytes())
+                        + (transaction.fetched == null ? 0 : transaction.fetched.bytes());
         waiting.add(transaction);
         waitingBytes += bytes - transaction.chargedBytes;
         transaction.chargedBytes = bytes;
@@ -248,11 +262,15 @@ final class Scheduler {
     }
 
     void expire(long nowNanos) {
-        for (Transaction transaction : waiting.stream().filter(one -> nowNanos >= deadline(one)).toList()) {
+        for (Transaction transaction :
+                waiting.stream().filter(one -> nowNanos >= deadline(one)).toList()) {
             Call call = transaction.call;
-            fail(transaction, call != null && nowNanos >= call.deadlineNanos()
-                    ? ErrorCode.TIMED_OUT.failure("the request's time ran out while it waited for " + transaction.waitingFor)
-                    : ErrorCode.CONFLICT.failure("the transaction held its locks past its time limit"));
+            fail(
+                    transaction,
+                    call != null && nowNanos >= call.deadlineNanos()
+                            ? ErrorCode.TIMED_OUT.failure(
+                                    "the request's time ran out while it waited for " + transaction.waitingFor)
+                            : ErrorCode.CONFLICT.failure("the transaction held its locks past its time limit"));
         }
     }
 

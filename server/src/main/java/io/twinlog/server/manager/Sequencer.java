@@ -1,4 +1,5 @@
 package io.twinlog.server.manager;
+
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.Reply;
@@ -135,7 +136,8 @@ final class Sequencer {
     Proposed commitOldest(long index) {
         Proposed oldest = proposed.removeFirst();
         if (oldest.index != index) {
-            throw new IllegalStateException("entry " + index + " is committed, but the oldest proposed is " + oldest.index);
+            throw new IllegalStateException(
+                    "entry " + index + " is committed, but the oldest proposed is " + oldest.index);
         }
         proposedBytes -= oldest.entry.length + (long) oldest.undo.length;
         memory.commitOwn(oldest.entry, oldest.after);

@@ -1,4 +1,5 @@
 package io.twinlog.server.manager;
+
 import io.twinlog.server.state.CallId;
 import io.twinlog.server.state.DiskCommand;
 import io.twinlog.server.state.DiskState;
@@ -32,7 +33,8 @@ final class Settler {
     long poll(long nowNanos) {
         DiskState disk = context.disk();
         // One at a time, since each counts from the start of the outbox.
-        if (disk.applied() < lastIndex || (disk.outbox().isEmpty() && disk.outcomes().isEmpty())) {
+        if (disk.applied() < lastIndex
+                || (disk.outbox().isEmpty() && disk.outcomes().isEmpty())) {
             return Long.MAX_VALUE;
         }
         long period = disk.outbox().isEmpty() ? IDLE_PERIOD_NANOS : BUSY_PERIOD_NANOS;
@@ -41,7 +43,9 @@ final class Settler {
         }
         lastNanos = nowNanos;
         Outcomes outcomes = context.memory().outcomes();
-        List<Long> positions = List.copyOf(outcomes.publishedPositions().tailMap(disk.settledThrough(), false).values());
+        List<Long> positions = List.copyOf(outcomes.publishedPositions()
+                .tailMap(disk.settledThrough(), false)
+                .values());
         List<CallId> confirmed = new ArrayList<>();
         List<CallId> abandoned = new ArrayList<>();
         Map<CallId, Long> stillOrphans = new HashMap<>();
@@ -59,7 +63,8 @@ final class Settler {
         }
         orphans = stillOrphans;
         if (positions.size() + confirmed.size() + abandoned.size() > 0) {
-            lastIndex = context.logs().proposeDisk(new DiskCommand.Settle(registration, positions, confirmed, abandoned).encode());
+            lastIndex = context.logs()
+                    .proposeDisk(new DiskCommand.Settle(registration, positions, confirmed, abandoned).encode());
         }
         return period;
     }

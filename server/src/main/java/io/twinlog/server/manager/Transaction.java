@@ -1,4 +1,5 @@
 package io.twinlog.server.manager;
+
 import io.twinlog.server.disk.Fetched;
 import io.twinlog.server.transactions.LockingWorkspace;
 import org.jspecify.annotations.Nullable;

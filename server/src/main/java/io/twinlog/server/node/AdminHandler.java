@@ -1,4 +1,5 @@
 package io.twinlog.server.node;
+
 import io.twinlog.protocol.Command;
 import io.twinlog.server.port.ClientConnection;
 

@@ -1,12 +1,13 @@
 package io.twinlog.server.node;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import java.util.function.Consumer;
+
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Request;
+import io.twinlog.protocol.wire.Wire;
+import io.twinlog.server.cluster.Cluster;
+import io.twinlog.server.cluster.MemoryMachine;
 import io.twinlog.server.engine.Engine;
 import io.twinlog.server.port.ClientConnection;
 import io.twinlog.server.port.PeerNetwork;
@@ -14,10 +15,7 @@ import io.twinlog.server.port.Ports;
 import io.twinlog.server.port.Store;
 import io.twinlog.server.state.DiskState;
 import java.util.List;
-
-import io.twinlog.protocol.wire.Wire;
-import io.twinlog.server.cluster.Cluster;
-import io.twinlog.server.cluster.MemoryMachine;
+import java.util.function.Consumer;
 
 /**
  * A whole node, driven by one thread. The driver delivers whatever has arrived to the three listeners, calls
@@ -27,9 +25,6 @@ public final class Node implements ClientConnection.Listener, AutoCloseable {
     private final String name;
     private final Cluster cluster;
     private final Engine engine;
-    /** They are greeted again once this node knows its cluster, which may turn out not to be theirs. */
-    private final Map<ClientConnection, Request.Hello> greetedWithoutCluster = new LinkedHashMap<>();
-
     private AdminHandler admin = (_, _, _) -> {
         throw ErrorCode.BAD_REQUEST.failure("this node takes no operator's requests");
     };
@@ -73,11 +68,6 @@ public final class Node implements ClientConnection.Listener, AutoCloseable {
     /** Ends a pass. Returns the nanoseconds until the next is due; zero means at once. */
     public long poll() {
         cluster.poll();
-        if (!greetedWithoutCluster.isEmpty() && cluster.clusterId() != 0) {
-            Map<ClientConnection, Request.Hello> waiting = new LinkedHashMap<>(greetedWithoutCluster);
-            greetedWithoutCluster.clear();
-            waiting.forEach(this::greet);
-        }
         long wait = engine.poll();
         wait = Math.min(wait, cluster.poll());
         return Math.max(0, Math.min(wait, engine.waitNanos()));
@@ -104,7 +94,6 @@ public final class Node implements ClientConnection.Listener, AutoCloseable {
 
     @Override
     public void onClosed(ClientConnection connection) {
-        greetedWithoutCluster.remove(connection);
         engine.onClosed(connection);
     }
 
@@ -114,7 +103,8 @@ public final class Node implements ClientConnection.Listener, AutoCloseable {
         String problem = "";
         if (version < Math.max(hello.lowestVersion(), Wire.LOWEST_VERSION)) {
             problem = "speaks protocol versions %d to %d, and the client %d to %d"
-                    .formatted(Wire.LOWEST_VERSION, Wire.HIGHEST_VERSION, hello.lowestVersion(), hello.highestVersion());
+                    .formatted(
+                            Wire.LOWEST_VERSION, Wire.HIGHEST_VERSION, hello.lowestVersion(), hello.highestVersion());
         } else if (hello.clusterId() != 0 && clusterId != 0 && hello.clusterId() != clusterId) {
             problem = "belongs to cluster %016x, and the client to %016x".formatted(clusterId, hello.clusterId());
         }
@@ -125,9 +115,6 @@ public final class Node implements ClientConnection.Listener, AutoCloseable {
         }
         connection.send(new Reply.Welcome(version, clusterId, name, cluster.seatAddresses()));
         engine.onConnected(connection);
-        if (clusterId == 0) {
-            greetedWithoutCluster.put(connection, hello);
-        }
         return true;
     }
 

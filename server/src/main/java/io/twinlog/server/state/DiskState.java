@@ -134,8 +134,7 @@ public final class DiskState implements DiskMachine {
             switch (key.readByte()) {
                 case DiskKeys.HEAD -> readHead(value);
                 case DiskKeys.SCHEMA -> schema = Schema.read(value);
-                case DiskKeys.OUTBOX ->
-                    enqueue(key.readLong(), (DiskCommand.Commit) DiskCommand.decode(row.value()));
+                case DiskKeys.OUTBOX -> enqueue(key.readLong(), (DiskCommand.Commit) DiskCommand.decode(row.value()));
                 case DiskKeys.OUTCOME ->
                     remember(
                             CallId.read(key),

@@ -1,6 +1,5 @@
 package io.twinlog.server.transactions;
 
-import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Keys;
 import io.twinlog.protocol.Limits;

@@ -1,6 +1,6 @@
 package io.twinlog.server.transactions;
-import io.twinlog.protocol.ByteSink;
 
+import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.program.Program;
 import io.twinlog.protocol.program.Step;
@@ -26,7 +26,8 @@ public final class PreparedProgram {
         return new Bound(this, arguments, principal, frame);
     }
 
-    private record Bound(PreparedProgram program, byte[] arguments, String principal, Frame frame) implements Operation {
+    private record Bound(PreparedProgram program, byte[] arguments, String principal, Frame frame)
+            implements Operation {
         @Override
         public void run(Workspace workspace, ByteSink result) {
             Plan plan = program.planFor(workspace.schema());
@@ -36,7 +37,9 @@ public final class PreparedProgram {
 
         @Override
         public long heapBytes() {
-            return Operation.super.heapBytes() + arguments.length + (program.plan == null ? 0 : program.plan.heapBytes());
+            return Operation.super.heapBytes()
+                    + arguments.length
+                    + (program.plan == null ? 0 : program.plan.heapBytes());
         }
     }
 

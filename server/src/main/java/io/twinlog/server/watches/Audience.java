@@ -1,4 +1,5 @@
 package io.twinlog.server.watches;
+
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.Keys;
 import io.twinlog.protocol.Reply;
@@ -51,7 +52,10 @@ final class Audience {
                 if (prefixes == null) {
                     writes.skipOldValue(undo);
                 } else {
-                    offer(new Reply.Change(record.position(), writes.key(), writes.oldValue(undo), writes.value()), prefixes, touched);
+                    offer(
+                            new Reply.Change(record.position(), writes.key(), writes.oldValue(undo), writes.value()),
+                            prefixes,
+                            touched);
                 }
             }
             SchemaChange change = record.schemaChange();

@@ -1,10 +1,10 @@
 package io.twinlog.server.watches;
+
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
-import org.jspecify.annotations.Nullable;
-
 import io.twinlog.server.cluster.ByteRing;
 import io.twinlog.server.cluster.Logs;
+import org.jspecify.annotations.Nullable;
 
 /** The latest applied entries of the memory log, with the rows that they replaced. Records are numbered from one. */
 final class History implements AutoCloseable {
@@ -27,7 +27,8 @@ final class History implements AutoCloseable {
     }
 
     void add(long logIndex, long lastPosition, byte[] undo, int undoLength) {
-        ByteSink record = new ByteSink(2 * Long.BYTES + undoLength).writeLong(logIndex).writeLong(lastPosition);
+        ByteSink record =
+                new ByteSink(2 * Long.BYTES + undoLength).writeLong(logIndex).writeLong(lastPosition);
         ring.append(next++, record.writeRaw(undo, 0, undoLength).array());
     }
 

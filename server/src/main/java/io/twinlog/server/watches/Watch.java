@@ -1,4 +1,5 @@
 package io.twinlog.server.watches;
+
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Table;
 import io.twinlog.protocol.Version;

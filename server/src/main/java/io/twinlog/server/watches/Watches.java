@@ -1,4 +1,5 @@
 package io.twinlog.server.watches;
+
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;
@@ -11,6 +12,7 @@ import io.twinlog.protocol.Table;
 import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Values;
 import io.twinlog.protocol.Version;
+import io.twinlog.server.cluster.Logs;
 import io.twinlog.server.port.ClientConnection;
 import io.twinlog.server.state.MemoryEntry;
 import java.util.ArrayDeque;
@@ -22,8 +24,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-
-import io.twinlog.server.cluster.Logs;
 
 /**
  * Every watch on this node. A live watch is fed as entries are applied. One that starts in the past, or whose client
@@ -104,7 +104,8 @@ public final class Watches implements AutoCloseable {
     }
 
     public void cancelAll(ClientConnection connection) {
-        List.copyOf(byConnection.getOrDefault(connection, Map.of()).keySet()).forEach(sequence -> cancel(connection, sequence));
+        List.copyOf(byConnection.getOrDefault(connection, Map.of()).keySet())
+                .forEach(sequence -> cancel(connection, sequence));
         byConnection.remove(connection);
     }
 
@@ -194,7 +195,10 @@ public final class Watches implements AutoCloseable {
     }
 
     private void endAll(Reply.WatchEnd why) {
-        byConnection.values().stream().flatMap(watches -> watches.values().stream()).toList().forEach(watch -> end(watch, why));
+        byConnection.values().stream()
+                .flatMap(watches -> watches.values().stream())
+                .toList()
+                .forEach(watch -> end(watch, why));
     }
 
     private void end(Watch watch, Reply.WatchEnd why) {
