@@ -72,8 +72,11 @@ final class MemoryTables implements Storage {
         whole = part.next() == null;
     }
 
+    /** The machine never sees Raft's own entries, so the index that it names may be short of them. */
     void readCopy(byte[] cursor, Consumer<CopyPart> done) {
-        machine.readCopy(cursor, done);
+        long readAt = applied;
+        machine.readCopy(
+                cursor, part -> done.accept(new CopyPart(Math.max(readAt, part.index()), part.content(), part.next())));
     }
 
     void apply(Entry entry) {

@@ -1,0 +1,66 @@
+package io.twinlog.simulation.cluster;
+
+import static io.twinlog.simulation.world.Time.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+
+/** Moving the lead. Times are simulated, so they measure the protocol and not the machine. */
+class FailoverTest {
+    private final ToyCluster all = ToyCluster.running(1, 9);
+    private final ToyNode leader = all.leader();
+    private final List<ToyNode> followers = all.followers();
+
+    @Test
+    void aKilledLeaderIsReplacedWithoutWaitingForSilence() {
+        leader.kill();
+        assertThat(all.awaitCommits()).isLessThan(80);
+    }
+
+    @Test
+    void aFrozenLeaderIsReplacedAndRejoins() {
+        leader.task.pause();
+        assertThat(all.awaitCommits()).isLessThan(550);
+        all.world.runFor(10 * SECOND);
+        leader.task.resume();
+        all.expectAgreement(all.nodes);
+        assertThat(leader.epoch()).isEqualTo(1);
+    }
+
+    @Test
+    void aPauseOfEveryNodeDeposesNobody() {
+        long leadership = leader.cluster.leadership();
+        all.nodes.forEach(node -> node.task.pause());
+        all.world.runFor(3 * SECOND);
+        all.nodes.forEach(node -> node.task.resume());
+        all.world.runFor(3 * SECOND);
+        assertThat(leader.cluster.leadership()).isEqualTo(leadership);
+    }
+
+    @Test
+    void aStoppingLeaderHandsOverFirst() {
+        AtomicBoolean done = new AtomicBoolean();
+        leader.task.deliver(() -> leader.cluster.handOver(() -> done.set(true)));
+        assertThat(all.await("the hand-over", done::get, SECOND)).isLessThan(100);
+        assertThat(all.leader()).isNotSameAs(leader);
+    }
+
+    @Test
+    void aLeaderWithAStalledDiskHandsOver() {
+        leader.logDisk.hang(60 * SECOND, false);
+        all.world.runFor(3 * SECOND);
+        assertThat(all.leader()).isNotSameAs(leader);
+        all.expectAgreement(followers);
+    }
+
+    @Test
+    void memoryCommitsGoOnWithEveryDiskStalled() {
+        long leadership = leader.cluster.leadership();
+        all.nodes.forEach(node -> node.logDisk.hang(60 * SECOND, true));
+        all.world.runFor(20 * SECOND);
+        assertThat(leader.cluster.leadership()).isEqualTo(leadership);
+        assertThat(all.awaitCommits()).isLessThan(50);
+    }
+}
