@@ -28,6 +28,7 @@ import io.twinlog.server.port.Ports;
 import io.twinlog.server.state.DiskState;
 import io.twinlog.server.state.MemoryCopy;
 import io.twinlog.server.state.MemoryState;
+import io.twinlog.server.transactions.Lookahead;
 import io.twinlog.server.watches.Watches;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -92,8 +93,11 @@ public final class Engine implements MemoryMachine, AutoCloseable {
         if (manager != null) {
             manager.heardFrom(link);
         }
-        for (Request request : requests) {
-            switch (request) {
+        for (int i = 0; i < requests.size(); i++) {
+            if (manager != null && i % Lookahead.BATCH == 0) {
+                manager.lookAhead(link, requests.subList(i, Math.min(requests.size(), i + Lookahead.BATCH)));
+            }
+            switch (requests.get(i)) {
                 case Request.Call call
                 when call.command() instanceof Command.Local -> reads.start(link, call, isWhole(), now);
                 case Request.Call call -> {

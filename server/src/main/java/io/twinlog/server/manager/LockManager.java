@@ -13,7 +13,9 @@ import io.twinlog.server.state.Session;
 import io.twinlog.server.transactions.Frame;
 import io.twinlog.server.transactions.Lease;
 import io.twinlog.server.transactions.LeaseOperations;
+import io.twinlog.server.transactions.Lookahead;
 import io.twinlog.server.transactions.Operation;
+import io.twinlog.server.transactions.PreparedProgram;
 import io.twinlog.server.transactions.SchemaChanges;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,6 +36,7 @@ public final class LockManager {
     private final long registration;
     private final LockTable locks = new LockTable();
     private final Frame frame = new Frame();
+    private final Lookahead lookahead;
     private final Sequencer sequencer;
     private final DiskCommits diskCommits;
     private final Settler settler;
@@ -49,6 +52,7 @@ public final class LockManager {
     public LockManager(Context context, long registration) {
         this.context = context;
         this.registration = registration;
+        lookahead = new Lookahead(context.memory(), context.diskRows());
         sequencer = new Sequencer(context, registration);
         diskCommits = new DiskCommits(context, registration, sequencer, locks);
         diskCommits.publish();
@@ -83,6 +87,19 @@ public final class LockManager {
         if (client != null && client.session != null) {
             MemoryEntry.confirm(sequencer.entry(), client.id, confirm.below(), confirm.except());
         }
+    }
+
+    /** Warms the processor's cache for these requests, which are about to be run. */
+    public void lookAhead(Link link, List<Request> requests) {
+        for (Request request : requests) {
+            if (request instanceof Request.Call call && call.command() instanceof Command.Run run) {
+                PreparedProgram program = link.prepared(run.program());
+                if (program != null) {
+                    lookahead.add(program, run.arguments());
+                }
+            }
+        }
+        lookahead.finish();
     }
 
     public void call(Link link, Request.Call request, long nowNanos) {

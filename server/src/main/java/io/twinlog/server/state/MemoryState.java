@@ -102,7 +102,7 @@ public final class MemoryState {
         int records = 0;
         while (prefetcher.size() < PREFETCH_WRITES && ahead.next()) {
             records++;
-            for (Writes writes = ahead.writes(); prefetcher.hasRoom() && writes.next(); ) {
+            for (Writes writes = ahead.writes(); prefetcher.size() < 4 * PREFETCH_WRITES && writes.next(); ) {
                 MemoryTable table = tables.find(writes.tableId());
                 if (table != null) {
                     prefetcher.add(table, writes.array(), writes.keyOffset(), writes.keyLength());

@@ -1,32 +1,33 @@
 package io.twinlog.server.state;
 
 import io.twinlog.server.memory.MemoryTable;
+import java.util.ArrayList;
+import java.util.List;
 
-/** Touches the slots of many keys and then their rows, so that the cache misses overlap instead of adding up. */
+/** Notes many keys and then touches their rows together, so that the cache misses overlap instead of adding up. */
 public final class Prefetcher {
-    private static final int CAPACITY = 256;
+    /** One table of each store that has keys noted. */
+    private final List<MemoryTable> tables = new ArrayList<>();
 
-    private final MemoryTable[] tables = new MemoryTable[CAPACITY];
-    private final long[] tokens = new long[CAPACITY];
     private int size;
 
     public int size() {
         return size;
     }
 
-    public boolean hasRoom() {
-        return size < CAPACITY;
-    }
-
     public void add(MemoryTable table, byte[] key, int offset, int length) {
-        tables[size] = table;
-        tokens[size++] = table.prefetchSlot(key, offset, length);
+        table.prefetchSlot(key, offset, length);
+        if (!tables.contains(table)) {
+            tables.add(table);
+        }
+        size++;
     }
 
     public void finish() {
-        for (int i = 0; i < size; i++) {
-            tables[i].prefetchRow(tokens[i]);
+        for (MemoryTable table : tables) {
+            table.prefetchRow(0);
         }
+        tables.clear();
         size = 0;
     }
 }

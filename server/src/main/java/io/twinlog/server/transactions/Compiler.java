@@ -28,7 +28,7 @@ final class Compiler {
     /** By step number, the table of each row step so far; null for other steps. */
     private final List<@Nullable Table> rowTables = new ArrayList<>();
 
-    private final List<Plan.KeyHint> hints = new ArrayList<>();
+    private final List<KeyHints.Hint> hints = new ArrayList<>();
     /** Steps from this number on cannot be referred to by what is being compiled. */
     private int visibleSteps;
 
@@ -92,7 +92,7 @@ final class Compiler {
         for (int slot = 0; slot < key.length; slot++) {
             key[slot] = required(table, table.columnAt(slot).name(), step.values(), "the key");
         }
-        hints.add(new Plan.KeyHint(number, rows, key, table));
+        hints.add(new KeyHints.Hint(number, rows, key));
         Step.RowOperation operation = step.operation();
         boolean setsColumns = step.writes() && operation != Step.RowOperation.DELETE;
         if (step.lease() != null && (!setsColumns || rows.onDisk())) {
@@ -151,7 +151,7 @@ final class Compiler {
         Table table = schema.table(step.table());
         ColumnValue[] prefix = leading(table, table.definition().key(), step.prefix(), Map.of());
         if (prefix.length > 0) {
-            hints.add(new Plan.KeyHint(number, TableRef.of(table), prefix, null));
+            hints.add(new KeyHints.Hint(number, TableRef.of(table), prefix));
         }
         Bounds bounds = new Bounds(table, table.definition().ordered(), prefix, NO_COLUMNS, NO_COLUMNS, NO_COLUMNS);
         return new DeletePrefixAction(number, table, TableRef.of(table), bounds, step.quiet());

@@ -1,26 +1,47 @@
 package io.twinlog.server.transactions;
 
 import io.twinlog.protocol.Schema;
-import io.twinlog.protocol.Table;
-import io.twinlog.server.state.TableRef;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A program compiled for one schema. */
-record Plan(Schema schema, Action[] actions, int steps, long heapBytes, List<KeyHint> hints) {
-    /**
-     * A key, or the start of one, that a step will look up if it runs.
-     *
-     * @param rowOf the table, if the step finds a single row
-     */
-    record KeyHint(
-            int step,
-            TableRef table,
-            ColumnValue[] key,
-            @Nullable Table rowOf) {
-        boolean isKnownEarly() {
-            return Arrays.stream(key).allMatch(column -> column.operand.isKnownEarly());
+final class Plan {
+    private final Schema schema;
+    private final Action[] actions;
+    private final int steps;
+    private final long heapBytes;
+    private final List<KeyHints.Hint> keys;
+    private @Nullable KeyHints hints;
+
+    Plan(Schema schema, Action[] actions, int steps, long heapBytes, List<KeyHints.Hint> keys) {
+        this.schema = schema;
+        this.actions = actions;
+        this.steps = steps;
+        this.heapBytes = heapBytes;
+        this.keys = keys;
+    }
+
+    Schema schema() {
+        return schema;
+    }
+
+    Action[] actions() {
+        return actions;
+    }
+
+    int steps() {
+        return steps;
+    }
+
+    long heapBytes() {
+        return heapBytes;
+    }
+
+    /** Worked out on demand, since a program that is sent once never needs them. */
+    KeyHints hints() {
+        if (hints == null) {
+            hints = KeyHints.of(keys);
         }
+        return hints;
     }
 }
