@@ -16,7 +16,7 @@
     </dependency>
     <dependency>
       <groupId>io.twinlog</groupId>
-      <artifactId>twinlog-checker</artifactId>
+      <artifactId>twinlog-workload</artifactId>
     </dependency>
   </dependencies>
 </project>

@@ -111,6 +111,10 @@ public final class Socket {
         }
     }
 
+    public String peerName() {
+        return other.owner.host().name();
+    }
+
     public Socket otherEnd() {
         return other;
     }

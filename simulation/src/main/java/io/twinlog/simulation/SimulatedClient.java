@@ -1,0 +1,148 @@
+package io.twinlog.simulation;
+
+import io.twinlog.client.port.Driver;
+import io.twinlog.client.port.Link;
+import io.twinlog.protocol.Request;
+import io.twinlog.protocol.wire.FrameWriter;
+import io.twinlog.protocol.wire.ReplyCodec;
+import io.twinlog.protocol.wire.Wire;
+import io.twinlog.simulation.world.Dice;
+import io.twinlog.simulation.world.Host;
+import io.twinlog.simulation.world.Network;
+import io.twinlog.simulation.world.Socket;
+import io.twinlog.simulation.world.Task;
+import io.twinlog.simulation.world.Time;
+import io.twinlog.simulation.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A process on a host of its own that runs the real client library. */
+public final class SimulatedClient implements Driver {
+    private final World world;
+    private final Network network;
+    private final Task task;
+    private final Dice dice;
+    private final List<Socket> sockets = new ArrayList<>();
+
+    SimulatedClient(World world, Network network, Host host) {
+        this.world = world;
+        this.network = network;
+        this.task = host.spawn();
+        this.dice = world.dice().fork();
+    }
+
+    public Task task() {
+        return task;
+    }
+
+    public List<Socket> openSockets() {
+        sockets.removeIf(socket -> !socket.isOpen());
+        return List.copyOf(sockets);
+    }
+
+    @Override
+    public long nanoTime() {
+        return task.nowNanos();
+    }
+
+    @Override
+    public long wallMicros() {
+        return task.wallMillis() * 1000 + world.now() % Time.MILLISECOND / Time.MICROSECOND;
+    }
+
+    @Override
+    public long randomLong() {
+        return dice.nextLong();
+    }
+
+    @Override
+    public void execute(Runnable work) {
+        task.deliver(work);
+    }
+
+    @Override
+    public void schedule(long delayNanos, Runnable work) {
+        world.after(delayNanos, () -> task.deliver(work));
+    }
+
+    @Override
+    public void offload(Runnable work) {
+        task.deliver(work);
+    }
+
+    @Override
+    public Link connect(String address, Link.Listener listener) {
+        SocketLink link = new SocketLink(listener);
+        Socket.connect(network, task, address, link::opened, link::onClosed);
+        return link;
+    }
+
+    @Override
+    public boolean mayBlock() {
+        return false;
+    }
+
+    @Override
+    public void release() {}
+
+    private final class SocketLink implements Link, Socket.Reader {
+        private final Listener listener;
+        private final FrameWriter writer = new FrameWriter().addMagic();
+        private final FrameReader frames = new FrameReader(0, Wire.REPLY_FRAME_BYTES);
+        private @Nullable Socket socket;
+        private boolean closed;
+
+        SocketLink(Listener listener) {
+            this.listener = listener;
+        }
+
+        void opened(Socket connected) {
+            socket = connected;
+            connected.read(this);
+            sockets.add(connected);
+            if (closed) {
+                connected.close();
+            }
+            flush();
+        }
+
+        @Override
+        public void send(Request request) {
+            writer.add(request);
+            flush();
+        }
+
+        private void flush() {
+            if (socket != null) {
+                socket.write(writer.finish().toByteArray());
+                writer.clear();
+            }
+        }
+
+        @Override
+        public void close() {
+            closed = true;
+            if (socket != null) {
+                socket.close();
+            }
+        }
+
+        @Override
+        public void onBytes(byte[] bytes) {
+            frames.add(bytes, frame -> {
+                while (frame.hasRemaining() && !closed) {
+                    listener.onReply(ReplyCodec.read(frame));
+                }
+            });
+        }
+
+        @Override
+        public void onClosed() {
+            if (!closed) {
+                closed = true;
+                listener.onClosed("the connection was refused or closed");
+            }
+        }
+    }
+}
