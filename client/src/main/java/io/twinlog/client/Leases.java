@@ -8,7 +8,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
-/** Grants leases. Most callers want {@link #hold}; the calls by id are for those who renew on another's behalf. */
+/** Grants leases. Most callers want {@link #hold} or {@link #keep}; the calls by id are for those who renew on another's behalf. */
 public final class Leases {
     private final Calls calls;
 
@@ -22,8 +22,29 @@ public final class Leases {
     }
 
     public CompletableFuture<Lease> holdAsync(Duration ttl, Consumer<Lease.State> listener) {
+        return grantHeld(ttl, listener, lease -> {});
+    }
+
+    /** The lease is handed over before its listener can hear anything. */
+    CompletableFuture<Lease> grantHeld(Duration ttl, Consumer<Lease.State> listener, Consumer<Lease> handOver) {
         long requestedAt = calls.timing().now();
-        return grantAsync(ttl).thenApply(id -> new Lease(calls, id, ttl, requestedAt, listener).start());
+        return grantAsync(ttl).thenApply(id -> {
+            Lease lease = new Lease(calls, id, ttl, requestedAt, listener);
+            handOver.accept(lease);
+            return lease.start();
+        });
+    }
+
+    /**
+     * Holds a lease, and takes a new one whenever it ends. The listener gets each, the first included, and should write
+     * the holder's rows under it. It may block. If it throws a {@link TwinlogException}, it is soon called again.
+     */
+    public StandingLease keep(Duration ttl, Consumer<Lease> onEachLease) {
+        return calls.await(() -> keepAsync(ttl, onEachLease));
+    }
+
+    public CompletableFuture<StandingLease> keepAsync(Duration ttl, Consumer<Lease> onEachLease) {
+        return StandingLease.open(calls, ttl, onEachLease);
     }
 
     /** A lease that ends after its TTL unless it is renewed. */

@@ -63,10 +63,15 @@ public final class Steps {
      * Unlike an insert it may be repeated.
      */
     public RowStep claim(String table, Columns key, Columns owner) {
+        return claim(table, key, owner, Columns.NONE);
+    }
+
+    /** A claim that also writes columns which say nothing of who the owner is. */
+    public RowStep claim(String table, Columns key, Columns owner, Columns rest) {
         when(
                 get(table, key).quiet().found(),
                 () -> get(table, key).expect(owner).quiet());
-        return put(table, key.and(owner));
+        return put(table, key.and(owner).and(rest));
     }
 
     public RangeStep scan(Scan scan) {

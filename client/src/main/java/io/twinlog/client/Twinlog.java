@@ -167,6 +167,32 @@ public final class Twinlog implements AutoCloseable {
         return Watch.open(calls, table, prefix, after, new Mailbox(calls.driver()), listener);
     }
 
+    /** A local copy of a table, returned once it is whole. */
+    public Mirror mirror(String table) {
+        return calls.await(() -> mirrorAsync(table, List.of()));
+    }
+
+    /** A local copy of the rows whose leading key columns have the prefix's values. */
+    public CompletableFuture<Mirror> mirrorAsync(String table, List<Value> prefix) {
+        return Mirror.open(calls.inEpoch(0), table, prefix);
+    }
+
+    /**
+     * Puts live rows back after a reset: runs a program, made with {@link Steps#claim}, once for each item, in this
+     * epoch only. Returns the items whose claim failed because another owner came first. After any other error it stops
+     * and throws, and may be run again. The items are read, and the function runs, on the event thread.
+     */
+    public <T> List<T> reregister(long epoch, Prepared claim, Iterable<T> items, Function<T, Arguments> arguments) {
+        return calls.await(() -> reregisterAsync(epoch, claim, items, arguments));
+    }
+
+    public <T> CompletableFuture<List<T>> reregisterAsync(
+            long epoch, Prepared claim, Iterable<T> items, Function<T, Arguments> arguments) {
+        CompletableFuture<List<T>> lost = calls.promise();
+        calls.driver().execute(new Reregistration<>(inEpoch(epoch), claim, items.iterator(), arguments, lost)::advance);
+        return lost;
+    }
+
     /** The newest epoch that any node has told of, or zero before the first has. */
     public long epoch() {
         return calls.core().epoch();

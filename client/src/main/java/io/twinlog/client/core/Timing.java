@@ -45,6 +45,10 @@ public final class Timing {
         return driver.nanoTime() - origin;
     }
 
+    public long longestBackoff() {
+        return backoff(BACKOFF_DOUBLINGS);
+    }
+
     /** A random wait that doubles with each retry, up to about a quarter of a second. */
     public long backoff(int retries) {
         long half = (FIRST_BACKOFF << Math.min(retries, BACKOFF_DOUBLINGS)) / 2;
