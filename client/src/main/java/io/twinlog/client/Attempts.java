@@ -63,15 +63,23 @@ final class Attempts<T extends @Nullable Object> {
         CompletableFuture<Transaction> start = calls.promise();
         start.complete(tx);
         return start.thenCompose(function)
-                .thenApply(value -> commit(tx, value))
-                .exceptionally(thrown -> rollBack(tx, TwinlogException.unwrap(thrown)))
-                .thenCompose(Function.identity());
+                .handle(Ending<T>::new)
+                .thenCompose(ending -> ending.thrown == null
+                        ? commit(tx, ending.value)
+                        : rollBack(tx, TwinlogException.unwrap(ending.thrown)));
     }
 
+    private record Ending<V extends @Nullable Object>(
+            V value, @Nullable Throwable thrown) {}
+
     private CompletableFuture<Optional<Committed<T>>> commit(Transaction tx, T value) {
-        return tx.commit()
-                .thenApply(result -> Optional.of(new Committed<>(value, result.version())))
-                .exceptionallyCompose(error -> retryOrFail(tx, TwinlogException.unwrap(error)));
+        try {
+            return tx.commit()
+                    .thenApply(result -> Optional.of(new Committed<>(value, result.version())))
+                    .exceptionallyCompose(error -> retryOrFail(tx, TwinlogException.unwrap(error)));
+        } catch (TwinlogException pastALimit) {
+            return rollBack(tx, pastALimit);
+        }
     }
 
     /** The function may have thrown because it saw rows from different moments, if it had lost its locks. */
@@ -81,10 +89,10 @@ final class Attempts<T extends @Nullable Object> {
             return CompletableFuture.failedFuture(thrown);
         }
         return confirmation
-                .handle((confirmed, error) -> error == null
-                        ? CompletableFuture.<Optional<Committed<T>>>failedFuture(thrown)
-                        : unconfirmed(tx, thrown, TwinlogException.unwrap(error)))
-                .thenCompose(Function.identity());
+                .handle(Ending<Result>::new)
+                .thenCompose(ending -> ending.thrown == null
+                        ? CompletableFuture.failedFuture(thrown)
+                        : unconfirmed(tx, thrown, TwinlogException.unwrap(ending.thrown)));
     }
 
     /** A failed condition is itself a confirmed answer, so the function's own word for it stands. */

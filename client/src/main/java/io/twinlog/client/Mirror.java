@@ -90,7 +90,8 @@ public final class Mirror implements AutoCloseable {
     /** A live view of the rows whose leading key columns have these values, in key order. */
     public Collection<Row> withPrefix(List<Value> prefix) {
         byte[] start = Keys.encode(prefix);
-        return Collections.unmodifiableCollection(rows.subMap(start, Keys.endOfPrefix(start)).values());
+        return Collections.unmodifiableCollection(
+                rows.subMap(start, Keys.endOfPrefix(start)).values());
     }
 
     public Collection<Row> rows() {
@@ -170,7 +171,8 @@ public final class Mirror implements AutoCloseable {
         if (error != null) {
             Throwable cause = TwinlogException.unwrap(error);
             if (cause instanceof TwinlogException.Refused && firstFilled.isDone()) {
-                var unused = calls.after(calls.timing().longestBackoff()).thenRunAsync(() -> fetch(into, asked), mailbox);
+                var unused =
+                        calls.after(calls.timing().longestBackoff()).thenRunAsync(() -> fetch(into, asked), mailbox);
             } else {
                 fail(cause);
             }

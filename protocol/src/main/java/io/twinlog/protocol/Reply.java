@@ -11,7 +11,7 @@ public sealed interface Reply {
     /** The node closes the connection after this. */
     record Rejected(ErrorCode code, String message) implements Reply {}
 
-    /** @param session when the session was entered in the log; it differs once the session has been lost */
+    /** The session is the version at which it was entered in the log, so it differs once it has been lost. */
     record Attached(long attempt, long registration, Version session, long diskPosition) implements Reply {}
 
     /**
@@ -26,7 +26,7 @@ public sealed interface Reply {
     /** Sent before any reply that needs it. Clients keep the dropped tables that they have seen. */
     record SchemaChanged(Schema schema) implements Reply {}
 
-    /** @param position the transaction's own if it wrote; otherwise that of the last write before it */
+    /** The position is the transaction's own if it wrote; otherwise that of the last write before it. */
     record Done(long sequence, long epoch, long position, byte[] result) implements Reply {}
 
     record Failed(long sequence, long epoch, ErrorCode code, String message) implements Reply {}

@@ -2,7 +2,6 @@ package io.twinlog.client.socket;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
 import java.util.ArrayDeque;
@@ -21,7 +20,7 @@ final class EventLoop extends Thread {
     private record Timer(long at, Runnable task) {}
 
     /** Lent to one link at a time, so that an idle connection holds no buffer. */
-    final ByteBuffer readBuffer = ByteBuffer.allocate(128 << 10);
+    final byte[] readBuffer = new byte[128 << 10];
 
     final Selector selector;
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();

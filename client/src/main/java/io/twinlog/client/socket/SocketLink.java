@@ -112,12 +112,11 @@ final class SocketLink implements Link {
 
     private void read(Stream from) throws IOException {
         do {
-            ByteBuffer buffer = loop.readBuffer.clear();
-            int count = from.read(buffer);
+            int count = from.read(ByteBuffer.wrap(loop.readBuffer));
             if (count < 0) {
                 throw new EOFException("the node closed the connection");
             }
-            receive(buffer.array(), count);
+            receive(loop.readBuffer, count);
         } while (!closed && from.hasBufferedInput());
     }
 

@@ -1,0 +1,150 @@
+package io.twinlog.client;
+
+import static io.twinlog.client.ScriptedCluster.A;
+import static io.twinlog.client.ScriptedCluster.B;
+import static io.twinlog.client.ScriptedCluster.C;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinlog.client.ScriptedCluster.Received;
+import io.twinlog.protocol.ByteSink;
+import io.twinlog.protocol.Command;
+import io.twinlog.protocol.Keys;
+import io.twinlog.protocol.Reply;
+import io.twinlog.protocol.Request;
+import io.twinlog.protocol.Results;
+import io.twinlog.protocol.StoredRow;
+import io.twinlog.protocol.Value;
+import io.twinlog.protocol.Values;
+import io.twinlog.protocol.Version;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class WatchTest extends ScriptedTest {
+    private final List<WatchEvent> events = new ArrayList<>();
+
+    private Twinlog connect() {
+        return cluster.connect(Twinlog.options(A).readFrom(List.of(B, C)));
+    }
+
+    private Received startWatch() {
+        CompletableFuture<Watch> watch = connect().watchAsync("memory", List.of(), null, events::add);
+        Received call = cluster.nextCall();
+        call.done(10);
+        assertThat(cluster.outcome(watch).start()).isEqualTo(new Version(1, 10));
+        return call;
+    }
+
+    private static StoredRow row(String id, long n) {
+        ByteSink value = new ByteSink().writeByte(0);
+        Values.write(Value.of(n), value);
+        return new StoredRow(Keys.encode(List.of(Value.of(id))), value.toByteArray());
+    }
+
+    private static Reply.Change put(long position, StoredRow row) {
+        return new Reply.Change(position, row.key(), null, row.value());
+    }
+
+    private void send(Received watch, long through, Reply.Change... changes) {
+        watch.link()
+                .reply(new Reply.Changes(
+                        watch.call().sequence(), MEMORY.id(), List.of(changes), new Version(1, through)));
+        cluster.pass(1);
+    }
+
+    private void end(Received watch, Reply.WatchEnd why, Version at) {
+        watch.link().reply(new Reply.WatchEnded(watch.call().sequence(), why, at));
+        cluster.pass(1);
+    }
+
+    private static Version after(Received watch) {
+        return ((Command.Watch) watch.command()).after();
+    }
+
+    @Test
+    void aWatchMovesOffASilentNodeAndResumesAfterItsLastVersion() {
+        Received first = startWatch();
+        send(first, 12, put(11, row("x", 5)));
+        cluster.frozen.add(B);
+        Received second = cluster.nextCall();
+        assertThat(second.node()).isEqualTo(C);
+        assertThat(after(second)).isEqualTo(new Version(1, 12));
+
+        cluster.frozen.clear();
+        send(first, 14, put(13, row("x", 6)));
+        send(second, 14, put(13, row("x", 6)));
+        assertThat(events)
+                .flatMap(event -> ((WatchEvent.Changes) event).changes())
+                .map(change -> change.version() + "=" + change.row().getLong("n"))
+                .containsExactly("1.11=5", "1.13=6");
+    }
+
+    @Test
+    void aResetIsAnEventAndTheWatchGoesOnFromTheNewEpochsStart() {
+        end(startWatch(), Reply.WatchEnd.RESET, new Version(2, 33));
+        assertThat(events).containsExactly(new WatchEvent.Reset(new Version(2, 0)));
+        assertThat(after(cluster.nextCall())).isEqualTo(new Version(2, 0));
+    }
+
+    @Test
+    void aGapIsReportedOnlyAfterOtherNodesHaveBeenAsked() {
+        end(startWatch(), Reply.WatchEnd.GAP, new Version(1, 90));
+        for (String node : List.of(C, A)) {
+            assertThat(events).isEmpty();
+            Received retry = cluster.nextCall();
+            assertThat(retry.node()).isEqualTo(node);
+            assertThat(after(retry)).isEqualTo(new Version(1, 10));
+            end(retry, Reply.WatchEnd.GAP, new Version(1, 91));
+        }
+        assertThat(events).containsExactly(new WatchEvent.Gap(new Version(1, 91)));
+        assertThat(after(cluster.nextCall())).isEqualTo(new Version(1, 91));
+    }
+
+    @Test
+    void aBlockedListenerPausesTheStreamAndMissesNothing() {
+        Received watch = startWatch();
+        List<Runnable> blocked = new ArrayList<>();
+        cluster.blockedListeners = blocked;
+        for (int position = 11; position < 50; position++) {
+            send(watch, position, new Reply.Change(position, row("x", 0).key(), null, new byte[1 << 20]));
+        }
+        assertThat(cluster.otherRequests)
+                .contains(new Request.Unwatch(watch.call().sequence()));
+        assertThat(cluster.calls).isEmpty();
+
+        blocked.forEach(Runnable::run);
+        assertThat(events).hasSize(16);
+        assertThat(after(cluster.nextCall())).isEqualTo(new Version(1, 26));
+    }
+
+    @Test
+    void aMirrorIsWholeOnlyOnceItsWatchHasPassedItsListing() {
+        CompletableFuture<Mirror> opening = connect().mirrorAsync("memory", List.of());
+        cluster.nextCall().done(1, 10, cluster.schema.encode());
+        Received watch = cluster.nextCall();
+        watch.done(10);
+        Received scan = cluster.nextCall();
+        StoredRow gone = row("gone", 1);
+        send(watch, 12, put(11, row("changed", 2)), new Reply.Change(12, gone.key(), gone.value(), null));
+        ByteSink page = new ByteSink();
+        Results.writeRows(page, 0, MEMORY.id(), List.of(row("changed", 1), gone, row("kept", 1)), true);
+        scan.done(1, 10, page.toByteArray());
+        page = new ByteSink();
+        Results.writeRows(page, 0, MEMORY.id(), List.of(row("late", 1)), false);
+        cluster.nextCall().done(1, 15, page.toByteArray());
+        cluster.pass(100);
+        assertThat(opening).isNotDone();
+
+        send(watch, 15, put(15, row("late", 1)));
+        Mirror mirror = cluster.outcome(opening);
+        assertThat(mirror.rows())
+                .map(row -> row.getString("id") + row.getLong("n"))
+                .containsExactly("changed2", "kept1", "late1");
+        assertThat(mirror.version()).isEqualTo(new Version(1, 15));
+
+        end(watch, Reply.WatchEnd.RESET, new Version(2, 0));
+        assertThat(mirror.get("kept")).isEmpty();
+        assertThat(mirror.isFollowing()).isFalse();
+    }
+}

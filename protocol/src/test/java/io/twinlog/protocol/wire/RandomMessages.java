@@ -1,0 +1,216 @@
+package io.twinlog.protocol.wire;
+
+import io.twinlog.protocol.Column;
+import io.twinlog.protocol.ColumnType;
+import io.twinlog.protocol.Command;
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Index;
+import io.twinlog.protocol.IndexDefinition;
+import io.twinlog.protocol.LeaseId;
+import io.twinlog.protocol.Reply;
+import io.twinlog.protocol.Request;
+import io.twinlog.protocol.Schema;
+import io.twinlog.protocol.Storage;
+import io.twinlog.protocol.Table;
+import io.twinlog.protocol.TableDefinition;
+import io.twinlog.protocol.Value;
+import io.twinlog.protocol.Values;
+import io.twinlog.protocol.Version;
+import io.twinlog.protocol.program.Condition;
+import io.twinlog.protocol.program.Expression;
+import io.twinlog.protocol.program.Program;
+import io.twinlog.protocol.program.Step;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** Makes every kind of message from a seed. */
+final class RandomMessages {
+    private static final String[] FRAGMENTS = {"a", "client", "\0", "é", "日本", "😀", "x".repeat(130)};
+
+    private final Random random;
+
+    RandomMessages(long seed) {
+        random = new Random(seed);
+    }
+
+    Request request() {
+        return switch (random.nextInt(12)) {
+            case 0 -> new Request.Hello(count(), count(), random.nextLong(), text());
+            case 1 -> new Request.Attach(random.nextLong(), number());
+            case 2 -> new Request.Prepare(random.nextInt(1025), program());
+            case 3 ->
+                new Request.Confirm(
+                        number(), random.longs(random.nextInt(4), 0, 1L << 50).toArray());
+            case 4 -> new Request.Ping();
+            case 5 -> new Request.Unwatch(number());
+            default ->
+                new Request.Call(
+                        number(),
+                        random.nextInt(600_001),
+                        number(),
+                        maybe(() -> new Request.FirstSent(version(), number())),
+                        command());
+        };
+    }
+
+    private Command command() {
+        return switch (random.nextInt(16)) {
+            case 0 -> new Command.Part(number(), number(), flag(), one(Command.Ending.values()), reference(), values());
+            case 1 -> new Command.Read(reference(), values(), flag());
+            case 2 -> new Command.CreateTable(definition());
+            case 3 -> new Command.DropTable(text());
+            case 4 -> new Command.CreateIndex(text(), index());
+            case 5 -> new Command.DropIndex(text(), text());
+            case 6 -> new Command.ReadSchema();
+            case 7 -> new Command.GrantLease(count());
+            case 8 -> new Command.RenewLease(new LeaseId(version()));
+            case 9 -> new Command.EndLease(new LeaseId(version()));
+            case 10 -> new Command.Watch(text(), some(this::value), maybe(this::version));
+            case 11 -> new Command.Admin(text(), text());
+            default -> new Command.Run(reference(), values());
+        };
+    }
+
+    Reply reply() {
+        return switch (random.nextInt(10)) {
+            case 0 -> new Reply.Welcome(count(), random.nextLong(), text(), some(this::text));
+            case 1 -> new Reply.Rejected(one(ErrorCode.values()), text());
+            case 2 -> new Reply.Attached(number(), number(), version(), number());
+            case 3 -> new Reply.Detached(number(), text(), text());
+            case 4 -> new Reply.SchemaChanged(new Schema(number(), count(), some(this::table)));
+            case 5 -> new Reply.Done(number(), number(), number(), bytes());
+            case 6 -> new Reply.Failed(number(), number(), one(ErrorCode.values()), text());
+            case 7 -> new Reply.Pong(number(), number());
+            case 8 -> new Reply.Changes(number(), count(), some(this::change), version());
+            default -> new Reply.WatchEnded(number(), one(Reply.WatchEnd.values()), version());
+        };
+    }
+
+    private Reply.Change change() {
+        return new Reply.Change(number(), bytes(), maybe(this::bytes), maybe(this::bytes));
+    }
+
+    private Table table() {
+        return new Table(
+                count(), definition(), some(() -> new Index(count(), index(), one(Index.State.values()), text())));
+    }
+
+    private TableDefinition definition() {
+        List<Column> columns =
+                List.of(new Column("k", one(ColumnType.values())), new Column("v" + text(), ColumnType.BOOL));
+        return new TableDefinition(text(), one(Storage.values()), columns, List.of("k"), flag());
+    }
+
+    private IndexDefinition index() {
+        return new IndexDefinition(text(), some(this::text), flag());
+    }
+
+    private Command.ProgramRef reference() {
+        return flag() ? new Command.ProgramRef(random.nextInt(1025), null) : new Command.ProgramRef(0, program());
+    }
+
+    Program program() {
+        return new Program(some(() -> step(3)));
+    }
+
+    private Step step(int depth) {
+        return switch (random.nextInt(depth > 0 ? 7 : 6)) {
+            case 0 -> new Step.Scan(text(), maybe(this::text), map(), map(), map(), map(), count(), flag());
+            case 1 -> new Step.DeletePrefix(text(), map(), flag());
+            case 2 -> new Step.LockTable(text(), flag());
+            case 3 -> new Step.Abort(expression(2));
+            case 6 -> new Step.If(condition(3), some(() -> step(depth - 1)), some(() -> step(depth - 1)));
+            default ->
+                new Step.Row(
+                        one(Step.RowOperation.values()),
+                        text(),
+                        map(),
+                        maybe(this::map),
+                        maybe(() -> expression(1)),
+                        flag());
+        };
+    }
+
+    private Map<String, Expression> map() {
+        Map<String, Expression> columns = new TreeMap<>();
+        some(this::text).forEach(name -> columns.put(name, expression(2)));
+        return columns;
+    }
+
+    private Expression expression(int depth) {
+        return switch (random.nextInt(depth > 0 ? 5 : 3)) {
+            case 0 -> new Expression.Literal(value());
+            case 1 -> new Expression.Argument(count());
+            case 2 -> new Expression.ColumnOf(count(), text());
+            case 3 -> new Expression.Sum(expression(depth - 1), expression(depth - 1));
+            default -> new Expression.Concat(expression(depth - 1), expression(depth - 1));
+        };
+    }
+
+    private Condition condition(int depth) {
+        return switch (random.nextInt(depth > 0 ? 5 : 2)) {
+            case 0 -> new Condition.Found(count());
+            case 1 -> new Condition.Compare(expression(1), one(Condition.Relation.values()), expression(1));
+            case 2 -> new Condition.Not(condition(depth - 1));
+            case 3 -> new Condition.All(some(() -> condition(depth - 1)));
+            default -> new Condition.Any(some(() -> condition(depth - 1)));
+        };
+    }
+
+    private byte[] values() {
+        return Values.encode(some(this::value));
+    }
+
+    private Value value() {
+        return switch (random.nextInt(6)) {
+            case 0 -> Value.NULL;
+            case 1 -> Value.of(text());
+            case 2 -> Value.of(bytes());
+            case 3 -> Value.of(random.nextLong());
+            case 4 -> Value.of(random.nextGaussian());
+            default -> Value.of(flag());
+        };
+    }
+
+    private Version version() {
+        return new Version(number(), number());
+    }
+
+    private String text() {
+        return String.join("", some(() -> one(FRAGMENTS)));
+    }
+
+    private byte[] bytes() {
+        byte[] bytes = new byte[random.nextInt(flag() ? 3 : 200)];
+        random.nextBytes(bytes);
+        return bytes;
+    }
+
+    private long number() {
+        return random.nextLong() >>> (1 + random.nextInt(63));
+    }
+
+    private int count() {
+        return random.nextInt() >>> (1 + random.nextInt(31));
+    }
+
+    private boolean flag() {
+        return random.nextBoolean();
+    }
+
+    private <T> T one(T[] choices) {
+        return choices[random.nextInt(choices.length)];
+    }
+
+    private <T> T maybe(Supplier<T> maker) {
+        return flag() ? maker.get() : null;
+    }
+
+    private <T> List<T> some(Supplier<T> maker) {
+        return Stream.generate(maker).limit(random.nextInt(4)).toList();
+    }
+}
