@@ -3,6 +3,7 @@ package io.twinlog.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.twinlog.launcher.ClusterCommand;
+import io.twinlog.server.runtime.ServerCommand;
 import java.io.PrintWriter;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -29,6 +30,7 @@ public final class Main {
     private static Map<String, Supplier<CommandLine>> subcommands() {
         Map<String, Supplier<CommandLine>> all = new LinkedHashMap<>();
         // Running a cluster.
+        all.put("server", () -> new CommandLine(new ServerCommand()));
         all.put("cluster", () -> new CommandLine(new ClusterCommand()));
 
         // Using one.

@@ -42,7 +42,11 @@ public record MemoryBudget(long totalBytes) {
     }
 
     long watchBytes() {
-        return totalBytes / 32;
+        return totalBytes / 64;
+    }
+
+    long rowCacheBytes() {
+        return totalBytes * 3 / 64;
     }
 
     long memoryTableBytes() {
@@ -52,6 +56,7 @@ public record MemoryBudget(long totalBytes) {
                 - logStoreBytes()
                 - tableStoreBytes()
                 - memoryLogBytes()
-                - watchBytes();
+                - watchBytes()
+                - rowCacheBytes();
     }
 }

@@ -3,11 +3,16 @@ package io.twinlog.server.runtime;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.SslContext;
 import io.twinlog.client.Options;
+import io.twinlog.server.node.Node;
 import io.twinlog.server.security.Authenticator;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A running node, as the parts of its process that are not on the loop see it. Safe on any thread. */
 public interface NodeHandle {
+    /** The future completes on the loop, so hand any further work to another thread. */
+    <T> CompletableFuture<T> onLoop(Function<Node, T> function);
 
     String name();
 

@@ -68,7 +68,9 @@ final class GrantedAccess implements Access {
             case Command.DropTable drop -> require(Level.ADMIN, drop.table());
             case Command.CreateIndex create -> require(Level.ADMIN, create.table());
             case Command.DropIndex drop -> require(Level.ADMIN, drop.table());
-            case Command.ReadSchema _, Command.RenewLease _, Command.EndLease _ -> {}
+            case Command.ReadSchema _ -> {}
+            case Command.RenewLease _ -> {}
+            case Command.EndLease _ -> {}
             case Command.GrantLease _ -> {
                 if (!credential.rights().writesAnyTable()) {
                     throw forbidden("write on any table, which a lease needs");

@@ -29,9 +29,6 @@ public final class BackupFile {
 
     /** The file appears only once it is whole and durable, and only its owner may read it. */
     public static void write(Path file, Source source) throws IOException {
-        if (Files.exists(file)) {
-            throw new IOException(file + " exists already");
-        }
         Path draft = file.resolveSibling(file.getFileName() + ".partial");
         Files.deleteIfExists(draft);
         Files.createFile(draft, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));

@@ -8,11 +8,13 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * A node's folder, locked for one process. Beside the two stores it holds an empty file whose name gives the format,
- * and a file that names the seat whose disk this is. A folder that is refused is left as it was.
+ * and a file that names its seat and its cluster's seats. A folder that is refused is left as it was.
  */
 public final class DataFolder implements AutoCloseable {
     private static final String FORMAT_PREFIX = "twinlog-format-";
@@ -73,21 +75,31 @@ public final class DataFolder implements AutoCloseable {
         return path;
     }
 
-    /** Ties a new folder to a seat, given as {@code name=host:port}, and refuses one that is tied to another. */
-    public void claimFor(String seat) throws IOException {
+    /**
+     * Ties the folder to a seat and its cluster. It is refused if it was last used under another name, or with a list of
+     * seats that has none in common with this one.
+     *
+     * @param seats each as {@code name=host:port}
+     */
+    public void claimFor(String name, List<String> seats) throws IOException {
         if (restoring()) {
             throw new IOException("a restore into " + path + " did not finish: run it again");
         }
         Path file = path.resolve(SEAT_FILE);
-        if (!Files.exists(file)) {
-            Path draft = Files.writeString(path.resolve(SEAT_FILE + ".new"), seat + "\n");
+        List<String> claim = Stream.concat(Stream.of(name), seats.stream()).toList();
+        List<String> earlier = Files.exists(file) ? Files.readAllLines(file, StandardCharsets.ISO_8859_1) : List.of();
+        if (!earlier.isEmpty() && !earlier.getFirst().equals(name)) {
+            throw new IOException("the data folder " + path + " belongs to the seat "
+                    + Failure.quote(earlier.getFirst()) + ", not to " + name);
+        }
+        if (!earlier.isEmpty() && Collections.disjoint(earlier, seats)) {
+            throw new IOException("the data folder " + path + " belongs to another cluster, with the seats "
+                    + Failure.quote(String.join(",", earlier.subList(1, earlier.size()))));
+        }
+        if (!claim.equals(earlier)) {
+            Path draft = Files.write(path.resolve(SEAT_FILE + ".new"), claim);
             Folders.sync(draft);
             Folders.rename(draft, file);
-        }
-        String owner = new String(Files.readAllBytes(file), StandardCharsets.UTF_8).strip();
-        if (!owner.equals(seat)) {
-            throw new IOException("the data folder " + path + " belongs to " + Failure.quote(owner) + ", not to " + seat
-                    + ": it is another seat's, or another cluster's");
         }
     }
 

@@ -1,0 +1,200 @@
+package io.twinlog.server.runtime;
+
+import io.netty.channel.EventLoopGroup;
+import io.netty.handler.ssl.SslContext;
+import io.twinlog.client.Options;
+import io.twinlog.client.Twinlog;
+import io.twinlog.server.cluster.ClusterSettings;
+import io.twinlog.server.cluster.Seat;
+import io.twinlog.server.manager.EngineSettings;
+import io.twinlog.server.node.Node;
+import io.twinlog.server.node.NodeSettings;
+import io.twinlog.server.port.ClientConnection;
+import io.twinlog.server.port.Ports;
+import io.twinlog.server.port.Store;
+import io.twinlog.server.security.Authenticator;
+import io.twinlog.server.security.CredentialReader;
+import io.twinlog.server.security.Credentials;
+import io.twinlog.server.security.Tls;
+import io.twinlog.server.storage.DataFolder;
+import io.twinlog.server.storage.RocksStore;
+import io.twinlog.server.storage.StoreKind;
+import io.twinlog.server.transport.Clients;
+import io.twinlog.server.transport.Loop;
+import io.twinlog.server.transport.Peers;
+import io.twinlog.server.transport.SeatPort;
+import io.twinlog.server.transport.Sockets;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One node, wired to real sockets, disks and threads. */
+public final class Server implements NodeHandle, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Server.class);
+    private static final long HAND_OVER_SECONDS = 5;
+
+    private final ServerSettings settings;
+    private final Deque<AutoCloseable> parts;
+    private final Loop loop;
+    private final EventLoopGroup ioThreads;
+    private final Authenticator authenticator;
+    private final Node node;
+
+    /**
+     * Returns once the node listens, which is before it is ready.
+     *
+     * @param onBug gets whatever the node throws, after which it does nothing more
+     */
+    public static Server start(ServerSettings settings, Consumer<Throwable> onBug) throws IOException {
+        Deque<AutoCloseable> parts = new ArrayDeque<>();
+        try {
+            Server server = new Server(settings, onBug, parts);
+            // HTTP
+            return server;
+        } catch (IOException | RuntimeException e) {
+            closeAll(parts);
+            throw e;
+        }
+    }
+
+    private Server(ServerSettings settings, Consumer<Throwable> onBug, Deque<AutoCloseable> parts) throws IOException {
+        this.settings = settings;
+        this.parts = parts;
+        if (settings.data() != null) {
+            List<String> seats =
+                    settings.cluster().seats().stream().map(Seat::toString).toList();
+            own(DataFolder.lock(settings.data())).claimFor(name(), seats);
+        }
+        loop = new Loop(onBug);
+        Store logStore = openStore(StoreKind.LOG, settings.memory().logStoreBytes());
+        Store tableStore = openStore(StoreKind.TABLES, settings.memory().tableStoreBytes());
+        ioThreads = Sockets.threads("client-io", Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4));
+        own(() -> Sockets.stop(ioThreads));
+        Peers peers = own(new Peers(loop, settings.tls()));
+        var random = new SplittableRandom(new SecureRandom().nextLong());
+        node = new Node(nodeSettings(), new Ports(new SystemClock(), random, peers, logStore, tableStore));
+        own(node::close);
+        own(loop);
+        peers.deliverTo(node.peers());
+        Clients clients =
+                new Clients(loop, tableStore instanceof RocksStore tables ? withBackups(tables) : node.clients());
+        authenticator = settings.rootHash() == null ? Authenticator.OPEN : followCredentials(settings.rootHash());
+        SeatPort.Guard guard = new SeatPort.Guard(settings.tls(), authenticator, settings.maxClients());
+        own(new SeatPort(loop, peers, clients, guard)).listen(settings.listen(), ioThreads);
+        loop.start(() -> {
+            clients.deliver();
+            long sleepNanos = node.poll();
+            peers.flush();
+            return clients.flush(node.engine().epoch()) ? 0 : sleepNanos;
+        });
+    }
+
+    private <T extends AutoCloseable> T own(T part) {
+        parts.push(part);
+        return part;
+    }
+
+    private Store openStore(StoreKind kind, long memoryBytes) {
+        Path data = settings.data();
+        if (data == null) {
+            return new NoStore();
+        }
+        Store.Listener faults = (store, fault, detail) -> node.stores().onStoreFault(store, fault, detail);
+        return own(new RocksStore(data, kind, memoryBytes, settings.diskFaults(), loop, faults));
+    }
+
+    private NodeSettings nodeSettings() {
+        MemoryBudget memory = settings.memory();
+        return new NodeSettings(
+                settings.cluster(),
+                EngineSettings.withBudgets(memory.memoryTableBytes(), memory.rowCacheBytes(), memory.watchBytes()));
+    }
+
+    private ClientConnection.Listener withBackups(RocksStore tables) {
+        return new BackupSource(node.clients(), tables, node.cluster()::status);
+    }
+
+    private Credentials followCredentials(String rootHash) {
+        Credentials credentials = new Credentials(rootHash);
+        CredentialReader reader = new CredentialReader(node.clients(), loop, credentials);
+        var _ = ioThreads.scheduleWithFixedDelay(
+                () -> loop.execute(reader::refresh), 0, CredentialReader.REFRESH_MILLIS, TimeUnit.MILLISECONDS);
+        return credentials;
+    }
+
+    /** Gives up any leadership, so that the others need no election. Waits for that, but not for long. */
+    public void handOver() {
+        CompletableFuture<Boolean> done = new CompletableFuture<>();
+        loop.execute(() -> node.cluster().handOver(() -> done.complete(true)));
+        if (!done.completeOnTimeout(false, HAND_OVER_SECONDS, TimeUnit.SECONDS).join()) {
+            LOG.warn("No other node took over within {} s", HAND_OVER_SECONDS);
+        }
+    }
+
+    @Override
+    public <T> CompletableFuture<T> onLoop(Function<Node, T> function) {
+        return CompletableFuture.supplyAsync(() -> function.apply(node), loop);
+    }
+
+    @Override
+    public String name() {
+        return settings.cluster().name();
+    }
+
+    @Override
+    public String address() {
+        return settings.cluster().self().address();
+    }
+
+    @Override
+    public EventLoopGroup ioThreads() {
+        return ioThreads;
+    }
+
+    @Override
+    public @Nullable SslContext httpTls() {
+        return settings.tls() == null ? null : settings.tls().forHttp();
+    }
+
+    @Override
+    public Authenticator authenticator() {
+        return authenticator;
+    }
+
+    @Override
+    public Options clientOptions(String token) {
+        ClusterSettings cluster = settings.cluster();
+        Tls tls = settings.tls();
+        return Twinlog.options(cluster.seats().stream().map(Seat::address).toList())
+                .readFrom(List.of(address()))
+                .tls(tls == null ? null : tls.forClients())
+                .token(token);
+    }
+
+    /** Stops as a crash would, with no hand-over, and frees everything. */
+    @Override
+    public void close() {
+        closeAll(parts);
+    }
+
+    private static void closeAll(Deque<AutoCloseable> parts) {
+        while (!parts.isEmpty()) {
+            try {
+                parts.pop().close();
+            } catch (Exception e) {
+                LOG.warn("A part of the node did not close", e);
+            }
+        }
+    }
+}

@@ -1,0 +1,56 @@
+package io.twinlog.server.runtime;
+
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+/** {@code twinlog server}: runs one node until the process is told to stop. */
+@Command(
+        name = "server",
+        sortOptions = false,
+        description = {
+            "Run one node in the foreground.",
+            "The same line serves for the first start, a restart and a start on an empty disk."
+        })
+public final class ServerCommand implements Callable<Integer> {
+    private static final Logger LOG = LoggerFactory.getLogger(ServerCommand.class);
+    /** EX_SOFTWARE of sysexits.h. */
+    private static final int EXIT_BUG = 70;
+
+    @Mixin
+    private ServerOptions options = new ServerOptions();
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        ServerSettings settings = options.toSettings();
+        Thread.setDefaultUncaughtExceptionHandler((_, bug) -> halt(bug));
+        if (Runtime.getRuntime().maxMemory() > MemoryBudget.HEAP_BYTES) {
+            LOG.warn("The Java heap may grow past the {} MiB that --memory counts", MemoryBudget.HEAP_BYTES >> 20);
+        }
+        Server server = Server.start(settings, ServerCommand::halt);
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(server), "stop"));
+        LOG.info("{} listens on {}, and for HTTP on {}", server.name(), settings.listen(), settings.http());
+        new CountDownLatch(1).await();
+        return 0;
+    }
+
+    /** Nothing is closed: a node is always ready for a crash, and a hung disk must not keep it from stopping. */
+    private static void stop(Server server) {
+        server.handOver();
+        LOG.info("{} stops", server.name());
+        Runtime.getRuntime().halt(0);
+    }
+
+    /** A node that has found itself wrong must not vote or answer again. A restart makes it a sound one. */
+    private static void halt(Throwable bug) {
+        try {
+            LOG.error("The node stops because of an internal error", bug);
+        } finally {
+            Runtime.getRuntime().halt(EXIT_BUG);
+        }
+    }
+}
