@@ -2,6 +2,7 @@ package io.twinlog.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.twinlog.bench.BenchCommand;
 import io.twinlog.launcher.ClusterCommand;
 import io.twinlog.server.runtime.ServerCommand;
 import java.io.PrintWriter;
@@ -36,6 +37,7 @@ public final class Main {
         // Using one.
 
         // Measuring and testing.
+        all.put("bench", () -> new CommandLine(new BenchCommand()));
 
         return all;
     }

@@ -1,5 +1,8 @@
 package io.twinlog.server.command;
 
+import io.twinlog.client.Options;
+import io.twinlog.client.Twinlog;
+import io.twinlog.server.security.Tls;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -59,6 +62,18 @@ public final class ClientOptions {
     /** Null unless TLS is wanted. */
     public @Nullable Path certificateAuthority() {
         return certificateAuthority;
+    }
+
+    /** For a client that is not yet connected. */
+    public Options options() {
+        try {
+            return Twinlog.options(addresses)
+                    .token(token())
+                    .timeout(timeout())
+                    .tls(certificateAuthority == null ? null : Tls.trusting(certificateAuthority));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** Empty if none was given. */

@@ -1,0 +1,76 @@
+package io.twinlog.bench;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.twinlog.bench.load.Figures;
+import io.twinlog.bench.load.Findings;
+import io.twinlog.bench.load.Workload;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/**
+ * The end of a benchmark. Failures and wrong answers are those of the whole of it, loading and warm-up included.
+ *
+ * @param notes further figures, by name
+ */
+public record Report(Figures figures, long failed, long wrongAnswers, Map<String, Number> notes) {
+    private static final ObjectMapper JSON = new ObjectMapper();
+
+    /** Checks the tables, and tells the listener the first few of whatever went wrong. */
+    public static Report afterChecking(Workload workload, Figures figures, Consumer<String> progress) {
+        progress.accept("Checking the tables");
+        workload.verify();
+        Findings failures = workload.driver().failures();
+        failures.examples().forEach(example -> progress.accept("failed: " + example));
+        workload.wrongAnswers().examples().forEach(example -> progress.accept("WRONG: " + example));
+        return new Report(figures, failures.count(), workload.wrongAnswers().count(), new TreeMap<>(workload.notes()));
+    }
+
+    public int exitCode() {
+        return wrongAnswers > 0 || figures.committed() == 0 ? 1 : 0;
+    }
+
+    public String toJson() {
+        ObjectNode json = JSON.createObjectNode()
+                .put("committedPerSecond", Math.round(figures.committedPerSecond()))
+                .put("p50Ms", figures.p50Ms())
+                .put("p99Ms", figures.p99Ms())
+                .put("p999Ms", figures.p999Ms())
+                .put("maxMs", figures.maxMs())
+                .put("maxGapMs", figures.maxGapMs())
+                .put("failed", failed)
+                .put("wrongAnswers", wrongAnswers)
+                .put("refusals", figures.refusals())
+                .put("seconds", Math.round(figures.seconds() * 100) / 100.0);
+        if (figures.besideCommitted() > 0) {
+            json.put("diskPerSecond", Math.round(figures.besideCommitted() / figures.seconds()))
+                    .put("diskP99Ms", figures.besideP99Ms())
+                    .put("diskMaxGapMs", figures.besideMaxGapMs());
+        }
+        notes.forEach(json::putPOJO);
+        return json.toString();
+    }
+
+    public String toText() {
+        StringBuilder text = new StringBuilder();
+        notes.forEach(
+                (name, value) -> text.append(name).append(' ').append(value).append("   "));
+        text.append('\n');
+        if (figures.besideCommitted() > 0) {
+            text.append("disk and mixed: %,.0f tx/s, p99 %.2f ms%n"
+                    .formatted(figures.besideCommitted() / figures.seconds(), figures.besideP99Ms()));
+        }
+        return text.append(
+                        "%,.0f tx/s; p50 %.2f ms, p99 %.2f ms, p99.9 %.2f ms; longest gap %.0f ms; %,d failed; %,d wrong answers"
+                                .formatted(
+                                        figures.committedPerSecond(),
+                                        figures.p50Ms(),
+                                        figures.p99Ms(),
+                                        figures.p999Ms(),
+                                        figures.maxGapMs(),
+                                        failed,
+                                        wrongAnswers))
+                .toString();
+    }
+}

@@ -1,0 +1,70 @@
+package io.twinlog.bench.load;
+
+import java.util.SplittableRandom;
+import java.util.function.IntPredicate;
+import org.apache.commons.rng.sampling.distribution.DiscreteSampler;
+import org.apache.commons.rng.sampling.distribution.RejectionInversionZipfSampler;
+
+/**
+ * One lane's choices of device and user. A lane owns the devices whose number leaves its remainder. Every lane draws the
+ * whole of the hot traffic and drops what is not its own, so the hottest device is as hot with any number of lanes.
+ */
+public final class Draws {
+    public static final int NONE = -1;
+    private static final int TRIES = 16;
+
+    private final SplittableRandom random;
+    private final int lane;
+    private final int lanes;
+    private final int ownDevices;
+    private final double hotShare;
+    private final double arrivalShare;
+    private final DiscreteSampler hotRanks;
+    private final DiscreteSampler userRanks;
+
+    public Draws(LoadOptions options, int devices, int lane) {
+        this.lane = lane;
+        lanes = options.lanes();
+        random = new SplittableRandom(Names.mix(options.seed + lane));
+        ownDevices = Math.ceilDiv(devices - lane, lanes);
+        hotShare = options.oneKey ? 1 : options.hotShare;
+        arrivalShare = options.oneKey && lane > 0 ? 0 : hotShare + (1 - hotShare) / lanes;
+        hotRanks = zipf(random, options.oneKey ? 1 : devices, options.hotSkew);
+        userRanks = zipf(random, options.users, options.userSkew);
+    }
+
+    /** Ranks from 1 to {@code count}. */
+    public static DiscreteSampler zipf(SplittableRandom random, int count, double exponent) {
+        return RejectionInversionZipfSampler.of(random::nextLong, count, exponent);
+    }
+
+    public SplittableRandom random() {
+        return random;
+    }
+
+    public double arrivalsPerSecond(double rate) {
+        return arrivalShare == 0 ? 0 : rate * arrivalShare;
+    }
+
+    /** A device of this lane, a preferred one if a few tries find one, or {@link #NONE} for another lane's arrival. */
+    public int device(IntPredicate preferred) {
+        boolean hot = random.nextDouble() * arrivalShare < hotShare;
+        int device = draw(hot);
+        if (device % lanes != lane) {
+            return NONE;
+        }
+        for (int i = 0; i < TRIES && !preferred.test(device); i++) {
+            int other = draw(hot);
+            device = other % lanes == lane ? other : device;
+        }
+        return device;
+    }
+
+    private int draw(boolean hot) {
+        return hot ? hotRanks.sample() - 1 : random.nextInt(ownDevices) * lanes + lane;
+    }
+
+    public int user() {
+        return userRanks.sample() - 1;
+    }
+}

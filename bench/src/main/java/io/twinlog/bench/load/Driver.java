@@ -1,0 +1,126 @@
+package io.twinlog.bench.load;
+
+import io.twinlog.launcher.Waiting;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.function.Predicate;
+
+/** Runs a workload's lanes at a rate, and gathers their figures. */
+public final class Driver implements AutoCloseable {
+    public static final double FLAT_OUT = Double.POSITIVE_INFINITY;
+
+    private static final long SECOND_NANOS = 1_000_000_000;
+    private static final Duration POLL = Duration.ofMillis(2);
+
+    private final GapMeter mainGaps = new GapMeter();
+    private final GapMeter besideGaps = new GapMeter();
+    private final Findings failures = new Findings();
+    private final Duration deadline;
+    private final List<Lane> lanes;
+    private volatile boolean stopping;
+
+    /** The lanes start on their backlog at once. */
+    public Driver(List<? extends Traffic> traffic, LoadOptions options, Findings wrongAnswers) {
+        deadline = Duration.ofMillis(options.deadlineMs);
+        lanes = traffic.stream()
+                .map(share ->
+                        new Lane(share, options, share.isBeside() ? besideGaps : mainGaps, failures, wrongAnswers))
+                .toList();
+        lanes.forEach(Lane::start);
+    }
+
+    /** Every call that never succeeded, in any run or outside one. */
+    public Findings failures() {
+        return failures;
+    }
+
+    /** Returns once every call has its final answer. The listener gets each second's figures, on this thread. */
+    public Figures run(double rate, Duration length, Consumer<Figures> eachSecond) {
+        return run(rate, length, eachSecond, _ -> false);
+    }
+
+    /** The same, but cut short as soon as the main stream's total so far is hopeless. */
+    Figures run(double rate, Duration length, Consumer<Figures> eachSecond, Predicate<Tally> hopeless) {
+        long start = System.nanoTime();
+        long end = start + length.toNanos();
+        mainGaps.start(start);
+        besideGaps.start(start);
+        lanes.forEach(lane -> lane.begin(rate, start, length.toNanos()));
+        Tally main = new Tally();
+        Tally beside = new Tally();
+        long secondStart = start;
+        for (boolean done = false; !done; ) {
+            Waiting.sleep(POLL);
+            long now = System.nanoTime();
+            if (stopping || now - end >= 0) {
+                end = Math.min(end, now);
+                long last = end;
+                lanes.forEach(lane -> lane.endAt(last));
+                done = lanes.stream().allMatch(Lane::isDone);
+            }
+            if (done || (now - secondStart >= SECOND_NANOS && Math.abs(end - now) > SECOND_NANOS / 10)) {
+                Tally mainSecond = gather(false, mainGaps, now);
+                Tally besideSecond = gather(true, besideGaps, now);
+                main.add(mainSecond);
+                beside.add(besideSecond);
+                eachSecond.accept(Figures.of(rate, (now - secondStart) / 1e9, mainSecond, besideSecond));
+                secondStart = now;
+                if (hopeless.test(main)) {
+                    end = Math.min(end, now);
+                    lanes.forEach(Lane::cancel);
+                }
+            }
+        }
+        stopping = false;
+        return Figures.of(rate, (secondStart - start) / 1e9, main, beside);
+    }
+
+    private Tally gather(boolean beside, GapMeter gaps, long now) {
+        Tally sum = new Tally();
+        for (Lane lane : lanes) {
+            if (lane.isBeside() == beside) {
+                lane.moveTallyTo(sum);
+                sum.maxGapNanos = Math.max(sum.maxGapNanos, gaps.takeLongest(now));
+            }
+        }
+        return sum;
+    }
+
+    /** Ends the current run early, from any thread. */
+    public void stop() {
+        stopping = true;
+    }
+
+    /** Waits until no call is open and no backlog is left. Each second the listener hears how much has been done. */
+    public void settle(LongConsumer progress) {
+        long first = backlogDone();
+        long done = first;
+        long lastProgress = System.nanoTime();
+        while (!Waiting.until(() -> lanes.stream().allMatch(Lane::isSettled), Duration.ofSeconds(1))) {
+            if (backlogDone() > done) {
+                done = backlogDone();
+                lastProgress = System.nanoTime();
+            } else if (System.nanoTime() - lastProgress
+                    > deadline.plusSeconds(1).toNanos()) {
+                throw new IllegalStateException(
+                        "the store took nothing for " + deadline.toSeconds() + " s: " + failures.examples());
+            }
+            progress.accept(done - first);
+        }
+    }
+
+    public boolean hasBacklog() {
+        return lanes.stream().anyMatch(Lane::hasBacklog);
+    }
+
+    private long backlogDone() {
+        return lanes.stream().mapToLong(Lane::backlogDone).sum();
+    }
+
+    @Override
+    public void close() {
+        lanes.forEach(Lane::close);
+    }
+}

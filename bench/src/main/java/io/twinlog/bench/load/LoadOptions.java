@@ -1,0 +1,110 @@
+package io.twinlog.bench.load;
+
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** What every workload lets its user choose. */
+public class LoadOptions {
+    public static final int MOST_DEVICES = 50_000_000;
+
+    @Option(names = "--devices", paramLabel = "N", description = "Live devices. Default: ${DEFAULT-VALUE}.")
+    public int devices = 2_000_000;
+
+    @Option(names = "--seed", paramLabel = "N", description = "Seeds the keys and choices. Default: a new one.")
+    public long seed = ThreadLocalRandom.current().nextLong(1L << 48);
+
+    @Option(names = "--users", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
+    public int users = 100_000;
+
+    @Option(
+            names = "--user-bytes",
+            paramLabel = "N",
+            description = "Of a user or permission. Default: ${DEFAULT-VALUE}.")
+    public int userBytes = 200;
+
+    @Option(
+            names = "--user-skew",
+            paramLabel = "S",
+            description = "Zipf exponent; 0 is uniform. Default: ${DEFAULT-VALUE}.")
+    public double userSkew = 0.99;
+
+    @Option(
+            names = "--connection-bytes",
+            paramLabel = "N",
+            description = "Of a connection's record. Default: ${DEFAULT-VALUE}.")
+    public int connectionBytes = 150;
+
+    @Option(
+            names = "--hot-share",
+            paramLabel = "SHARE",
+            description = "Traffic whose client IDs are Zipf. Default: ${DEFAULT-VALUE}.")
+    public double hotShare = 0.1;
+
+    @Option(names = "--hot-skew", paramLabel = "S", description = "Its exponent. Default: ${DEFAULT-VALUE}.")
+    public double hotSkew = 0.99;
+
+    @Option(names = "--one-key", description = "Send every transaction to one client ID.")
+    public boolean oneKey;
+
+    @Option(names = "--brokers", paramLabel = "N", description = "Each has its own client. Default: ${DEFAULT-VALUE}.")
+    public int brokers = 9;
+
+    @Option(
+            names = "--threads",
+            paramLabel = "N",
+            description = "That generate and check. Default here: ${DEFAULT-VALUE}.")
+    public int threads = Math.clamp(Runtime.getRuntime().availableProcessors() / 8, 1, 8);
+
+    @Option(
+            names = "--in-flight",
+            paramLabel = "N",
+            description =
+                    "Most calls open at once. Later arrivals wait, and their wait counts. Default: ${DEFAULT-VALUE}.")
+    public int inFlight = 16_384;
+
+    @Option(
+            names = "--deadline-ms",
+            paramLabel = "MS",
+            description = "A call with no answer by then has failed. Default: ${DEFAULT-VALUE}.")
+    public int deadlineMs = 30_000;
+
+    @Option(
+            names = "--retry-ms",
+            paramLabel = "MS",
+            description = "The pause after a refusal. Default: ${DEFAULT-VALUE}.")
+    public int retryMs = 2;
+
+    @Option(
+            names = "--table-prefix",
+            paramLabel = "TEXT",
+            description = "Of the tables, which are emptied first. Default: wave_ or claim_.")
+    public @Nullable String tablePrefix;
+
+    /** Throws an {@link IllegalArgumentException} that names the first option out of its range. */
+    public void validate() {
+        require("--devices", devices, 1, MOST_DEVICES);
+        require("--users", users, 1, 100_000_000);
+        require("--user-bytes", userBytes, 0, 1 << 20);
+        require("--user-skew", userSkew, 0, 10);
+        require("--connection-bytes", connectionBytes, 16, 1 << 18);
+        require("--hot-share", hotShare, 0, 1);
+        require("--hot-skew", hotSkew, 0, 10);
+        require("--brokers", brokers, 1, 1000);
+        require("--threads", threads, 1, 64);
+        require("--in-flight", inFlight, threads, 2_000_000);
+        require("--deadline-ms", deadlineMs, 100, 600_000);
+        require("--retry-ms", retryMs, 0, 10_000);
+    }
+
+    public static void require(String option, double value, long least, long most) {
+        if (!(value >= least && value <= most)) {
+            throw new IllegalArgumentException("%s must be from %,d to %,d".formatted(option, least, most));
+        }
+    }
+
+    /** Every thread needs a device of its own. */
+    public int lanes() {
+        return Math.min(threads, devices);
+    }
+}

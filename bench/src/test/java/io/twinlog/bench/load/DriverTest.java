@@ -1,0 +1,89 @@
+package io.twinlog.bench.load;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinlog.launcher.Waiting;
+import io.twinlog.protocol.ErrorCode;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class DriverTest {
+    private final LoadOptions options = new LoadOptions();
+
+    private Figures run(Duration length, Consumer<Call> store) {
+        options.threads = 1;
+        Traffic traffic = new Traffic() {
+            @Override
+            public double arrivalsPerSecond(double rate) {
+                return rate;
+            }
+
+            @Override
+            public Call arrive() {
+                return new Call() {
+                    @Override
+                    protected boolean send() {
+                        store.accept(this);
+                        return true;
+                    }
+
+                    @Override
+                    protected void check() {}
+
+                    @Override
+                    protected boolean attemptFailed(ErrorCode code) {
+                        return code.retryable();
+                    }
+                };
+            }
+        };
+        try (Driver driver = new Driver(List.of(traffic), options, new Findings())) {
+            return driver.run(1000, length, _ -> {});
+        }
+    }
+
+    @Test
+    void aStallCountsAgainstEveryCallThatWasDueDuringIt() {
+        AtomicInteger calls = new AtomicInteger();
+        Figures figures = run(Duration.ofMillis(500), call -> {
+            if (calls.incrementAndGet() == 10) {
+                Waiting.sleep(Duration.ofMillis(400));
+            }
+            call.succeed();
+        });
+        assertThat(figures.committed()).isEqualTo(500);
+        assertThat(figures.p50Ms()).isGreaterThan(100);
+        assertThat(figures.maxGapMs()).isGreaterThan(399);
+    }
+
+    @Test
+    void aRefusalThatIsNeverMadeGoodIsAMiss() {
+        options.deadlineMs = 100;
+        options.inFlight = 4;
+        Figures figures = run(Duration.ofMillis(200), call -> call.fail(ErrorCode.OVERLOADED.failure("busy")));
+        assertThat(figures.committed()).isZero();
+        assertThat(figures.failed()).isEqualTo(200);
+        assertThat(figures.p50Ms()).isGreaterThanOrEqualTo(100);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {500, 40_000, 99_000, 150_000})
+    void theSearchEndsJustBelowTheLimit(int limit) {
+        Optional<Figures> best = RateSearch.search(
+                100_000,
+                rate -> Optional.of(Figures.of(rate, 1, new Tally(), new Tally()))
+                        .filter(_ -> rate <= limit));
+        assertThat(best.orElseThrow().rate()).isBetween(limit / 1.04, (double) limit);
+    }
+
+    @Test
+    void theSearchFindsNothingIfNoRatePasses() {
+        assertThat(RateSearch.search(100_000, _ -> Optional.empty())).isEmpty();
+    }
+}
