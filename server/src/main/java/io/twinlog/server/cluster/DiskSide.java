@@ -110,7 +110,7 @@ final class DiskSide {
                 witness.sightings());
     }
 
-    void open() {
+    private void open() {
         putDown();
         new DiskLoader(context.ports, inThisLife(this::onLoaded), inThisLife(this::giveUp)).start();
     }
@@ -137,6 +137,9 @@ final class DiskSide {
 
     /** Returns when it next has work. */
     long poll() {
+        if (life == 0) {
+            open();
+        }
         if (member == null) {
             return Long.MAX_VALUE;
         }

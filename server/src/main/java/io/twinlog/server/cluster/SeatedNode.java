@@ -36,7 +36,6 @@ final class SeatedNode implements Participant {
     private final HandOvers handOvers;
     private final Leadership leadership;
     private @Nullable MemoryMember memory;
-    private boolean opened;
     private long reviewAt;
     private boolean stopping;
     private long stopBy;
@@ -125,10 +124,6 @@ final class SeatedNode implements Participant {
 
     @Override
     public long poll() {
-        if (!opened) {
-            opened = true;
-            disk.open();
-        }
         long next = runMembers();
         if (context.reviewWanted() || context.now() >= reviewAt || gossip.hasNews(standing())) {
             review();

@@ -4,6 +4,7 @@ import static io.twinlog.simulation.world.Time.MILLISECOND;
 
 import io.twinlog.server.cluster.Cluster;
 import io.twinlog.server.cluster.ClusterSettings;
+import io.twinlog.server.cluster.ClusterStatus;
 import io.twinlog.server.cluster.Seat;
 import io.twinlog.server.port.Ports;
 import io.twinlog.simulation.world.Disk;
@@ -110,6 +111,18 @@ final class ToyNode {
 
     @Override
     public String toString() {
-        return "\n" + host.name() + ": " + (running() ? cluster.status() : "stopped");
+        if (!running()) {
+            return "\n" + host.name() + " is stopped";
+        }
+        ClusterStatus status = cluster.status();
+        return "\n%s epoch %d disk %s memory %s %s %s"
+                .formatted(
+                        host.name(),
+                        status.epoch(),
+                        status.disk(),
+                        status.memory(),
+                        status.outgoingSeats(),
+                        status.waitingFor())
+                .replaceAll("Log|Index", "");
     }
 }
