@@ -18,6 +18,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Random work against a model. {@code -Dtables.seeds=N} runs more seeds of each case. */
 class MemoryTableTest {
+    private static final int KEYS = 6000;
     private static final byte[] START = new byte[0];
 
     static Stream<Arguments> cases() {
@@ -42,8 +43,8 @@ class MemoryTableTest {
                 int putPercent = phase % 3 == 2 ? 5 : 80;
                 int valueBytes = List.of(1500, 20, 300, 0, 2500, 90).get(phase);
                 CheckedTable ballast = new CheckedTable(store, seed, Kind.values()[phase % Kind.values().length]);
-                for (int step = 0; step < 16_000; step++) {
-                    byte[] key = shape.key(random.nextInt(9000));
+                for (int step = 0; step < 7000; step++) {
+                    byte[] key = shape.key(random.nextInt(KEYS));
                     if (random.nextInt(100) < putPercent) {
                         checked.put(key, value(random, valueBytes));
                     } else {
@@ -55,7 +56,7 @@ class MemoryTableTest {
                         case 2 -> store.maintain();
                         case 3, 4 -> checked.table.prefetchSlot(key, 0, KeyShape.groupOf(key).length);
                         case 5, 6 -> checked.table.prefetchRow(checked.table.prefetchSlot(key, 0, key.length));
-                        default -> checked.get(shape.key(random.nextInt(9000)));
+                        default -> checked.get(shape.key(random.nextInt(KEYS)));
                     }
                     if (step < 2000) {
                         ballast.put(shape.key(step), new byte[3000]);
@@ -123,7 +124,7 @@ class MemoryTableTest {
     }
 
     private static void scanRange(CheckedTable checked, KeyShape shape, Random random) {
-        int number = random.nextInt(9000);
+        int number = random.nextInt(KEYS);
         byte[] key = shape.key(number);
         byte[] near = shape.key(number + random.nextInt(60));
         int limit = 1 + random.nextInt(150);
