@@ -3,6 +3,7 @@ package io.twinlog.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.twinlog.bench.BenchCommand;
+import io.twinlog.faults.FaultsCommand;
 import io.twinlog.launcher.ClusterCommand;
 import io.twinlog.server.runtime.ServerCommand;
 import java.io.PrintWriter;
@@ -38,6 +39,7 @@ public final class Main {
 
         // Measuring and testing.
         all.put("bench", () -> new CommandLine(new BenchCommand()));
+        all.put("faults", () -> new CommandLine(new FaultsCommand(Main.class)));
 
         return all;
     }

@@ -1,0 +1,54 @@
+package io.twinlog.faults;
+
+import io.twinlog.bench.load.LoadOptions;
+import io.twinlog.bench.wave.WaveOptions;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The size of a run. */
+final class FaultOptions {
+    @Option(names = "--nodes", paramLabel = "N", description = "5, 7 or 9. Default: ${DEFAULT-VALUE}.")
+    int nodes = 9;
+
+    @Option(names = "--rate", paramLabel = "N", description = "Of the wave, each second. Default: ${DEFAULT-VALUE}.")
+    int rate = 60_000;
+
+    @Option(
+            names = "--recorded-rate",
+            paramLabel = "N",
+            description = "The most recorded transactions a second. Default: ${DEFAULT-VALUE}.")
+    int recordedRate = 1_000;
+
+    @Option(
+            names = "--seconds",
+            paramLabel = "N",
+            description = "Of the churn, or of a run with --connect. Default: ${DEFAULT-VALUE}.")
+    int seconds = 1_800;
+
+    @Option(names = "--server-flag", paramLabel = "FLAG", description = "For every node, such as --memory=4g.")
+    List<String> serverFlags = new ArrayList<>();
+
+    @Option(names = "--libfaketime", paramLabel = "FILE", description = "For clock-jumps. Default: ${DEFAULT-VALUE}")
+    Path libfaketime = Path.of("/usr/lib/x86_64-linux-gnu/faketime/libfaketime.so.1");
+
+    @Mixin
+    WaveOptions wave = new WaveOptions();
+
+    void validate() {
+        if (!List.of(5, 7, 9).contains(nodes)) {
+            throw new IllegalArgumentException("--nodes must be 5, 7 or 9");
+        }
+        LoadOptions.require("--rate", rate, 1, 10_000_000);
+        LoadOptions.require("--recorded-rate", recordedRate, 1, 1_000_000);
+        LoadOptions.require("--seconds", seconds, 10, 86_400);
+        wave.validate();
+    }
+
+    String describe() {
+        return "The wave at %,d transactions a second over %,d devices; seed %d."
+                .formatted(rate, wave.devices, wave.seed);
+    }
+}

@@ -1,0 +1,125 @@
+package io.twinlog.faults;
+
+import io.twinlog.faults.network.PrivateNetwork;
+import io.twinlog.faults.report.Chronicle;
+import io.twinlog.faults.report.Chronicle.Result.State;
+import io.twinlog.faults.report.Page;
+import io.twinlog.faults.scenarios.Catalogue;
+import io.twinlog.faults.scenarios.Scenario;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** {@code twinlog faults}. */
+@Command(
+        name = "faults",
+        sortOptions = false,
+        description = "Starts a cluster, breaks it under load, and checks what clients saw against every promise.")
+public final class FaultsCommand implements Callable<Integer> {
+    private final String mainClass;
+
+    @Spec
+    CommandSpec spec = CommandSpec.create();
+
+    @Parameters(paramLabel = "SCENARIO", description = "Scenarios or groups, 'short' or 'all'.")
+    List<String> names = new ArrayList<>();
+
+    @Option(names = "--list", description = "Name the scenarios.")
+    boolean list;
+
+    @Option(
+            names = "--dir",
+            paramLabel = "DIR",
+            description = "For report.html, and the nodes' logs and data. Default: a new temporary folder.")
+    @Nullable
+    Path chosenFolder;
+
+    @Option(names = "--loopback", description = "Use no Linux namespaces, and skip the scenarios that cut links.")
+    boolean loopback;
+
+    @Option(
+            names = "--connect",
+            split = ",",
+            paramLabel = "HOST:PORT",
+            description = "Every seat of a running cluster, to load and check while something else injects faults.")
+    List<String> seats = new ArrayList<>();
+
+    @Option(
+            names = "--fault-log",
+            paramLabel = "FILE",
+            description = "With --connect: lines of a Unix time and 'down HOST:PORT...', 'up HOST:PORT...', 'end' or a"
+                    + " note. It may grow during the run.")
+    @Nullable
+    Path faultLog;
+
+    @Mixin
+    FaultOptions options = new FaultOptions();
+
+    /** The main class is started again, with the same arguments, inside a private network. */
+    public FaultsCommand(Class<?> main) {
+        mainClass = main.getName();
+    }
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        PrintWriter out = spec.commandLine().getOut();
+        Catalogue catalogue = new Catalogue(options.seconds, options.libfaketime);
+        if (list) {
+            catalogue.describe().forEach(out::println);
+            return 0;
+        }
+        List<Scenario> scenarios = catalogue.select(names);
+        validate();
+        if (!loopback && !PrivateNetwork.isInside() && scenarios.stream().anyMatch(Scenario::cuts)) {
+            return PrivateNetwork.runInside(
+                    mainClass, spec.root().commandLine().getParseResult().originalArgs());
+        }
+        Path folder = chosenFolder == null
+                ? Files.createTempDirectory("twinlog-faults")
+                : Files.createDirectories(chosenFolder);
+        Chronicle chronicle = new Chronicle(out);
+        chronicle.say(options.describe());
+        run(scenarios, folder, chronicle);
+        String cluster = "%d nodes. ".formatted(seats.isEmpty() ? options.nodes : seats.size());
+        Path page = Files.writeString(folder.resolve("report.html"), Page.of(chronicle, cluster + options.describe()));
+        out.println();
+        chronicle
+                .results()
+                .forEach(result -> out.printf("%-8s%-26s%s%n", result.state(), result.name(), result.detail()));
+        out.println((chronicle.passed() ? "Passed. " : "FAILED. ") + "See " + page);
+        return chronicle.passed() ? 0 : 1;
+    }
+
+    private void validate() {
+        options.validate();
+        if (names.isEmpty() == seats.isEmpty()) {
+            throw new IllegalArgumentException("name scenarios (see --list), or give --connect, but not both");
+        }
+        if (faultLog != null && seats.isEmpty()) {
+            throw new IllegalArgumentException("--fault-log goes with --connect");
+        }
+    }
+
+    private void run(List<Scenario> scenarios, Path folder, Chronicle chronicle) throws IOException {
+        try {
+            if (seats.isEmpty()) {
+                ScenarioRun.run(scenarios, folder, options, chronicle);
+            } else {
+                OutsideRun.run(seats, faultLog, options, chronicle);
+            }
+        } catch (RuntimeException e) {
+            chronicle.result("run", 0, State.FAILED, "it could not go on: " + e);
+        }
+    }
+}

@@ -1,0 +1,97 @@
+package io.twinlog.faults;
+
+import static io.twinlog.faults.stage.BrokenExpectation.expect;
+
+import io.twinlog.bench.load.Figures;
+import io.twinlog.checker.history.History;
+import io.twinlog.client.Twinlog;
+import io.twinlog.faults.report.Chronicle;
+import io.twinlog.faults.report.Chronicle.Result.State;
+import io.twinlog.faults.scenarios.Scenario;
+import io.twinlog.faults.stage.Site;
+import io.twinlog.faults.stage.Stage;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Takes one cluster through scenarios, one after another, under one load and with one history. */
+final class ScenarioRun {
+    private final Stage stage;
+    private final Load load;
+    private final Chronicle chronicle;
+
+    private ScenarioRun(Stage stage, Load load, Chronicle chronicle) {
+        this.stage = stage;
+        this.load = load;
+        this.chronicle = chronicle;
+    }
+
+    static void run(List<Scenario> scenarios, Path folder, FaultOptions options, Chronicle chronicle) {
+        History history = new History();
+        try (Site site = new Site(folder, options.nodes, options.serverFlags)) {
+            Runtime.getRuntime().addShutdownHook(new Thread(site::close));
+            Stage stage = new Stage(site, chronicle, history, options.wave.seed);
+            try (Load load = new Load(() -> Twinlog.options(stage.addresses()), options, chronicle, history)) {
+                try (stage) {
+                    scenarios.forEach(new ScenarioRun(stage, load, chronicle)::play);
+                    load.finish();
+                } finally {
+                    load.judgeHistory();
+                }
+            }
+        }
+    }
+
+    /** A scenario that fails does not end the run, unless the cluster cannot be repaired. */
+    private void play(Scenario scenario) {
+        if (scenario.cuts() && !stage.links().canCut()) {
+            chronicle.result(scenario.name(), chronicle.now(), State.SKIPPED, "links on loopback cannot be cut");
+            return;
+        }
+        awaitSteadyLoad();
+        double start = chronicle.now();
+        long failedBefore = load.failures().count();
+        long epochBefore = stage.expectCommits();
+        List<String> faults = new ArrayList<>();
+        chronicle.say("--- " + scenario.name() + ": " + scenario.summary());
+        try {
+            scenario.script().accept(stage);
+        } catch (RuntimeException e) {
+            faults.add(e.toString());
+            chronicle.say(e.toString());
+        }
+        stage.repair();
+        long epoch = stage.expectCommits();
+        awaitSteadyLoad();
+        stage.nodes().takeExits().forEach(node -> faults.add(node + " exited by itself"));
+        if (scenario.resets() != (epoch > epochBefore)) {
+            faults.add(scenario.resets() ? "there was no reset" : "there was a reset");
+        }
+        if (load.failures().count() > failedBefore) {
+            faults.add("%,d calls of the wave failed: %s"
+                    .formatted(
+                            load.failures().count() - failedBefore,
+                            load.failures().examples()));
+        }
+        List<String> detail = new ArrayList<>(faults);
+        detail.add("epoch %d to %d; longest time with no commit %,.0f ms"
+                .formatted(epochBefore, epoch, longestGap(start)));
+        detail.addAll(stage.takeNotes());
+        chronicle.result(
+                scenario.name(), start, faults.isEmpty() ? State.PASSED : State.FAILED, String.join("; ", detail));
+    }
+
+    private void awaitSteadyLoad() {
+        double from = chronicle.now();
+        long recorded = load.recordedCommits();
+        stage.await(
+                () -> load.steadySince(from - 1) && load.recordedCommits() > recorded,
+                "the load did not catch up again");
+    }
+
+    private double longestGap(double since) {
+        List<Figures> seconds = chronicle.figuresSince(since - 1);
+        expect(!seconds.isEmpty(), "the wave gave no figures");
+        return seconds.stream().mapToDouble(Figures::maxGapMs).reduce(0, Math::max);
+    }
+}

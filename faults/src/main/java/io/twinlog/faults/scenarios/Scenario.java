@@ -1,0 +1,24 @@
+package io.twinlog.faults.scenarios;
+
+import io.twinlog.faults.stage.Stage;
+import java.util.function.Consumer;
+
+/**
+ * A script of faults. It begins with every node ready, and whatever it leaves broken is repaired after it.
+ *
+ * @param resets whether the epoch must rise; otherwise it must stay
+ * @param cuts whether it needs links that can be cut
+ */
+public record Scenario(String name, String summary, boolean resets, boolean cuts, Consumer<Stage> script) {
+    static Scenario of(String name, String summary, Consumer<Stage> script) {
+        return new Scenario(name, summary, false, false, script);
+    }
+
+    Scenario resetting() {
+        return new Scenario(name, summary, true, cuts, script);
+    }
+
+    Scenario cutting() {
+        return new Scenario(name, summary, resets, true, script);
+    }
+}

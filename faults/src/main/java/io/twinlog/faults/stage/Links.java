@@ -1,0 +1,49 @@
+package io.twinlog.faults.stage;
+
+import io.twinlog.faults.network.PrivateNetwork;
+import io.twinlog.faults.report.Chronicle;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Cuts links between nodes, and between nodes and clients. A cut is silent. */
+public final class Links {
+    public static final List<String> CLIENTS = List.of(PrivateNetwork.CLIENTS);
+
+    private final @Nullable PrivateNetwork network;
+    private final Chronicle chronicle;
+    private boolean cut;
+
+    Links(@Nullable PrivateNetwork network, Chronicle chronicle) {
+        this.network = network;
+        this.chronicle = chronicle;
+    }
+
+    public boolean canCut() {
+        return network != null;
+    }
+
+    public void cutOneWay(List<String> senders, List<String> receivers) {
+        chronicle.fault("cut " + String.join(" ", senders) + " -> " + String.join(" ", receivers));
+        drop(senders, receivers);
+    }
+
+    public void cut(List<String> side, List<String> otherSide) {
+        chronicle.fault("cut " + String.join(" ", side) + " <-> " + String.join(" ", otherSide));
+        drop(side, otherSide);
+        drop(otherSide, side);
+    }
+
+    private void drop(List<String> senders, List<String> receivers) {
+        Objects.requireNonNull(network, "links on loopback cannot be cut").cut(senders, receivers);
+        cut = true;
+    }
+
+    public void heal() {
+        if (network != null && cut) {
+            chronicle.fault("heal the network");
+            network.heal();
+            cut = false;
+        }
+    }
+}

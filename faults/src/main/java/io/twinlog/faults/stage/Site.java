@@ -1,0 +1,85 @@
+package io.twinlog.faults.stage;
+
+import io.twinlog.faults.network.PrivateNetwork;
+import io.twinlog.launcher.FreePorts;
+import io.twinlog.launcher.LocalCluster;
+import io.twinlog.launcher.NodeSpec;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Where the nodes run: each on a host of a private network, or all on loopback. Some hosts are spare. */
+public final class Site implements AutoCloseable {
+    private static final int SPARE_HOSTS = 2;
+    private static final int SEAT_PORT = 7400;
+
+    private final Path folder;
+    private final List<String> names;
+    private final List<NodeSpec> specs = new ArrayList<>();
+    private final @Nullable PrivateNetwork network;
+    private final LocalCluster cluster;
+
+    public Site(Path folder, int seats, List<String> serverFlags) {
+        this.folder = folder.toAbsolutePath();
+        names = IntStream.rangeClosed(1, seats + SPARE_HOSTS)
+                .mapToObj(number -> "n" + number)
+                .toList();
+        network = PrivateNetwork.isInside() ? new PrivateNetwork(names) : null;
+        for (NodeSpec spec : NodeSpec.onLoopback(names.size(), FreePorts.find(2 * names.size()))) {
+            List<String> flags = new ArrayList<>(serverFlags);
+            flags.add("--disk-faults=" + Disks.faultFile(this.folder, spec.name()));
+            specs.add(network == null ? spec.withFlags(flags) : onHost(spec, network, flags));
+        }
+        cluster = LocalCluster.create(this.folder, specs.subList(0, seats));
+    }
+
+    private static NodeSpec onHost(NodeSpec spec, PrivateNetwork network, List<String> flags) {
+        String host = network.addressOf(spec.name());
+        flags.add("--insecure");
+        return NodeSpec.of(spec.name(), spec.rack(), host + ":" + SEAT_PORT, host + ":" + (SEAT_PORT + 1))
+                .withPrefix(network.prefixFor(spec.name()))
+                .withFlags(flags);
+    }
+
+    List<String> firstSeats() {
+        return names.subList(0, names.size() - SPARE_HOSTS);
+    }
+
+    /** The names of all hosts, the spare ones last. */
+    public List<String> hosts() {
+        return names;
+    }
+
+    /** Makes a node known to the launcher, so that it can be started. */
+    public void add(String name) {
+        cluster.define(specs.get(names.indexOf(name)));
+    }
+
+    /** Takes a stopped node out of the list that others are started with. */
+    public void remove(String name) {
+        cluster.forget(name);
+    }
+
+    public Path folder() {
+        return folder;
+    }
+
+    LocalCluster cluster() {
+        return cluster;
+    }
+
+    @Nullable
+    PrivateNetwork network() {
+        return network;
+    }
+
+    @Override
+    public void close() {
+        cluster.close();
+        if (network != null) {
+            network.close();
+        }
+    }
+}
