@@ -58,14 +58,15 @@ public final class StoreReader implements DiskReader {
         }
         while (state.isLoaded() && inFlight < READS_IN_FLIGHT && !queue.isEmpty()) {
             Item first = queue.removeFirst();
+            byte[] to = first.wanted.to();
             if (first.fetch.bytes > Limits.READ_BYTES) {
                 finish(first, null);
-            } else if (first.wanted.to() == null) {
+            } else if (to == null) {
                 getRows(first);
             } else {
                 Read read = new Read(List.of(first));
                 Wanted range = first.wanted;
-                store.scan(range.from(), range.to(), range.rows(), Limits.SCAN_BYTES, page -> read.end(List.of(page)));
+                store.scan(range.from(), to, range.rows(), Limits.SCAN_BYTES, page -> read.end(List.of(page)));
             }
         }
     }

@@ -59,14 +59,20 @@ final class Audience {
                 }
             }
             SchemaChange change = record.schemaChange();
-            for (Watch watch : change == null ? Set.<Watch>of() : all) {
-                if (watch.table.name().equals(change.droppedTable()) && record.position() > watch.position) {
-                    watch.tableDropped = true;
-                    touched.add(watch);
-                }
+            if (change != null) {
+                noteDrop(change.droppedTable(), record.position(), touched);
             }
         }
         return record.position();
+    }
+
+    private void noteDrop(String table, long position, Set<Watch> touched) {
+        for (Watch watch : all) {
+            if (watch.table.name().equals(table) && position > watch.position) {
+                watch.tableDropped = true;
+                touched.add(watch);
+            }
+        }
     }
 
     private static void offer(Reply.Change change, NavigableMap<byte[], List<Watch>> prefixes, Set<Watch> touched) {

@@ -1,0 +1,67 @@
+package io.twinlog.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Arrays;
+import java.util.List;
+import net.jqwik.api.Arbitraries;
+import net.jqwik.api.Arbitrary;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.Provide;
+import org.junit.jupiter.api.Test;
+
+class KeysTest {
+    /** Zeros, ones and 255s are the bytes that the encoding treats specially. */
+    @Provide
+    Arbitrary<byte[]> awkwardBytes() {
+        return Arbitraries.of((byte) 0, (byte) 1, (byte) 2, (byte) 0x80, (byte) 0xFF)
+                .array(byte[].class)
+                .ofMaxSize(20);
+    }
+
+    @Property(seed = "1")
+    void keysSortAsTheirColumnsDo(
+            @ForAll("awkwardBytes") byte[] a,
+            @ForAll long aNumber,
+            @ForAll("awkwardBytes") byte[] b,
+            @ForAll long bNumber) {
+        int expected = Arrays.equals(a, b) ? Long.compare(aNumber, bNumber) : Arrays.compareUnsigned(a, b);
+        assertThat(order(List.of(Value.of(a), Value.of(aNumber)), List.of(Value.of(b), Value.of(bNumber))))
+                .isEqualTo(Integer.signum(expected));
+    }
+
+    @Property(seed = "2")
+    void doublesSortByValue(@ForAll double a, @ForAll double b) {
+        assertThat(order(List.of(Value.of(a)), List.of(Value.of(b))))
+                .isEqualTo(Integer.signum(Double.compare(a + 0.0, b + 0.0)));
+    }
+
+    @Property(seed = "3")
+    void keysDecodeToTheirColumns(
+            @ForAll("awkwardBytes") byte[] bytes, @ForAll long number, @ForAll double real, @ForAll boolean flag) {
+        List<Value> columns = List.of(
+                Value.of(bytes), Value.NULL, Value.of(number), Value.of("a\0é"), Value.of(real + 0.0), Value.of(flag));
+        assertThat(Keys.decode(Keys.encode(columns))).isEqualTo(columns);
+    }
+
+    @Property(seed = "4")
+    void aPrefixRangeHoldsOnlyKeysWithThatColumn(
+            @ForAll("awkwardBytes") byte[] a, @ForAll("awkwardBytes") byte[] suffix) {
+        byte[] longer = new ByteSink().writeRaw(a).writeRaw(suffix).toByteArray();
+        byte[] prefix = Keys.encode(List.of(Value.of(a)));
+        byte[] key = Keys.encode(List.of(Value.of(longer), Value.of(true)));
+        boolean inRange =
+                Arrays.compareUnsigned(prefix, key) <= 0 && Arrays.compareUnsigned(key, Keys.endOfPrefix(prefix)) < 0;
+        assertThat(inRange).isEqualTo(suffix.length == 0);
+    }
+
+    @Test
+    void bothZerosAreOneKey() {
+        assertThat(order(List.of(Value.of(-0.0)), List.of(Value.of(0.0)))).isZero();
+    }
+
+    private static int order(List<Value> a, List<Value> b) {
+        return Integer.signum(Arrays.compareUnsigned(Keys.encode(a), Keys.encode(b)));
+    }
+}
