@@ -101,8 +101,8 @@ no moves at all; and a hash index beside the tree, which would speed reads but n
   is what doubles it.
 - **That overlapped misses are nearly free.** Each line still costs 14 to 20 ns. A tree lookup loads about 30 lines
   and a hashed one 3 to 5, which is why prefetching does not close the gap.
-- **That only misses matter.** With 3,000 devices, all in the cache, the first ordered tables still ran only 0.6 to
-  0.9 million transactions a second.
+- **That only misses matter.** With 3,000 devices, whose tables fit the cache (the 100,000 users' rows do not),
+  ordered tables still ran only 0.6 to 0.9 million transactions a second.
 
 ## Still weak
 
