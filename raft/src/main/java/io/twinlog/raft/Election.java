@@ -52,6 +52,8 @@ final class Election {
         loyalUntil = now + tuning.silenceNanos();
         standAt = loyalUntil + tuning.turnNanos() * turnAfter(leader.seat());
         termsWithoutLeader = 0;
+        // A candidacy that went on as a follower would be counted against the leader's later configurations.
+        voteUnsent = false;
         preVotes.clear();
         votes.clear();
     }
@@ -116,7 +118,9 @@ final class Election {
     /** Casts the vote of this term, for ourselves or another, unless it is taken or the log is behind ours. */
     void vote(Member candidate, Position last) {
         Member votedFor = state.ballot().votedFor();
-        if ((votedFor == null || votedFor.equals(candidate)) && last.compareTo(log.last()) >= 0) {
+        if (!loyal(host.nowNanos())
+                && (votedFor == null || votedFor.equals(candidate))
+                && last.compareTo(log.last()) >= 0) {
             state.setBallot(new Ballot(state.term(), candidate));
             voteUnsent = true;
         }
@@ -138,9 +142,7 @@ final class Election {
             return;
         }
         voteUnsent = false;
-        if (!loyal(now)) {
-            waitForResult(now);
-        }
+        waitForResult(now);
         if (votedFor.equals(self)) {
             votes.add(self);
             broadcast(new Vote(state.term(), log.last()));

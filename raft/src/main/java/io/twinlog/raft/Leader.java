@@ -13,8 +13,6 @@ import org.jspecify.annotations.Nullable;
 /** Leads for one term: appends, replicates, commits, changes the voters and hands over. */
 final class Leader {
     private static final long NEVER = Long.MAX_VALUE;
-    /** A member that is no voter is forgotten after this many periods of silence. */
-    private static final int LEARNER_SILENCES = 10;
 
     private final Member self;
     private final DurableState state;
@@ -61,9 +59,17 @@ final class Leader {
         }
     }
 
-    void addLearner(Member member) {
-        if (!member.equals(self) && !feeds.containsKey(member)) {
-            feed(member);
+    void setLearners(List<Member> learners) {
+        feeds.values().removeIf(feed -> {
+            boolean dropped = !learners.contains(feed.member) && !log.mayStillNeed(feed.member);
+            if (dropped) {
+                feed.close();
+            }
+            return dropped;
+        });
+        int before = feeds.size();
+        learners.forEach(this::feed);
+        if (feeds.size() > before) {
             heartbeatAt = host.nowNanos();
         }
     }
@@ -91,7 +97,7 @@ final class Leader {
         }
     }
 
-    void onReply(Member from, Message reply, long now) {
+    void onReply(Member from, Message.Reply reply, long now) {
         Feed feed = feeds.get(from);
         if (feed == null) {
             return;
@@ -105,7 +111,6 @@ final class Leader {
                 log.commitUpTo(copying.commit());
                 feed.onCopying();
             }
-            default -> throw new IllegalArgumentException("not a follower's reply: " + reply);
         }
     }
 
@@ -114,8 +119,11 @@ final class Leader {
         feeds.values().forEach(feed -> feed.heard(feed.heardAt() + nanos));
     }
 
-    /** Whether a majority has been silent for so long that it has surely begun to look for another leader. */
+    /** Whether a majority has been silent for so long that it has surely begun to look for another leader. Judged once a heartbeat. */
     boolean lostQuorum(long now) {
+        if (now < heartbeatAt) {
+            return false;
+        }
         long since = now - tuning.silenceNanos() - 2 * tuning.heartbeatNanos();
         return !log.configuration().hasQuorum(member -> {
             Feed feed = feeds.get(member);
@@ -152,7 +160,6 @@ final class Leader {
         commitNoticeAt = commitUnsent ? Math.min(commitNoticeAt, now + tuning.commitNoticeNanos()) : NEVER;
         if (now >= heartbeatAt) {
             heartbeatAt = now + tuning.heartbeatNanos();
-            forgetSilentLearners(now);
             feeds.values().forEach(Feed::heartbeat);
         }
         continueHandOver(now);
@@ -184,17 +191,6 @@ final class Leader {
             successorTold = true;
             host.send(successor, new TakeOver(state.term()));
         }
-    }
-
-    private void forgetSilentLearners(long now) {
-        long since = now - LEARNER_SILENCES * tuning.silenceNanos();
-        feeds.values().removeIf(feed -> {
-            boolean forget = feed.heardAt() < since && !log.configuration().contains(feed.member);
-            if (forget) {
-                feed.close();
-            }
-            return forget;
-        });
     }
 
     private long acknowledgedBy(Member member) {

@@ -27,17 +27,20 @@ public sealed interface Message {
     /** The commit index, when there is no append for it to ride on. It gets no reply. */
     record Commit(long term, long commit) implements Message {}
 
+    /** A follower's answer to its leader. */
+    sealed interface Reply extends Message {}
+
     /** The sender's log equals the leader's up to {@code matched}. Only {@code durable} is an acknowledgement. */
-    record Accepted(long term, long matched, long durable) implements Message {}
+    record Accepted(long term, long matched, long durable) implements Reply {}
 
     /** The sender lacks the entry at {@code previousIndex}, and suggests going on after {@code hint}. */
-    record Rejected(long term, int attempt, long previousIndex, long hint) implements Message {}
+    record Rejected(long term, int attempt, long previousIndex, long hint) implements Reply {}
 
     /** The heartbeat for a follower that cannot be served from the log, unless it holds {@code windowStart}. */
     record FetchCopy(long term, Position windowStart) implements Message {}
 
     /** The sender is alive, but takes no entries until it has a copy of the state at or after its commit index. */
-    record Copying(long term, long commit) implements Message {}
+    record Copying(long term, long commit) implements Reply {}
 
     /** The leader hands over: the receiver holds its whole log and should stand at once. */
     record TakeOver(long term) implements Message {}

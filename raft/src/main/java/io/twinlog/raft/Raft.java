@@ -1,13 +1,11 @@
 package io.twinlog.raft;
 
-import io.twinlog.raft.Message.Accepted;
 import io.twinlog.raft.Message.Append;
 import io.twinlog.raft.Message.Commit;
 import io.twinlog.raft.Message.Copying;
 import io.twinlog.raft.Message.FetchCopy;
 import io.twinlog.raft.Message.PreVote;
 import io.twinlog.raft.Message.PreVoteReply;
-import io.twinlog.raft.Message.Rejected;
 import io.twinlog.raft.Message.TakeOver;
 import io.twinlog.raft.Message.Vote;
 import io.twinlog.raft.Message.VoteGranted;
@@ -106,10 +104,10 @@ public final class Raft {
         return leading.append(payload, null);
     }
 
-    /** Sends the log to a member that is no voter, for as long as this one leads and that one answers. */
-    public void addLearner(Member learner) {
+    /** Names the members that this leader feeds besides its voters. The next leader starts with none. */
+    public void setLearners(List<Member> learners) {
         if (leading != null) {
-            leading.addLearner(learner);
+            leading.setLearners(learners);
         }
     }
 
@@ -244,9 +242,9 @@ public final class Raft {
                     follower.report(fetch.windowStart().index());
                 }
             }
-            case Accepted _, Rejected _, Copying _ -> {
+            case Message.Reply reply -> {
                 if (leading != null) {
-                    leading.onReply(from, message, now);
+                    leading.onReply(from, reply, now);
                 }
             }
             case TakeOver _ -> {
@@ -276,8 +274,7 @@ public final class Raft {
         }
         state.write();
         election.flush(now);
-        if (!copying && election.wonVote()) {
-            following = null;
+        if (following == null && !copying && election.wonVote()) {
             election.heardFrom(self, now);
             leading = new Leader(self, state, host, tuning);
         }
@@ -290,11 +287,12 @@ public final class Raft {
             state.write();
             leader.advanceCommit();
         } while (log.lastIndex() != lastIndex);
+        boolean lostQuorum = leader.lostQuorum(now);
         leader.flush(now);
         if (leader.removed()) {
             leader.nameSuccessor();
             stopLeading();
-        } else if (leader.lostQuorum(now)) {
+        } else if (lostQuorum) {
             stopLeading();
         }
     }

@@ -54,7 +54,7 @@ class RandomFaultsTest {
             case 18, 19, 20, 21, 22, 23 -> one.resumeDisk();
             case 24 -> leader.step(() -> leader.raft.handOver(other.id));
             case 25, 26 -> changeVoters(group, leader);
-            case 27, 28 -> leader.step(() -> leader.raft.addLearner(other.id));
+            case 27, 28 -> leader.step(() -> leader.raft.setLearners(List.of(one.id, other.id)));
             case 29, 30, 31 -> leader.step(() -> leader.compact(group.random.nextBoolean()));
             case 32 -> one.step(() -> one.compact(true));
             case 33 -> one.step(() -> one.raft.seatDisconnected(leader.id.seat()));

@@ -93,9 +93,25 @@ class ScenarioTest {
     }
 
     @Test
+    void aCandidateThatHasFoundALeaderAsksForNoVotes() {
+        TestMember slow = followers.getFirst();
+        slow.diskStalled = true;
+        slow.step(() -> slow.raft.receive(leader.id, new Message.TakeOver(term)));
+        leader.step(() -> leader.raft.handOver(followers.getLast().id));
+        group.run(50 * MS);
+        assertThat(slow.raft.leader()).isEqualTo(followers.getLast().id);
+        assertThat(slow.raft.ballot()).isEqualTo(new Ballot(term + 1, slow.id));
+
+        group.sent.clear();
+        slow.resumeDisk();
+        group.run(50 * MS);
+        assertThat(group.sent).noneMatch(Message.Vote.class::isInstance);
+    }
+
+    @Test
     void anIdleGroupSendsOnlyHeartbeatsAndTheirReplies() {
-        long before = group.messages;
+        group.sent.clear();
         group.run(1000 * MS);
-        assertThat(group.messages - before).isEqualTo(10 * 4 * 2);
+        assertThat(group.sent).hasSize(10 * 4 * 2);
     }
 }

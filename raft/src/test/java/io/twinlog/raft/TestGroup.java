@@ -26,8 +26,8 @@ final class TestGroup {
     final SplittableRandom random;
     final List<TestMember> members = new ArrayList<>();
     final List<Entry> committed = new ArrayList<>();
+    final List<Message> sent = new ArrayList<>();
     long now;
-    long messages;
     int copies;
     int archiveReads;
     /** How often a message is lost, repeated or long delayed, and a write is slow. */
@@ -98,7 +98,7 @@ final class TestGroup {
     }
 
     void send(Member from, Member to, Message message) {
-        messages++;
+        sent.add(message);
         if (cuts.contains(new Link(from, to)) || mischievous()) {
             return;
         }

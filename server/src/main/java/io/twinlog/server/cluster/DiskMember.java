@@ -6,7 +6,7 @@ import io.twinlog.raft.RaftLog;
 
 /** This node's member of the disk group, from one reading of its stores until they are replaced. */
 final class DiskMember {
-    /** While another node fetches a checkpoint, the log is kept this many times as long, so that it can go on from it. */
+    /** While a running node is behind, the log is kept this many times as long, so that its checkpoint is not in vain. */
     private static final int RETENTION_FOR_COPIES = 32;
     /** A flush of the tables is much more work than one of the log. */
     private static final int TABLE_STALL_FACTOR = 10;

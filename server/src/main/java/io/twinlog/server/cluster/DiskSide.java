@@ -248,8 +248,9 @@ final class DiskSide {
     private void tend(DiskMember running) {
         checkpoints.releaseIdle();
         running.truncateLog(peers.heard().stream()
-                .map(Peer::standing)
-                .anyMatch(other -> other.diskPhase() != DiskPhase.ACTIVE || !other.diskCaughtUp()));
+                        .anyMatch(peer -> peer.standing().diskPhase() == DiskPhase.COPYING)
+                || peers.expected().stream()
+                        .anyMatch(peer -> peer.heard() && !peer.standing().diskCaughtUp()));
         if (!setAsideDiscarded && running.group.isVoter() && running.group.caughtUp()) {
             setAsideDiscarded = true;
             context.ports.logStore().discardSetAside();

@@ -12,11 +12,22 @@ import java.util.stream.Stream;
  *
  * @param revision how many times it has changed
  * @param outgoing the old seats while seats change, and otherwise none
- * @param joiners the caught-up processes of the newest seats, which count as up in this epoch
+ * @param joiners the caught-up nodes of the newest seats, whose processes count as up until the next reset
  * @param moved addresses that an operator gave, which override those that nodes were started with
  */
 record Roster(
-        long revision, Epoch epoch, List<Seat> seats, List<Seat> outgoing, List<Member> joiners, List<Seat> moved) {
+        long revision, Epoch epoch, List<Seat> seats, List<Seat> outgoing, List<Joiner> joiners, List<Seat> moved) {
+    record Joiner(Member process, Member disk) {
+        void write(ByteSink out) {
+            RaftCodec.write(process, out);
+            RaftCodec.write(disk, out);
+        }
+
+        static Joiner read(ByteSource in) {
+            return new Joiner(RaftCodec.readMember(in), RaftCodec.readMember(in));
+        }
+    }
+
     static Roster first(List<Seat> seats) {
         return new Roster(0, Epoch.NONE, seats, List.of(), List.of(), List.of());
     }
@@ -40,14 +51,18 @@ record Roster(
 
     /** Whether this process is up in the epoch by the roster's word alone, even before it has heard so. */
     boolean names(Member process) {
-        return epoch.voters().contains(process) || joiners.contains(process);
+        return epoch.voters().contains(process)
+                || joiners.stream().anyMatch(joiner -> joiner.process().equals(process));
     }
 
     Roster reset(Epoch next) {
-        return new Roster(revision + 1, next, seats, outgoing, List.of(), moved);
+        List<Joiner> disksOnly = joiners.stream()
+                .map(joiner -> new Joiner(Voters.dead(joiner.disk().seat()), joiner.disk()))
+                .toList();
+        return new Roster(revision + 1, next, seats, outgoing, disksOnly, moved);
     }
 
-    Roster beginChange(List<Seat> next, List<Member> caughtUp) {
+    Roster beginChange(List<Seat> next, List<Joiner> caughtUp) {
         return new Roster(revision + 1, epoch, next, seats, caughtUp, moved);
     }
 
@@ -72,7 +87,7 @@ record Roster(
     void write(ByteSink out) {
         epoch.write(out.writeVarLong(revision));
         out.writeList(seats, Seat::write).writeList(outgoing, Seat::write);
-        out.writeList(joiners, RaftCodec::write).writeList(moved, Seat::write);
+        out.writeList(joiners, Joiner::write).writeList(moved, Seat::write);
     }
 
     static Roster read(ByteSource in) {
@@ -81,7 +96,7 @@ record Roster(
                 Epoch.read(in),
                 in.readList(Seat::read),
                 in.readList(Seat::read),
-                in.readList(RaftCodec::readMember),
+                in.readList(Joiner::read),
                 in.readList(Seat::read));
     }
 }

@@ -276,7 +276,7 @@ final class SeatedNode implements Participant {
     }
 
     private void reviewDisk(DiskMember member, Standing own) {
-        member.group.raft.setWilling(!stopping);
+        member.group.raft.setWilling(willing());
         if (own.leadsDisk()) {
             if (!stopping) {
                 voters.tendDisk(member);
@@ -287,11 +287,15 @@ final class SeatedNode implements Participant {
     }
 
     private void reviewMemory(Group group) {
-        group.raft.setWilling(!stopping);
+        group.raft.setWilling(willing());
         if (group.raft.isLeader()) {
             voters.tendMemory(group);
             handOvers.followDiskLeader(group, diskLeader());
         }
+    }
+
+    private boolean willing() {
+        return !stopping && context.roster().allSeats().contains(context.name());
     }
 
     /** Whether this node leads a group in which a running node has yet to get its vote. */

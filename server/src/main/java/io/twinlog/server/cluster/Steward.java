@@ -119,7 +119,10 @@ final class Steward {
             return waiting(order, String.join(", ", behind) + " must be running and caught up");
         }
         Roster next = roster.beginChange(
-                order.seats(), joiners.stream().map(Peer::process).toList());
+                order.seats(),
+                joiners.stream()
+                        .map(peer -> new Roster.Joiner(peer.process(), peer.disk()))
+                        .toList());
         if (!next.hasMajority(seat -> seat.equals(context.name())
                 || (caughtUp(peers.get(seat))
                         && (!current.contains(seat) || peers.get(seat).up())))) {

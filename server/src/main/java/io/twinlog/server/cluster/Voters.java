@@ -25,20 +25,25 @@ final class Voters {
     void tendDisk(DiskMember disk) {
         List<Peer> running = expected(
                 peer -> peer.inOurCluster() && peer.standing().diskPhase().inGroup());
-        running.forEach(peer -> disk.group.raft.addLearner(peer.disk()));
+        disk.group.raft.setLearners(running.stream().map(Peer::disk).toList());
         if (disk.inCharge()) {
             List<Member> caughtUp = running.stream()
                     .filter(peer ->
                             peer.standing().diskCaughtUp() && peer.standing().diskHealthy())
                     .map(Peer::disk)
                     .toList();
-            seat(disk.group, Seat.names(disk.tables.header().roster().seats()), caughtUp, List.of());
+            Roster roster = disk.tables.header().roster();
+            seat(
+                    disk.group,
+                    Seat.names(roster.seats()),
+                    caughtUp,
+                    roster.joiners().stream().map(Roster.Joiner::disk).toList());
         }
     }
 
     void tendMemory(Group group) {
         List<Peer> running = expected(Peer::inOurEpoch);
-        running.forEach(peer -> group.raft.addLearner(peer.process()));
+        group.raft.setLearners(running.stream().map(Peer::process).toList());
         List<Member> caughtUp = running.stream()
                 .filter(peer -> peer.standing().memoryCaughtUp())
                 .map(Peer::process)
@@ -47,7 +52,11 @@ final class Voters {
         Roster roster = context.roster();
         List<String> seats = seatsOf(group.raft.log().configuration());
         boolean ordered = roster.changing() && seats.equals(Seat.names(roster.outgoing()));
-        seat(group, ordered ? Seat.names(roster.seats()) : seats, caughtUp, roster.joiners());
+        seat(
+                group,
+                ordered ? Seat.names(roster.seats()) : seats,
+                caughtUp,
+                roster.joiners().stream().map(Roster.Joiner::process).toList());
     }
 
     /** Whether the group has settled on one voter for each of the roster's seats. */
@@ -61,7 +70,7 @@ final class Voters {
         return new Member(seat, 0);
     }
 
-    /** @param joiners voters for new seats that count as up, and so must vote even if they are not answering just now */
+    /** @param joiners the voters for new seats, which get their vote even if they are not answering just now */
     private void seat(Group group, List<String> seats, List<Member> caughtUp, List<Member> joiners) {
         Raft raft = group.raft;
         List<Member> current = raft.log().configuration().voters();
