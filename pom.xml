@@ -19,6 +19,7 @@
     <module>bench</module>
     <module>faults</module>
     <module>cli</module>
+    <module>examples/broker</module>
   </modules>
 
   <properties>

@@ -5,25 +5,20 @@ import io.twinlog.protocol.ErrorCode;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a transaction's function until it commits, fails for good, or runs out of time. */
 final class Attempts<T extends @Nullable Object> {
     private final Calls calls;
-    private final AtomicLong transactionIds;
-    private final boolean retryRefusals;
     private final Call.Terms terms;
     /** Kept across attempts, so that a transaction which keeps losing becomes the oldest and wins. */
     private final long age;
 
     private int retries;
 
-    Attempts(Calls calls, AtomicLong transactionIds, boolean retryRefusals) {
+    Attempts(Calls calls) {
         this.calls = calls;
-        this.transactionIds = transactionIds;
-        this.retryRefusals = retryRefusals;
         this.terms = calls.terms();
         this.age = calls.driver().wallMicros();
     }
@@ -59,7 +54,8 @@ final class Attempts<T extends @Nullable Object> {
     /** Ends empty when it is time for the next attempt. */
     private CompletableFuture<Optional<Committed<T>>> attempt(
             Function<Transaction, ? extends CompletionStage<T>> function) {
-        Transaction tx = new Transaction(calls, terms, transactionIds.incrementAndGet(), age);
+        Transaction tx =
+                new Transaction(calls, terms, calls.client().lastTransactionId.incrementAndGet(), age);
         CompletableFuture<Transaction> start = calls.promise();
         start.complete(tx);
         return start.thenCompose(function)
@@ -116,7 +112,7 @@ final class Attempts<T extends @Nullable Object> {
     private boolean worthRetrying(Transaction tx, ErrorCode code) {
         return switch (code) {
             case CONFLICT -> true;
-            case OVERLOADED, UNAVAILABLE -> retryRefusals;
+            case OVERLOADED, UNAVAILABLE -> calls.client().retryRefusals;
             case ERASED -> tx.resetProvesNotApplied(calls.core().catalog().newest());
             default -> false;
         };

@@ -12,19 +12,12 @@ import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.wire.RequestEncoder;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Carries calls from any thread to the core, on one set of terms.
- *
- * @param backlog the weight of the calls that have no answer yet, shared by every view of a client
- */
+/** Carries calls from any thread to the core, on one set of terms. */
 record Calls(
-        Driver driver,
-        ClientCore core,
-        AtomicLong backlog,
+        Client client,
         long timeoutNanos,
         long epoch,
         @Nullable String node) {
@@ -42,19 +35,27 @@ record Calls(
     }
 
     Calls withTimeout(Duration timeout) {
-        return new Calls(driver, core, backlog, checkTimeout(timeout).toNanos(), epoch, node);
+        return new Calls(client, checkTimeout(timeout).toNanos(), epoch, node);
     }
 
     Calls inEpoch(long tiedTo) {
-        return new Calls(driver, core, backlog, timeoutNanos, tiedTo, node);
+        return new Calls(client, timeoutNanos, tiedTo, node);
     }
 
     Calls onNode(String address) {
-        return new Calls(driver, core, backlog, timeoutNanos, epoch, address);
+        return new Calls(client, timeoutNanos, epoch, address);
+    }
+
+    Driver driver() {
+        return client.driver;
+    }
+
+    ClientCore core() {
+        return client.core;
     }
 
     Timing timing() {
-        return core.timing();
+        return core().timing();
     }
 
     /** The terms of a call that starts now. */
@@ -99,19 +100,19 @@ record Calls(
     }
 
     <T> CompletableFuture<T> promise() {
-        return new Promise<>(driver);
+        return new Promise<>(driver());
     }
 
     /** Starts the work only if this thread may wait for it, so that a refusal leaves nothing running. */
     <T> T await(Supplier<CompletableFuture<T>> work) {
-        Promise.requireMayBlock(driver);
+        Promise.requireMayBlock(driver());
         return Promise.await(work.get());
     }
 
     /** Completes on the event thread. */
     CompletableFuture<Boolean> after(long delayNanos) {
         CompletableFuture<Boolean> due = promise();
-        driver.execute(() -> driver.schedule(delayNanos, () -> due.complete(true)));
+        driver().execute(() -> driver().schedule(delayNanos, () -> due.complete(true)));
         return due;
     }
 
@@ -142,7 +143,7 @@ record Calls(
         }
 
         void start() {
-            long total = backlog.addAndGet(weight());
+            long total = client.backlogBytes.addAndGet(weight());
             if (call.bytes() > Limits.REQUEST_BYTES) {
                 refuse(ErrorCode.TOO_LARGE, call.bytes() + " bytes in a request; the limit is " + Limits.REQUEST_BYTES);
             } else if (total > BACKLOG_BYTES && countsAsBacklog) {
@@ -150,22 +151,22 @@ record Calls(
                         ErrorCode.OVERLOADED,
                         "this client's unanswered calls hold " + BACKLOG_BYTES + " bytes, the limit");
             } else {
-                driver.execute(this);
+                driver().execute(this);
             }
         }
 
         private void refuse(ErrorCode code, String message) {
-            driver.execute(() -> failed(new Reply.Failed(0, 0, code, message)));
+            driver().execute(() -> failed(new Reply.Failed(0, 0, code, message)));
         }
 
         @Override
         public void run() {
-            core.submit(call);
+            core().submit(call);
         }
 
         @Override
         public void done(Reply.Done done) {
-            answer(new Result(done, core.catalog()), null);
+            answer(new Result(done, core().catalog()), null);
         }
 
         @Override
@@ -174,7 +175,7 @@ record Calls(
         }
 
         private void answer(@Nullable Result result, @Nullable TwinlogException error) {
-            backlog.addAndGet(-weight());
+            client.backlogBytes.addAndGet(-weight());
             try {
                 callback.onAnswer(result, error);
             } catch (RuntimeException | Error e) {

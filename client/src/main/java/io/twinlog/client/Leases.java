@@ -38,6 +38,7 @@ public final class Leases {
     /**
      * Holds a lease, and takes a new one whenever it ends. The listener gets each, the first included, and should write
      * the holder's rows under it. It may block. If it throws a {@link TwinlogException}, it is soon called again.
+     * This returns after the listener's first call.
      */
     public StandingLease keep(Duration ttl, Consumer<Lease> onEachLease) {
         return calls.await(() -> keepAsync(ttl, onEachLease));

@@ -1,6 +1,5 @@
 package io.twinlog.client;
 
-import io.twinlog.client.core.ClientCore;
 import io.twinlog.client.core.Settings;
 import io.twinlog.client.port.Driver;
 import io.twinlog.client.socket.Addresses;
@@ -8,7 +7,6 @@ import io.twinlog.client.socket.SocketDriver;
 import io.twinlog.protocol.wire.Wire;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
@@ -72,8 +70,7 @@ public final class Options {
 
     /** Runs the client on another clock and network, such as a simulator's. */
     public Twinlog connect(Driver driver) {
-        ClientCore core = new ClientCore(driver, new Settings(addresses, readFrom, token, retryRefusals));
-        Calls calls = new Calls(driver, core, new AtomicLong(), timeout.toNanos(), 0, null);
-        return new Twinlog(calls, new AtomicLong(), retryRefusals);
+        Client client = new Client(driver, new Settings(addresses, readFrom, token, retryRefusals));
+        return new Twinlog(new Calls(client, timeout.toNanos(), 0, null));
     }
 }

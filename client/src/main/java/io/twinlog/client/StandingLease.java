@@ -24,7 +24,8 @@ public final class StandingLease implements AutoCloseable {
 
     static CompletableFuture<StandingLease> open(Calls calls, Duration ttl, Consumer<Lease> onEachLease) {
         StandingLease standing = new StandingLease(calls.inEpoch(0), ttl, onEachLease);
-        return standing.grant().thenApply(first -> standing);
+        // The mailbox gets to this only after the listener's first call.
+        return standing.grant().thenApplyAsync(first -> standing, standing.mailbox);
     }
 
     /** The newest lease. It has ended if the cluster has not yet granted its successor. */

@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
@@ -27,13 +26,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Twinlog implements AutoCloseable {
     private final Calls calls;
-    private final AtomicLong transactionIds;
-    private final boolean retryRefusals;
 
-    Twinlog(Calls calls, AtomicLong transactionIds, boolean retryRefusals) {
+    Twinlog(Calls calls) {
         this.calls = calls;
-        this.transactionIds = transactionIds;
-        this.retryRefusals = retryRefusals;
     }
 
     /** Takes {@code HOST:PORT,...}. One node that is up is enough: the client learns the others from it. */
@@ -52,22 +47,18 @@ public final class Twinlog implements AutoCloseable {
 
     /** A view of this client whose calls have another timeout. Views are cheap, and share the connections. */
     public Twinlog withTimeout(Duration timeout) {
-        return view(calls.withTimeout(timeout));
+        return new Twinlog(calls.withTimeout(timeout));
     }
 
     /** A view whose calls fail with {@link TwinlogException.WrongEpoch} in any other epoch. Zero stands for any. */
     public Twinlog inEpoch(long epoch) {
-        return view(calls.inEpoch(epoch));
+        return new Twinlog(calls.inEpoch(epoch));
     }
 
     /** A view whose reads, watches and admin requests go to this node and no other. */
     public Twinlog onNode(String address) {
         Addresses.parse(address);
-        return view(calls.onNode(address));
-    }
-
-    private Twinlog view(Calls terms) {
-        return new Twinlog(terms, transactionIds, retryRefusals);
+        return new Twinlog(calls.onNode(address));
     }
 
     public Tables tables() {
@@ -139,13 +130,13 @@ public final class Twinlog implements AutoCloseable {
      * should have no other effects. Its own exception is passed on, and nothing applied, if what it read was true.
      */
     public <T extends @Nullable Object> Committed<T> transact(Function<Transaction, T> function) {
-        return new Attempts<T>(calls, transactionIds, retryRefusals).runHere(function);
+        return new Attempts<T>(calls).runHere(function);
     }
 
     /** Like {@link #transact}. The function must not block: attempts after the first start on the event thread. */
     public <T extends @Nullable Object> CompletableFuture<Committed<T>> transactAsync(
             Function<Transaction, ? extends CompletionStage<T>> function) {
-        return new Attempts<T>(calls, transactionIds, retryRefusals).runAsync(function);
+        return new Attempts<T>(calls).runAsync(function);
     }
 
     /** Watches a whole table, from now on. */

@@ -20,7 +20,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Watch implements AutoCloseable {
     private static final long PAUSE_AT_BYTES = 16 << 20;
-    private static final long RESUME_AT_BYTES = PAUSE_AT_BYTES / 2;
+    /** Past this for the whole client, every watch whose listener is behind pauses. */
+    private static final long CLIENT_PAUSE_AT_BYTES = 32 << 20;
+
     private static final int OVERHEAD_BYTES = 128;
 
     private final Calls calls;
@@ -30,6 +32,7 @@ public final class Watch implements AutoCloseable {
     private final CompletableFuture<Watch> started;
     private final AtomicLong unreadBytes = new AtomicLong();
     private volatile Version start = Version.ZERO;
+    private volatile boolean paused;
     private volatile boolean closed;
 
     private Watch(Calls calls, Command.Watch what, Mailbox mailbox, Consumer<WatchEvent> listener) {
@@ -112,15 +115,20 @@ public final class Watch implements AutoCloseable {
         @Override
         public boolean onChanges(Reply.Changes batch) {
             long bytes = weight(batch);
-            boolean room = unreadBytes.addAndGet(bytes) < PAUSE_AT_BYTES;
-            mailbox.execute(() -> {
-                long left = unreadBytes.addAndGet(-bytes);
-                if (left < RESUME_AT_BYTES && left + bytes >= RESUME_AT_BYTES) {
-                    calls.driver().execute(() -> calls.core().watches().resume(subscription));
-                }
-                tell(decode(batch));
-            });
-            return room;
+            long ownBefore = unreadBytes.getAndAdd(bytes);
+            long total = calls.client().unreadBytes.addAndGet(bytes);
+            boolean pause = ownBefore + bytes >= PAUSE_AT_BYTES || (ownBefore > 0 && total >= CLIENT_PAUSE_AT_BYTES);
+            paused = pause;
+            mailbox.execute(() -> take(batch, bytes));
+            return !pause;
+        }
+
+        private void take(Reply.Changes batch, long bytes) {
+            calls.client().unreadBytes.addAndGet(-bytes);
+            if (unreadBytes.addAndGet(-bytes) == 0 && paused) {
+                calls.driver().execute(() -> calls.core().watches().resume(subscription));
+            }
+            tell(decode(batch));
         }
 
         @Override

@@ -143,7 +143,7 @@ public final class Watches {
 
     void onChanges(Reply.Changes changes) {
         Subscription watch = bySequence.get(changes.sequence());
-        if (watch == null || (watch.after != null && changes.through().compareTo(watch.after) <= 0)) {
+        if (watch == null) {
             return;
         }
         if (watch.tableId != 0 && watch.tableId != changes.tableId()) {
@@ -151,6 +151,9 @@ public final class Watches {
             return;
         }
         watch.tableId = changes.tableId();
+        if (changes.through().equals(watch.after)) {
+            return;
+        }
         watch.gapsInARow = 0;
         watch.after = changes.through();
         if (!watch.listener.onChanges(changes)) {
