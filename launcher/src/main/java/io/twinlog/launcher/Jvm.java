@@ -25,8 +25,8 @@ public final class Jvm {
         ProcessBuilder builder = new ProcessBuilder(command);
         // Not an argument, because Java reads only the first 4 KiB of another process's command line.
         builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
-        // RocksDB's threads would each keep their own heap of freed memory.
-        builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "2");
+        // RocksDB's threads would each keep their own heap of freed memory. With fewer, its readers queue for them.
+        builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "8");
         return builder;
     }
 

@@ -1,0 +1,135 @@
+package io.twinlog.server.security;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.twinlog.client.Columns;
+import io.twinlog.client.Scan;
+import io.twinlog.client.Steps;
+import io.twinlog.client.TableBuilder;
+import io.twinlog.client.Terms;
+import io.twinlog.protocol.ColumnType;
+import io.twinlog.protocol.Command;
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Failure;
+import io.twinlog.protocol.Request;
+import io.twinlog.protocol.program.Program;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RightsTest {
+    private static final Columns KEY = Columns.with("k", "a");
+
+    private final Credentials credentials = new Credentials(Tokens.hash("root"));
+
+    private static Credential credential(String name, String rights) {
+        return new Credential(name, Tokens.hash(name + "'s token"), Rights.parse(rights));
+    }
+
+    private Access access(String rights) {
+        credentials.replace(List.of(credential("ada", rights)));
+        return credentials.admit("ada's token", () -> {});
+    }
+
+    private static Program program(Consumer<Steps> writer) {
+        Steps steps = new Steps();
+        writer.accept(steps);
+        return steps.toProgram();
+    }
+
+    private static Command run(Consumer<Steps> writer) {
+        return new Command.Run(new Command.ProgramRef(0, program(writer)), new byte[0]);
+    }
+
+    private static boolean allows(Access access, Command command) {
+        try {
+            access.check(new Request.Call(1, 1, 0, null, command));
+            return true;
+        } catch (Failure failure) {
+            assertThat(failure.code()).isEqualTo(ErrorCode.FORBIDDEN);
+            return false;
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            read:users            | users        | true  | false | false
+            read:users            | users2       | false | false | false
+            write:user*           | users2       | true  | true  | false
+            write:user*           | use          | false | false | false
+            read:*,admin:queues   | queues       | true  | true  | true
+            read:*,admin:queues   | users        | true  | false | false
+            write:*               | _credentials | false | false | false
+            admin:*               | _credentials | true  | true  | true
+            """)
+    void eachCommandNeedsItsLevelOnItsTable(String rights, String table, boolean read, boolean write, boolean admin) {
+        Access access = access(rights);
+        assertThat(List.of(
+                        run(steps -> steps.get(table, KEY)),
+                        run(steps -> steps.scan(Scan.of(table))),
+                        new Command.Watch(table, List.of(), null)))
+                .allMatch(command -> allows(access, command) == read);
+        assertThat(List.of(
+                        run(steps -> steps.put(table, KEY)),
+                        run(steps -> steps.getForUpdate(table, KEY)),
+                        run(steps -> steps.deletePrefix(table, KEY)),
+                        run(steps -> steps.when(
+                                Terms.equal(Terms.value(1), Terms.value(1)),
+                                () -> {},
+                                () -> steps.delete(table, KEY)))))
+                .allMatch(command -> allows(access, command) == write);
+        assertThat(List.of(
+                        new Command.CreateTable(TableBuilder.diskTable(table)
+                                .key("k", ColumnType.STRING)
+                                .build()),
+                        new Command.DropTable(table),
+                        new Command.DropIndex(table, "i")))
+                .allMatch(command -> allows(access, command) == admin);
+    }
+
+    @Test
+    void aPreparedProgramIsJudgedAsItWasLastPrepared() {
+        Access access = access("read:t");
+        Command run = new Command.Run(new Command.ProgramRef(5, null), new byte[0]);
+        access.check(new Request.Prepare(5, program(steps -> steps.get("t", KEY))));
+        assertThat(allows(access, run)).isTrue();
+        access.check(new Request.Prepare(5, program(steps -> steps.put("t", KEY))));
+        assertThat(allows(access, run)).isFalse();
+        access.check(new Request.Prepare(5, program(steps -> steps.get("t", KEY))));
+        assertThat(allows(access, run)).isTrue();
+    }
+
+    @Test
+    void onlyTheRightToEverythingRunsTheCluster() {
+        Access tableAdmin = access("write:*,admin:t*");
+        assertThat(tableAdmin.isAdmin()).isFalse();
+        assertThat(allows(tableAdmin, new Command.Admin("status", "{}"))).isTrue();
+        assertThat(allows(tableAdmin, new Command.Admin("backup-begin", "0"))).isFalse();
+        assertThat(allows(tableAdmin, new Command.GrantLease(1000))).isTrue();
+        assertThat(allows(access("read:*"), new Command.GrantLease(1000))).isFalse();
+        assertThat(allows(access("admin:*"), new Command.Admin("backup-begin", "0")))
+                .isTrue();
+    }
+
+    @Test
+    void aChangeEndsTheOpenConnectionsOfThatCredentialAlone() {
+        List<String> ended = new ArrayList<>();
+        credentials.replace(List.of(credential("ada", "write:t"), credential("bo", "write:t")));
+        credentials.admit("ada's token", () -> ended.add("ada"));
+        credentials.admit("ada's token", () -> ended.add("closed")).close();
+        credentials.admit("bo's token", () -> ended.add("bo"));
+        credentials.replace(List.of(credential("ada", "read:t"), credential("bo", "write:t")));
+        assertThat(ended).containsExactly("ada");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "read", "own:t", "read:", "read:a*b", "read:_credentials", "read:t,"})
+    void aGrantThatMakesNoSenseIsNamed(String text) {
+        assertThatThrownBy(() -> Rights.parse(text)).hasMessageContaining("is not read, write or admin");
+    }
+}

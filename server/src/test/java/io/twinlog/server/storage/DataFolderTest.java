@@ -1,0 +1,75 @@
+package io.twinlog.server.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DataFolderTest {
+    @TempDir
+    Path data;
+
+    private void start(String name, String... seats) throws IOException {
+        try (DataFolder folder = DataFolder.lock(data)) {
+            folder.claimFor(name, List.of(seats));
+        }
+    }
+
+    private List<String> content() throws IOException {
+        List<String> content = new ArrayList<>();
+        for (Path file : Folders.list(data)) {
+            content.add(file + " " + Files.getLastModifiedTime(file) + " " + Files.size(file));
+        }
+        return content;
+    }
+
+    private void assertRefusedUntouched(String why, String name, String... seats) throws IOException {
+        List<String> before = content();
+        assertThatThrownBy(() -> start(name, seats)).hasMessageContaining(why);
+        assertThat(content()).isEqualTo(before);
+    }
+
+    @Test
+    void oneInUseIsRefused() throws IOException {
+        try (DataFolder _ = DataFolder.lock(data)) {
+            assertRefusedUntouched("in use", "n1", "n1=a:1");
+        }
+        start("n1", "n1=a:1");
+    }
+
+    @Test
+    void anotherSeatsOrAnotherClustersIsRefused() throws IOException {
+        start("n1", "n1=a:1", "n2=b:1");
+        assertRefusedUntouched("belongs to the seat \"n1\"", "n2", "n1=a:1", "n2=b:1");
+        assertRefusedUntouched("belongs to another cluster", "n1", "n1=x:1", "n2=y:1");
+    }
+
+    @Test
+    void theSeatsMayChangeAFewAtATime() throws IOException {
+        start("n1", "n1=a:1", "n2=b:1");
+        start("n1", "n1=x:1", "n2=b:1");
+        start("n1", "n1=x:1", "n3=z:1");
+        assertRefusedUntouched("another cluster", "n1", "n1=a:1", "n2=b:1");
+    }
+
+    @Test
+    void aNewerFormatIsRefused() throws IOException {
+        Files.createFile(data.resolve("twinlog-format-2"));
+        assertRefusedUntouched("newer format", "n1", "n1=a:1");
+    }
+
+    @Test
+    void aFolderOfOtherFilesIsRefusedButANewFileSystemIsNot() throws IOException {
+        Files.createDirectory(data.resolve("lost+found"));
+        Path other = Files.createFile(data.resolve("notes.txt"));
+        assertRefusedUntouched("notes.txt", "n1", "n1=a:1");
+        Files.delete(other);
+        start("n1", "n1=a:1");
+    }
+}

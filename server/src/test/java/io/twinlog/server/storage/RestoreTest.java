@@ -1,0 +1,91 @@
+package io.twinlog.server.storage;
+
+import static io.twinlog.server.storage.DrivenStore.bytes;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.twinlog.server.port.WriteBatch;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RestoreTest {
+    @TempDir
+    Path folder;
+
+    private List<byte[]> parts;
+    private Path backup;
+    private Path data;
+
+    @BeforeEach
+    void makeBackup() throws IOException {
+        try (DrivenStore source = new DrivenStore(folder.resolve("source"), StoreKind.TABLES)) {
+            source.put("row", "value", false);
+            parts = source.checkpointParts();
+        }
+        backup = folder.resolve("backup");
+        data = folder.resolve("data");
+        write(backup, parts);
+    }
+
+    private static void write(Path file, List<byte[]> parts) throws IOException {
+        BackupFile.write(file, number -> number < parts.size() ? parts.get(number) : new byte[0]);
+    }
+
+    private void restore(Path file) throws IOException {
+        Restore.fromBackup(file, data, new WriteBatch().put(bytes("mark"), bytes("")), _ -> {});
+    }
+
+    private void startNode() throws IOException {
+        try (DataFolder locked = DataFolder.lock(data)) {
+            locked.claimFor("n1", List.of("n1=a:1"));
+        }
+    }
+
+    @Test
+    void fillsAnEmptyFolderAndNoOther() throws IOException {
+        restore(backup);
+        assertThatThrownBy(() -> restore(backup)).hasMessageContaining("restore into an empty folder");
+        startNode();
+        try (DrivenStore tables = new DrivenStore(data, StoreKind.TABLES);
+                DrivenStore log = new DrivenStore(data, StoreKind.LOG)) {
+            assertThat(tables.get("row")).contains("value");
+            assertThat(log.get("mark")).isPresent();
+        }
+    }
+
+    @Test
+    void anyChangeOrCutIsFoundAndNoNodeStartsOnTheRemains() throws IOException {
+        byte[] sound = Files.readAllBytes(backup);
+        Path damaged = folder.resolve("damaged");
+        Random random = new Random(1);
+        for (int i = 0; i < 60; i++) {
+            byte[] copy = sound.clone();
+            copy[i < 30 ? i : random.nextInt(copy.length)] ^= (byte) (1 << random.nextInt(8));
+            Files.write(damaged, copy);
+            assertThatThrownBy(() -> restore(damaged)).isInstanceOf(IOException.class);
+        }
+        int lastPart = Integer.BYTES + parts.getLast().length;
+        for (int cut : new int[] {1, lastPart, sound.length - 17}) {
+            Files.write(damaged, Arrays.copyOf(sound, sound.length - cut));
+            assertThatThrownBy(() -> restore(damaged)).hasMessageContaining("cut short");
+        }
+        assertThatThrownBy(this::startNode).hasMessageContaining("did not finish");
+        restore(backup);
+        startNode();
+    }
+
+    @Test
+    void aBackupThatEndsEarlyLeavesNoFile() throws IOException {
+        List<Path> before = Folders.list(folder);
+        assertThatThrownBy(() -> write(folder.resolve("short"), parts.subList(0, 1)))
+                .hasMessageContaining("cut short");
+        assertThat(Folders.list(folder)).isEqualTo(before);
+    }
+}
