@@ -36,6 +36,20 @@ public final class Main {
         all.put("cluster", () -> new CommandLine(new ClusterCommand()));
 
         // Using one.
+        all.put("status", () -> new CommandLine(new StatusCommand()));
+        all.put("table", () -> new CommandLine(new TableCommand()));
+        all.put("index", () -> new CommandLine(new IndexCommand()));
+        all.put("get", () -> new CommandLine(new RowCommand.Get()));
+        all.put("put", () -> new CommandLine(new RowCommand.Put()));
+        all.put("delete", () -> new CommandLine(new RowCommand.Delete()));
+        all.put("scan", () -> new CommandLine(new ScanCommand()));
+        all.put("tx", () -> new CommandLine(new TxCommand()));
+        all.put("watch", () -> new CommandLine(new WatchCommand()));
+        all.put("lease", () -> new CommandLine(new LeaseCommand()));
+        all.put("locks", () -> new CommandLine(new LocksCommand()));
+        all.put("export", () -> new CommandLine(new ExportCommand()));
+        all.put("import", () -> new CommandLine(new ImportCommand()));
+        all.put("seats", () -> new CommandLine(new SeatsCommand()));
 
         // Measuring and testing.
         all.put("bench", () -> new CommandLine(new BenchCommand()));

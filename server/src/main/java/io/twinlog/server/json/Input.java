@@ -5,7 +5,6 @@ import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -120,12 +119,12 @@ public final class Input {
     public <E extends Enum<E>> E choice(List<E> constants) {
         String text = text();
         for (E constant : constants) {
-            if (constant.name().equalsIgnoreCase(text) && label(constant).equals(text)) {
+            if (constant.name().equalsIgnoreCase(text) && Json.label(constant).equals(text)) {
                 return constant;
             }
         }
         throw expected("one of "
-                + String.join(", ", constants.stream().map(Input::label).toList()));
+                + String.join(", ", constants.stream().map(Json::label).toList()));
     }
 
     /** Runs a check of the store's own, and adds this place to its complaint. */
@@ -156,10 +155,6 @@ public final class Input {
             case STRING -> "the string " + Failure.quote(node.textValue());
             default -> node.asText();
         };
-    }
-
-    static String label(Enum<?> constant) {
-        return constant.name().toLowerCase(Locale.ROOT);
     }
 
     private JsonNode object() {

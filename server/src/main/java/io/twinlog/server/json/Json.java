@@ -11,9 +11,13 @@ import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.core.StreamWriteFeature;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.ObjectReader;
+import com.fasterxml.jackson.databind.cfg.EnumFeature;
+import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.twinlog.protocol.ErrorCode;
@@ -23,6 +27,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.util.Locale;
 
 /** Strict, bounded parsing, and the writing of whole documents. */
 public final class Json {
@@ -42,7 +47,13 @@ public final class Json {
                     .build())
             .build();
 
-    public static final ObjectMapper MAPPER = new ObjectMapper(FACTORY);
+    /** For the store's own records, to which a newer node may add fields. Callers' JSON goes through {@link #parse}. */
+    public static final ObjectMapper MAPPER = JsonMapper.builder(FACTORY)
+            .enable(EnumFeature.WRITE_ENUMS_TO_LOWERCASE)
+            .enable(MapperFeature.ACCEPT_CASE_INSENSITIVE_ENUMS)
+            .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+            .build();
+
     private static final ObjectReader TREES = MAPPER.readerFor(JsonNode.class);
 
     /** Something that can write itself as one JSON value. */
@@ -111,6 +122,11 @@ public final class Json {
             fields.writeTo(out);
             out.writeEndObject();
         };
+    }
+
+    /** How a constant is spelled in JSON. */
+    public static String label(Enum<?> constant) {
+        return constant.name().toLowerCase(Locale.ROOT);
     }
 
     private static Failure malformed(JsonLocation at, String why) {

@@ -1,7 +1,7 @@
 package io.twinlog.server.json;
 
 import com.fasterxml.jackson.core.JsonGenerator;
-import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.LeaseId;
 import io.twinlog.protocol.StepResult;
 import io.twinlog.protocol.StoredRow;
 import io.twinlog.protocol.Table;
@@ -9,6 +9,7 @@ import io.twinlog.protocol.Version;
 import io.twinlog.protocol.program.Program;
 import io.twinlog.protocol.program.Step;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -39,8 +40,7 @@ public final class ResultWriter {
 
     /** An object with the epoch, the version and any more fields. */
     public static Json.Output answer(Version version, Json.Output fields) {
-        return Json.object(out -> {
-            out.writeNumberField("epoch", version.epoch());
+        return answer(version.epoch(), out -> {
             out.writeStringField("version", version.toString());
             fields.writeTo(out);
         });
@@ -50,15 +50,18 @@ public final class ResultWriter {
         return answer(version, _ -> {});
     }
 
-    public static Json.Output error(long epoch, ErrorCode code, String message) {
+    /** An object with the epoch and more fields, for an answer that has no version. */
+    public static Json.Output answer(long epoch, Json.Output fields) {
         return Json.object(out -> {
             out.writeNumberField("epoch", epoch);
-            out.writeObjectFieldStart("error");
-            out.writeStringField("code", code.label());
-            out.writeStringField("message", message);
-            out.writeBooleanField("retryable", code.retryable());
-            out.writeStringField("outcome", Input.label(code.outcome()));
-            out.writeEndObject();
+            fields.writeTo(out);
+        });
+    }
+
+    public static Json.Output lease(LeaseId lease, Duration ttl) {
+        return answer(lease.granted().epoch(), out -> {
+            out.writeStringField("lease", lease.toString());
+            out.writeNumberField("ttlMs", ttl.toMillis());
         });
     }
 

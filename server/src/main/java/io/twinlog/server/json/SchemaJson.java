@@ -49,7 +49,7 @@ public final class SchemaJson {
         return out -> {
             TableDefinition definition = table.definition();
             out.writeStringField("name", definition.name());
-            out.writeStringField("storage", Input.label(definition.storage()));
+            out.writeStringField("storage", Json.label(definition.storage()));
             out.writeBooleanField("ordered", definition.ordered());
             writeNames("key", definition.key(), out);
             out.writeArrayFieldStart("columns");
@@ -73,7 +73,7 @@ public final class SchemaJson {
         out.writeStringField("name", index.definition().name());
         writeNames("columns", index.definition().columns(), out);
         out.writeBooleanField("unique", index.definition().unique());
-        out.writeStringField("state", Input.label(index.state()));
+        out.writeStringField("state", Json.label(index.state()));
         if (index.state() == Index.State.FAILED) {
             out.writeStringField("problem", index.problem());
         }

@@ -11,7 +11,9 @@ import io.twinlog.protocol.Value;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +61,14 @@ public final class ValueJson {
                 yield Value.of(node.booleanValue());
             }
         };
+    }
+
+    /** An object of plain values, by column. */
+    public static Map<String, Value> readColumns(Input object, Table table) {
+        Map<String, Value> values = new LinkedHashMap<>();
+        object.forEachField((column, value) -> values.put(
+                column, read(value, table.columnAt(table.slotOf(column)).type())));
+        return values;
     }
 
     /** The values of an object that names the first one or more key columns, or none, in the order of the key. */

@@ -6,6 +6,7 @@ import io.twinlog.client.Options;
 import io.twinlog.client.Twinlog;
 import io.twinlog.server.cluster.ClusterSettings;
 import io.twinlog.server.cluster.Seat;
+import io.twinlog.server.http.HttpServer;
 import io.twinlog.server.manager.EngineSettings;
 import io.twinlog.server.node.Node;
 import io.twinlog.server.node.NodeSettings;
@@ -60,7 +61,7 @@ public final class Server implements NodeHandle, AutoCloseable {
         Deque<AutoCloseable> parts = new ArrayDeque<>();
         try {
             Server server = new Server(settings, onBug, parts);
-            // HTTP
+            parts.push(HttpServer.start(settings.http(), server));
             return server;
         } catch (IOException | RuntimeException e) {
             closeAll(parts);

@@ -3,6 +3,7 @@ import { plot, SPAN_MS } from "./plot.js";
 const PERIOD_MS = 1000;
 const byId = (id) => document.getElementById(id);
 const isUp = (role) => role === "voter" || role === "leader";
+const sum = (numbers) => numbers.reduce((total, number) => total + number, 0);
 const mebibytes = (bytes) => `${Math.round(bytes / 2 ** 20).toLocaleString("en")} MiB`;
 let token = "";
 let samples = [];
@@ -63,7 +64,7 @@ function showStatus(status) {
 
 // Within a bucket the requests are taken to be spread evenly.
 function quantileMs(share, bounds, counts) {
-  let rank = share * counts.reduce((sum, count) => sum + count, 0);
+  let rank = share * sum(counts);
   for (const [i, count] of counts.entries()) {
     if (count > 0 && rank <= count) {
       const low = bounds[i - 1] ?? 0;
@@ -79,13 +80,13 @@ function sample(time, activity) {
   previous = activity && { time, ...activity };
   // The counters of two lock managers have nothing to do with each other.
   if (!activity || before?.registration !== activity.registration) return { time };
-  const perSecond = (name) => ((activity[name] - before[name]) * 1000) / (time - before.time);
+  const perSecond = (count) => ((count(activity) - count(before)) * 1000) / (time - before.time);
   const { boundsMicros, counts } = activity.latency;
   const recent = counts.map((count, i) => count - before.latency.counts[i]);
   return {
     time,
-    succeeded: perSecond("succeeded"),
-    failed: perSecond("failed"),
+    succeeded: perSecond((totals) => totals.memoryCommits + totals.diskCommits + totals.reads),
+    failed: perSecond((totals) => sum(Object.values(totals.failures))),
     p50: quantileMs(0.5, boundsMicros, recent),
     p99: quantileMs(0.99, boundsMicros, recent),
   };

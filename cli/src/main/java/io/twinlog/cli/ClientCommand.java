@@ -1,0 +1,92 @@
+package io.twinlog.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.twinlog.client.Twinlog;
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Version;
+import io.twinlog.server.command.ClientOptions;
+import io.twinlog.server.json.Json;
+import io.twinlog.server.json.Problem;
+import io.twinlog.server.json.ResultWriter;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.PrintStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
+
+/** A command that connects to a cluster and prints text or JSON. */
+abstract class ClientCommand implements Callable<Integer> {
+    /** Where a file is wanted, this names standard input or output. */
+    static final String STANDARD_STREAM = "-";
+
+    @Mixin
+    ClientOptions options = new ClientOptions();
+
+    @Spec
+    @SuppressWarnings("NullAway.Init")
+    CommandSpec spec;
+
+    final PrintStream out = new PrintStream(new BufferedOutputStream(System.out, 1 << 16), false, UTF_8);
+
+    /** Returns the exit code. */
+    abstract int run(Twinlog db) throws IOException, InterruptedException;
+
+    @Override
+    public final Integer call() throws IOException, InterruptedException {
+        try (Twinlog db = options.options().connect()) {
+            requireIntactArguments();
+            int exitCode = run(db);
+            flush();
+            return exitCode;
+        } catch (RuntimeException error) {
+            if (options.json()) {
+                Problem.of(error).ifPresent(problem -> print(problem.json()));
+            }
+            out.flush();
+            throw error;
+        }
+    }
+
+    /** Java puts U+FFFD for bytes that the locale cannot decode, which would silently make another key. */
+    private void requireIntactArguments() {
+        if (spec.commandLine().getParseResult().originalArgs().stream().anyMatch(text -> text.contains("\uFFFD"))) {
+            throw ErrorCode.BAD_REQUEST.failure(
+                    "an argument is not text in this locale; set LC_ALL=C.UTF-8, or give JSON with \\u escapes");
+        }
+    }
+
+    void print(Json.Output value) {
+        Json.writeLine(value, out);
+    }
+
+    int report(Json.Output json, String text) {
+        if (options.json()) {
+            print(json);
+        } else {
+            out.println(text);
+        }
+        return ExitCodes.OK;
+    }
+
+    int reportDone(Version version, String what) {
+        return report(ResultWriter.answer(version), what + " at version " + version);
+    }
+
+    /** Fails once the reader has gone or the disk is full, which a {@link PrintStream} would hide. */
+    void flush() throws IOException {
+        out.flush();
+        if (System.out.checkError()) {
+            throw new IOException("cannot write to standard output");
+        }
+    }
+
+    static InputStream open(String file) throws IOException {
+        return file.equals(STANDARD_STREAM) ? System.in : Files.newInputStream(Path.of(file));
+    }
+}

@@ -1,0 +1,115 @@
+package io.twinlog.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import io.twinlog.client.Row;
+import io.twinlog.client.Scan;
+import io.twinlog.client.Twinlog;
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Limits;
+import io.twinlog.protocol.Table;
+import io.twinlog.server.json.Json;
+import io.twinlog.server.json.ValueJson;
+import java.io.BufferedWriter;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.OutputStreamWriter;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.commons.csv.CSVPrinter;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        description = {
+            "Write a table's rows as JSON Lines or CSV.",
+            "Rows that change meanwhile may be old or new; for one point in time, use backup."
+        })
+final class ExportCommand extends ClientCommand {
+    @Parameters(index = "0", paramLabel = "TABLE")
+    String tableName = "";
+
+    @Parameters(index = "1", arity = "0..1", paramLabel = "FILE", description = "Default: standard output.")
+    String file = STANDARD_STREAM;
+
+    @Mixin
+    FileFormat format = new FileFormat();
+
+    private final AtomicLong written = new AtomicLong();
+
+    private interface RowWriter {
+        void write(Row row) throws IOException;
+    }
+
+    @Override
+    int run(Twinlog db) throws IOException {
+        Table table = db.tables().schema().table(tableName);
+        try (Progress _ = new Progress(() -> written + " rows exported")) {
+            if (file.equals(STANDARD_STREAM)) {
+                export(db, table, out);
+                return ExitCodes.OK;
+            }
+            exportToFile(db, table, Path.of(file));
+        }
+        return report(Json.object(json -> json.writeNumberField("rows", written.get())), written + " rows exported");
+    }
+
+    /** A failed export leaves neither a short file that looks whole nor a damaged older one. */
+    private void exportToFile(Twinlog db, Table table, Path target) throws IOException {
+        if (Files.exists(target) && !Files.isRegularFile(target)) {
+            throw ErrorCode.BAD_REQUEST.failure(target + " is not a regular file; leave FILE out and use a pipe");
+        }
+        Path partial =
+                Files.createTempFile(target.toAbsolutePath().getParent(), target.getFileName() + ".", ".partial");
+        try {
+            try (OutputStream to = Files.newOutputStream(partial)) {
+                export(db, table, to);
+            }
+            Files.move(partial, target, StandardCopyOption.ATOMIC_MOVE);
+        } finally {
+            Files.deleteIfExists(partial);
+        }
+    }
+
+    private void export(Twinlog db, Table table, OutputStream to) throws IOException {
+        if (format.isCsv(file)) {
+            Writer text = new BufferedWriter(new OutputStreamWriter(to, UTF_8));
+            CSVPrinter csv = format.csv().print(text);
+            List<String> columns = TextValues.columnNames(table);
+            csv.printRecord(columns);
+            forEachRow(
+                    db,
+                    table,
+                    row -> csv.printRecord(columns.stream()
+                            .map(column -> TextValues.toText(row.value(column)))
+                            .toList()));
+            csv.flush();
+        } else {
+            try (JsonGenerator json = Json.MAPPER.createGenerator(to).setRootValueSeparator(null)) {
+                forEachRow(db, table, row -> {
+                    ValueJson.writeRow(table, row.stored().columns(), json);
+                    json.writeRaw('\n');
+                });
+            }
+        }
+    }
+
+    private void forEachRow(Twinlog db, Table table, RowWriter writer) throws IOException {
+        Iterable<Row> rows = db.reads().list(Scan.of(tableName).limit(Limits.SCAN_ROWS))::iterator;
+        for (Row row : rows) {
+            if (row.table().id() != table.id()) {
+                throw ErrorCode.NO_SUCH_TABLE.failure("the table " + tableName + " was dropped during the export");
+            }
+            writer.write(row);
+            if (written.incrementAndGet() % Limits.SCAN_ROWS == 0) {
+                flush();
+            }
+        }
+    }
+}

@@ -1,0 +1,37 @@
+package io.twinlog.cli;
+
+import java.util.Locale;
+import org.apache.commons.csv.CSVFormat;
+import org.apache.commons.csv.QuoteMode;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that say how {@code export} and {@code import} spell rows. */
+final class FileFormat {
+    enum Kind {
+        JSONL,
+        CSV
+    }
+
+    @Option(
+            names = "--format",
+            paramLabel = "jsonl|csv",
+            description = "Default: csv for a file whose name ends in .csv, otherwise jsonl.")
+    private @Nullable Kind kind;
+
+    @Option(names = "--delimiter", paramLabel = "CHAR", description = "Between CSV cells. Default: a comma.")
+    private char delimiter = ',';
+
+    boolean isCsv(String file) {
+        return kind == null ? file.toLowerCase(Locale.ROOT).endsWith(".csv") : kind == Kind.CSV;
+    }
+
+    /** In this quote mode, both ways, an empty cell is null and {@code ""} is the empty string. */
+    CSVFormat csv() {
+        return CSVFormat.RFC4180
+                .builder()
+                .setDelimiter(delimiter)
+                .setQuoteMode(QuoteMode.ALL_NON_NULL)
+                .get();
+    }
+}

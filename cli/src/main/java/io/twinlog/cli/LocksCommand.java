@@ -1,0 +1,29 @@
+package io.twinlog.cli;
+
+import io.twinlog.client.Twinlog;
+import io.twinlog.server.admin.AdminActions;
+import io.twinlog.server.admin.Operator;
+import io.twinlog.server.engine.EngineStatus;
+import io.twinlog.server.json.Json;
+import picocli.CommandLine.Command;
+
+@Command(description = "List the locks that are held or waited for.")
+final class LocksCommand extends ClientCommand {
+    @Override
+    int run(Twinlog db) {
+        AdminActions.Locks held = new Operator(db).locks().join();
+        TextTable text = new TextTable("TRANSACTION", "TABLE", "MODE", "STATE", "WAITERS", "KEY");
+        for (EngineStatus.LockView lock : held.locks()) {
+            text.add(
+                    Long.toString(lock.transaction()),
+                    lock.table(),
+                    lock.exclusive() ? "exclusive" : "shared",
+                    !lock.granted() ? "waiting" : lock.committing() ? "committing" : "held",
+                    Integer.toString(lock.waiters()),
+                    (lock.range() ? "range from " : "") + lock.key());
+        }
+        return report(
+                Json.of(held),
+                text.take() + TextTable.leftOut(held.total() - held.locks().size()));
+    }
+}

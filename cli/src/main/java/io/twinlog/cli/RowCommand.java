@@ -1,0 +1,132 @@
+package io.twinlog.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.twinlog.client.Result;
+import io.twinlog.client.Row;
+import io.twinlog.client.Twinlog;
+import io.twinlog.protocol.StepResult;
+import io.twinlog.protocol.Table;
+import io.twinlog.server.json.Input;
+import io.twinlog.server.json.Transactions;
+import io.twinlog.server.json.ValueJson;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code get}, {@code put} and {@code delete}: JSON transactions of one step. */
+abstract class RowCommand extends ClientCommand {
+    @Parameters(index = "0", paramLabel = "TABLE")
+    String tableName = "";
+
+    @Parameters(
+            index = "1..*",
+            arity = "1..*",
+            paramLabel = "COLUMN=VALUE",
+            description = "Or one JSON object. Bytes are base64.")
+    List<String> columns = List.of();
+
+    @Option(
+            names = "--expect",
+            paramLabel = "COLUMN=VALUE",
+            description = "Fail unless the row exists with this value. May be repeated.")
+    @Nullable
+    List<String> expect;
+
+    @Option(names = "--epoch", paramLabel = "N", description = "Fail in any other epoch.")
+    @Nullable
+    Long epoch;
+
+    final ObjectNode request = JsonNodeFactory.instance.objectNode();
+    final ObjectNode step = request.putArray("steps").addObject();
+
+    Transactions.Answered send(Twinlog db, String op, String field, boolean stale) {
+        Table table = Transactions.readSchema(db, stale).join().table(tableName);
+        step.put("op", op).put("table", tableName);
+        setColumns(field, columns, table);
+        if (expect != null) {
+            setColumns("expect", expect, table);
+        }
+        if (epoch != null) {
+            request.put("epoch", epoch);
+        }
+        if (stale) {
+            request.put("read", "stale");
+        }
+        return new Transactions(db).run(request.toString().getBytes(UTF_8)).join();
+    }
+
+    private void setColumns(String field, List<String> arguments, Table table) {
+        Input object = TextValues.toObject(arguments, table);
+        // Checked here, so that a complaint names the argument and not a place in JSON that the user never saw.
+        ValueJson.readColumns(object, table);
+        step.set(field, object.node());
+    }
+
+    /** The row before the step, under its header; null if there was none. */
+    static @Nullable String oldRow(Result result) {
+        StepResult.OneRow found = (StepResult.OneRow) result.steps().getFirst();
+        if (found.row() == null) {
+            return null;
+        }
+        Row row = result.toRow(found.tableId(), found.row());
+        TextTable text = new TextTable(TextValues.columnNames(row.table()));
+        text.add(TextValues.cells(row));
+        return text.take();
+    }
+
+    @Command(description = "Read one row by its key. The exit code is 3 if there is none.")
+    static final class Get extends RowCommand {
+        @Option(names = "--stale", description = "Take what one node has now, without asking the lock manager.")
+        boolean stale;
+
+        @Override
+        int run(Twinlog db) {
+            Transactions.Answered answer = send(db, "get", "key", stale);
+            String row = oldRow(answer.result());
+            report(answer.json(), row == null ? "no such row" : row);
+            return row == null ? ExitCodes.NOT_MET : ExitCodes.OK;
+        }
+    }
+
+    @Command(description = "Write one whole row, and show the one that it replaced. Columns left out are null.")
+    static final class Put extends RowCommand {
+        @Option(names = "--insert", description = "Fail if the row exists.")
+        boolean insert;
+
+        @Option(names = "--lease", paramLabel = "ID", description = "The row goes when this lease ends.")
+        @Nullable
+        String lease;
+
+        @Override
+        int run(Twinlog db) {
+            step.put("lease", lease);
+            Transactions.Answered answer = send(db, insert ? "insert" : "put", "row", false);
+            String old = oldRow(answer.result());
+            String written = "written at version " + answer.result().version();
+            return report(answer.json(), old == null ? written : written + ", replacing\n" + old);
+        }
+    }
+
+    @Command(description = "Delete one row by its key, and show it.")
+    static final class Delete extends RowCommand {
+        @Option(names = "--prefix", description = "Delete every row that has these leading key columns.")
+        boolean prefix;
+
+        @Override
+        int run(Twinlog db) {
+            Transactions.Answered answer =
+                    prefix ? send(db, "delete_prefix", "prefix", false) : send(db, "delete", "key", false);
+            String when = " at version " + answer.result().version();
+            if (answer.result().steps().getFirst() instanceof StepResult.Count deleted) {
+                return report(answer.json(), "rows deleted" + when + ": " + deleted.count());
+            }
+            String old = oldRow(answer.result());
+            return report(answer.json(), old == null ? "no such row" : "deleted" + when + "\n" + old);
+        }
+    }
+}

@@ -1,0 +1,113 @@
+package io.twinlog.cli;
+
+import io.twinlog.client.Twinlog;
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Failure;
+import io.twinlog.server.admin.AdminActions;
+import io.twinlog.server.admin.NodeStatus;
+import io.twinlog.server.admin.Operator;
+import io.twinlog.server.cluster.Seat;
+import io.twinlog.server.json.Json;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        description = "Change the seats of a live cluster, or declare some lost.",
+        subcommands = {
+            SeatsCommand.Add.class,
+            SeatsCommand.Remove.class,
+            SeatsCommand.Replace.class,
+            SeatsCommand.Lost.class
+        })
+final class SeatsCommand {
+    private static final String SEAT = "NAME=HOST:PORT";
+
+    abstract static class Order extends ClientCommand {
+        int await(CompletableFuture<AdminActions.Ordered> order) {
+            try (Progress _ = new Progress(() -> "waiting for the cluster; 'twinlog status' shows each seat")) {
+                AdminActions.Ordered done = order.join();
+                return report(Json.of(done), done.message());
+            }
+        }
+
+        int change(Twinlog db, List<String> leaving, List<String> joining) {
+            Operator operator = new Operator(db);
+            NodeStatus status = operator.lockManagerStatus().join();
+            if (!status.outgoingSeats().isEmpty()) {
+                throw ErrorCode.UNAVAILABLE.failure("the seats are already changing");
+            }
+            Map<String, Seat> seats = new LinkedHashMap<>();
+            status.seats().forEach(seat -> seats.put(seat.name(), new Seat(seat.name(), seat.address())));
+            for (String name : leaving) {
+                if (seats.remove(name) == null) {
+                    throw ErrorCode.BAD_REQUEST.failure("there is no seat " + Failure.quote(name));
+                }
+            }
+            for (Seat seat : joining.isEmpty() ? List.<Seat>of() : Seat.parseList(String.join(",", joining))) {
+                if (!seats.computeIfAbsent(seat.name(), _ -> seat).equals(seat)) {
+                    throw ErrorCode.BAD_REQUEST.failure(
+                            "the seat " + seat.name() + " exists at another address; 'seats replace' moves it");
+                }
+            }
+            return await(operator.changeSeats(Json.text(Json.of(Map.of("seats", seats.values())))));
+        }
+    }
+
+    @Command(
+            name = "add",
+            description = "Add seats. Start their nodes first, with every seat, old and new, in --seats.")
+    static final class Add extends Order {
+        @Parameters(arity = "1..*", split = ",", paramLabel = SEAT)
+        List<String> seats = List.of();
+
+        @Override
+        int run(Twinlog db) {
+            return change(db, List.of(), seats);
+        }
+    }
+
+    @Command(name = "remove", description = "Remove seats. Stop their nodes afterwards.")
+    static final class Remove extends Order {
+        @Parameters(arity = "1..*", split = ",", paramLabel = "NAME")
+        List<String> names = List.of();
+
+        @Override
+        int run(Twinlog db) {
+            return change(db, names, List.of());
+        }
+    }
+
+    @Command(name = "replace", description = "Put a running node in the place of a seat, under its name or a new one.")
+    static final class Replace extends Order {
+        @Parameters(index = "0", paramLabel = "OLD")
+        String old = "";
+
+        @Parameters(index = "1", paramLabel = SEAT)
+        String seat = "";
+
+        @Override
+        int run(Twinlog db) {
+            return change(db, List.of(old), List.of(seat));
+        }
+    }
+
+    @Command(
+            name = "lost",
+            description = {
+                "Declare silent seats lost, so that the cluster stops waiting for them.",
+                "If the memory group then has no majority, every memory table is emptied."
+            })
+    static final class Lost extends Order {
+        @Parameters(arity = "1..*", split = ",", paramLabel = "NAME")
+        List<String> names = List.of();
+
+        @Override
+        int run(Twinlog db) {
+            return await(new Operator(db).declareLost(Json.text(Json.of(Map.of("seats", names)))));
+        }
+    }
+}

@@ -1,0 +1,70 @@
+package io.twinlog.cli;
+
+import io.twinlog.client.Twinlog;
+import io.twinlog.server.admin.NodeStatus;
+import io.twinlog.server.admin.Operator;
+import io.twinlog.server.cluster.ClusterStatus;
+import io.twinlog.server.json.Json;
+import picocli.CommandLine.Command;
+
+@Command(description = "Show the cluster as one node sees it. The exit code is 4 if that node is not ready.")
+final class StatusCommand extends ClientCommand {
+    @Override
+    int run(Twinlog db) {
+        NodeStatus status = new Operator(db).status().join();
+        report(Json.of(status), summary(status) + "\n\n" + seats(status));
+        return status.ready() ? ExitCodes.OK : ExitCodes.REFUSED;
+    }
+
+    private static String summary(NodeStatus status) {
+        NodeStatus.LockManager manager = status.lockManager();
+        NodeStatus.Reset reset = status.reset();
+        NodeStatus.Memory memory = status.memory();
+        String replica = status.replicaSource() == null ? "" : ", a read replica of " + status.replicaSource();
+        TextTable text =
+                new TextTable("Seen from", status.node() + (status.ready() ? ", ready" : ", NOT ready") + replica);
+        if (!status.waitingFor().isEmpty()) {
+            text.add("Waiting", status.waitingFor());
+        }
+        text.add("Cluster", status.clusterId());
+        text.add(
+                "Lock manager", manager == null ? "none" : manager.node() + ", registration " + manager.registration());
+        text.add("Epoch", status.epoch() + (reset == null ? "" : ", since " + reset.at() + ": " + reset.cause()));
+        text.add(
+                "Seats up",
+                "%d of %d; %s"
+                        .formatted(
+                                status.seats().stream().filter(NodeStatus::isUp).count(),
+                                status.seats().size(),
+                                status.mayLoseOne() ? "one more node may go down" : "NO more nodes may go down"));
+        if (!status.outgoingSeats().isEmpty()) {
+            text.add("Seats change", "from " + String.join(", ", status.outgoingSeats()));
+        }
+        text.add(
+                "Memory, MiB",
+                "tables %d of %d, log %d, cache %d, heap %d"
+                        .formatted(
+                                memory.tableBytes() >> 20,
+                                memory.tableLimitBytes() >> 20,
+                                memory.logBytes() >> 20,
+                                memory.cacheBytes() >> 20,
+                                memory.heapBytes() >> 20));
+        return text.take();
+    }
+
+    private static String seats(NodeStatus status) {
+        TextTable text = new TextTable("SEAT", "ADDRESS", "CONTACT", "DISK GROUP", "LAG", "MEMORY GROUP", "LAG");
+        for (ClusterStatus.SeatStatus seat : status.seats()) {
+            boolean heard = seat.contact() == ClusterStatus.Contact.HEARD;
+            text.add(
+                    seat.name(),
+                    seat.address(),
+                    Json.label(seat.contact()),
+                    Json.label(seat.disk()),
+                    heard ? Long.toString(seat.diskLag()) : "-",
+                    Json.label(seat.memory()),
+                    heard ? Long.toString(seat.memoryLag()) : "-");
+        }
+        return text.take();
+    }
+}

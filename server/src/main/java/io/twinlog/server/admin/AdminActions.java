@@ -1,0 +1,125 @@
+package io.twinlog.server.admin;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.twinlog.protocol.Command;
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Failure;
+import io.twinlog.protocol.Reply;
+import io.twinlog.server.cluster.OrderResult;
+import io.twinlog.server.cluster.Seat;
+import io.twinlog.server.engine.EngineStatus;
+import io.twinlog.server.json.Input;
+import io.twinlog.server.json.Json;
+import io.twinlog.server.node.AdminHandler;
+import io.twinlog.server.node.Node;
+import io.twinlog.server.port.ClientConnection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+
+/** The node's side of {@link Command.Admin}. {@link Operator} is the other. */
+public final class AdminActions implements AdminHandler {
+    static final String STATUS = "status";
+    static final String LOCKS = "locks";
+    static final String LEASES = "leases";
+    static final String DECLARE_LOST = "seats-lost";
+    static final String CHANGE_SEATS = "seats-change";
+
+    /** Lists are made on the loop, so they must be short. */
+    private static final int LISTED = 1000;
+
+    private static final int ARGUMENT_CHARS = 16 << 10;
+
+    /** The first {@link #LISTED}, and how many there are. */
+    public record Locks(long epoch, long total, List<EngineStatus.LockView> locks) {}
+
+    public record Leases(long epoch, long total, List<EngineStatus.LeaseView> leases) {}
+
+    public record Ordered(long epoch, String message) {}
+
+    private final Node node;
+    private final Executor loop;
+
+    private AdminActions(Node node, Executor loop) {
+        this.node = node;
+        this.loop = loop;
+    }
+
+    /** Only on the loop. */
+    public static Node install(Node node, Executor loop) {
+        node.onAdmin(new AdminActions(node, loop));
+        return node;
+    }
+
+    @Override
+    public void handle(ClientConnection connection, long sequence, Command.Admin command) {
+        Failure.checkLimit(command.argument().length(), ARGUMENT_CHARS, "characters in an operator's request");
+        Consumer<Json.Output> answer = result -> send(connection, sequence, result);
+        Consumer<OrderResult> ordered = result -> {
+            if (result.done()) {
+                answer.accept(Json.of(new Ordered(epoch(), result.message())));
+            } else {
+                connection.send(new Reply.Failed(sequence, epoch(), ErrorCode.UNAVAILABLE, result.message()));
+            }
+        };
+        switch (command.action()) {
+            case STATUS -> answer.accept(Json.of(NodeStatus.of(node)));
+            case LOCKS ->
+                answer.accept(Json.of(new Locks(
+                        epoch(),
+                        asLockManager().locks(),
+                        node.engine().inspect().locks(LISTED))));
+            case LEASES ->
+                answer.accept(Json.of(new Leases(
+                        epoch(),
+                        asLockManager().leases(),
+                        node.engine().inspect().leases(LISTED))));
+            case DECLARE_LOST -> node.cluster().declareLost(seats(command).list(this::knownSeat), ordered);
+            case CHANGE_SEATS -> node.cluster().changeSeats(readSeats(seats(command)), ordered);
+            default -> throw ErrorCode.BAD_REQUEST.failure("there is no action " + Failure.quote(command.action()));
+        }
+    }
+
+    /** The JSON is made off the loop: the first of each kind takes Jackson longer than an election timeout allows. */
+    private void send(ClientConnection connection, long sequence, Json.Output result) {
+        long epoch = epoch();
+        var _ = CompletableFuture.supplyAsync(() -> Json.text(result).getBytes(UTF_8))
+                .thenAcceptAsync(json -> connection.send(new Reply.Done(sequence, epoch, 0, json)), loop);
+    }
+
+    private long epoch() {
+        return node.engine().epoch();
+    }
+
+    private EngineStatus asLockManager() {
+        EngineStatus status = node.engine().status();
+        if (!status.isLockManager()) {
+            throw ErrorCode.UNAVAILABLE.failure("only the lock manager knows this, and this node is not it");
+        }
+        return status;
+    }
+
+    private static Input seats(Command.Admin command) {
+        return Json.parse(command.argument()).allowOnly(List.of("seats")).field("seats");
+    }
+
+    private String knownSeat(Input name) {
+        if (node.cluster().status().seats().stream()
+                .noneMatch(seat -> seat.name().equals(name.text()))) {
+            throw name.bad("there is no seat " + Failure.quote(name.text()));
+        }
+        return name.text();
+    }
+
+    private static List<Seat> readSeats(Input seats) {
+        try {
+            return Seat.checkedList(seats.list(seat -> new Seat(
+                    seat.allowOnly(List.of("name", "address")).field("name").text(),
+                    seat.field("address").text())));
+        } catch (IllegalArgumentException e) {
+            throw seats.bad(String.valueOf(e.getMessage()));
+        }
+    }
+}

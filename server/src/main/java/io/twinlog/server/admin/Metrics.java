@@ -1,0 +1,162 @@
+package io.twinlog.server.admin;
+
+import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshot;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import io.twinlog.server.cluster.ClusterStatus;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+
+/** One status as Prometheus metrics. The loop keeps plain counters, so nothing here costs a transaction anything. */
+public final class Metrics {
+    private static final String PREFIX = "twinlog_";
+    private static final double MICROS_PER_SECOND = 1e6;
+
+    private final NodeStatus status;
+    private final List<MetricSnapshot> all = new ArrayList<>();
+
+    private Metrics(NodeStatus status) {
+        this.status = status;
+    }
+
+    public static MetricSnapshots of(NodeStatus status, Iterable<MetricSnapshot> others) {
+        Metrics metrics = new Metrics(status);
+        metrics.addHealth();
+        metrics.addSeats();
+        metrics.addMemory();
+        metrics.addCounts();
+        metrics.addActivity();
+        others.forEach(metrics.all::add);
+        return new MetricSnapshots(metrics.all);
+    }
+
+    private void addHealth() {
+        NodeStatus.LockManager manager = status.lockManager();
+        flag("ready", "Whether this node is caught up and knows a lock manager", status.ready());
+        flag(
+                "lock_manager",
+                "Whether this node is it",
+                manager != null && manager.node().equals(status.node()));
+        flag("lock_manager_known", "Whether this node knows one", manager != null);
+        flag("may_lose_one", "Whether both groups would outlast one more node going down", status.mayLoseOne());
+        gauge("epoch", "Rises with each reset of the memory tables", status.epoch());
+        gauge(
+                "registration",
+                "Rises with each new lock manager",
+                status.activity().registration());
+        byLog("log_term", "The Raft term", ClusterStatus.Log::term);
+        byLog("log_commit_index", "The last entry known to be committed", ClusterStatus.Log::commitIndex);
+        byLog("log_applied_index", "The last entry applied here", ClusterStatus.Log::appliedIndex);
+    }
+
+    private void addSeats() {
+        Map<Labels, Long> up = new HashMap<>();
+        Map<Labels, Long> lag = new HashMap<>();
+        for (ClusterStatus.SeatStatus seat : status.seats()) {
+            boolean heard = seat.contact() == ClusterStatus.Contact.HEARD;
+            Labels disk = Labels.of("seat", seat.name(), "log", "disk");
+            Labels memory = Labels.of("seat", seat.name(), "log", "memory");
+            up.put(disk, heard && NodeStatus.votes(seat.disk()) ? 1L : 0L);
+            up.put(memory, heard && NodeStatus.votes(seat.memory()) ? 1L : 0L);
+            lag.put(disk, seat.diskLag());
+            lag.put(memory, seat.memoryLag());
+        }
+        gauges("seat_up", "Whether the seat votes in the group, as this node sees it", up);
+        gauges("seat_lag_entries", "Entries that the seat has yet to apply", lag);
+    }
+
+    private void addMemory() {
+        NodeStatus.Memory memory = status.memory();
+        gauge("table_bytes", "Used by memory tables", memory.tableBytes());
+        gauge("table_reserved_bytes", "Taken from the system for memory tables", memory.tableReservedBytes());
+        gauge("table_limit_bytes", "Past this, writes that grow memory tables are refused", memory.tableLimitBytes());
+        gauge("memory_log_bytes", "Used by the window of the memory log", memory.logBytes());
+        gauge("cache_bytes", "Used by the cache of disk rows", memory.cacheBytes());
+        gauge("heap_bytes", "Used on the Java heap", memory.heapBytes());
+        gauges("table_rows", "Rows of each memory table", labelled("table", memory.rows()));
+    }
+
+    private void addCounts() {
+        NodeStatus.Counts counts = status.counts();
+        gauge("connections", "Clients connected to this node", counts.connections());
+        gauge("sessions", "Clients known to the cluster", counts.sessions());
+        gauge("locks", "Locks held or waited for", counts.locks());
+        gauge("waiting_transactions", "Waiting for a lock, the disk or their client", counts.waiting());
+        gauge("leases", "Leases in the cluster", counts.leases());
+        gauge("watches", "Watches served by this node", counts.watches());
+    }
+
+    private void addActivity() {
+        NodeStatus.Activity activity = status.activity();
+        Map<String, Long> commits = Map.of("memory", activity.memoryCommits(), "disk", activity.diskCommits());
+        counters("commits", "Transactions that this node committed as the lock manager", labelled("log", commits));
+        counters("failures", "Requests that ended in an error", labelled("code", activity.failures()));
+        counters("reads", "Transactions that wrote nothing", Map.of(Labels.EMPTY, activity.reads()));
+        counters("wounds", "Transactions that lost their locks to older ones", Map.of(Labels.EMPTY, activity.wounds()));
+        counters("cache_misses", "Reads that went to the disk", Map.of(Labels.EMPTY, activity.cacheMisses()));
+
+        NodeStatus.Latency latency = activity.latency();
+        List<Double> bounds = Stream.concat(
+                        latency.boundsMicros().stream().map(micros -> micros / MICROS_PER_SECOND),
+                        Stream.of(Double.POSITIVE_INFINITY))
+                .toList();
+        all.add(HistogramSnapshot.builder()
+                .name(PREFIX + "commit_latency_seconds")
+                .help("From the start of an answer's batch in the memory log to its commit")
+                .dataPoint(HistogramDataPointSnapshot.builder()
+                        .classicHistogramBuckets(ClassicHistogramBuckets.of(bounds, latency.counts()))
+                        .sum(latency.sumMicros() / MICROS_PER_SECOND)
+                        .build())
+                .build());
+    }
+
+    private static Map<Labels, Long> labelled(String label, Map<String, Long> values) {
+        Map<Labels, Long> labelled = new HashMap<>();
+        values.forEach((name, value) -> labelled.put(Labels.of(label, name), value));
+        return labelled;
+    }
+
+    private void byLog(String name, String help, ToLongFunction<ClusterStatus.Log> value) {
+        long disk = value.applyAsLong(status.diskLog());
+        gauges(name, help, labelled("log", Map.of("disk", disk, "memory", value.applyAsLong(status.memoryLog()))));
+    }
+
+    private void flag(String name, String help, boolean value) {
+        gauge(name, help, value ? 1 : 0);
+    }
+
+    private void gauge(String name, String help, long value) {
+        gauges(name, help, Map.of(Labels.EMPTY, value));
+    }
+
+    private void gauges(String name, String help, Map<Labels, Long> values) {
+        GaugeSnapshot.Builder gauge =
+                GaugeSnapshot.builder().name(PREFIX + name).help(help);
+        values.forEach((labels, value) -> gauge.dataPoint(GaugeDataPointSnapshot.builder()
+                .labels(labels)
+                .value((double) value)
+                .build()));
+        all.add(gauge.build());
+    }
+
+    private void counters(String name, String help, Map<Labels, Long> values) {
+        CounterSnapshot.Builder counter =
+                CounterSnapshot.builder().name(PREFIX + name).help(help);
+        values.forEach((labels, value) -> counter.dataPoint(CounterDataPointSnapshot.builder()
+                .labels(labels)
+                .value((double) value)
+                .build()));
+        all.add(counter.build());
+    }
+}

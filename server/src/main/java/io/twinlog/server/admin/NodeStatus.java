@@ -1,0 +1,148 @@
+package io.twinlog.server.admin;
+
+import io.twinlog.server.cluster.ClusterStatus;
+import io.twinlog.server.engine.EngineStatus;
+import io.twinlog.server.manager.Counters;
+import io.twinlog.server.node.Node;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The answer of {@code GET /v1/status}, field for field, from which the status page, the command and the metrics are
+ * all made.
+ *
+ * @param version the last transaction that this node has applied
+ */
+public record NodeStatus(
+        String node,
+        boolean ready,
+        String waitingFor,
+        long epoch,
+        @Nullable LockManager lockManager,
+        @Nullable Reset reset,
+        boolean mayLoseOne,
+        String clusterId,
+        String version,
+        List<ClusterStatus.SeatStatus> seats,
+        List<String> outgoingSeats,
+        @Nullable String replicaSource,
+        ClusterStatus.Log diskLog,
+        ClusterStatus.Log memoryLog,
+        Memory memory,
+        Counts counts,
+        Activity activity) {
+
+    public record LockManager(String node, String address, long registration) {}
+
+    /** How the current epoch began. The time is in ISO 8601. */
+    public record Reset(String at, String cause) {}
+
+    public record Memory(
+            long tableBytes,
+            long tableReservedBytes,
+            long tableLimitBytes,
+            long logBytes,
+            long cacheBytes,
+            long heapBytes,
+            Map<String, Long> rows) {}
+
+    public record Counts(int connections, int sessions, int locks, int waiting, long leases, int watches) {}
+
+    /** What this process has done since it started, as the lock manager or in serving reads. */
+    public record Activity(
+            long registration,
+            long memoryCommits,
+            long diskCommits,
+            long reads,
+            long wounds,
+            long cacheMisses,
+            Map<String, Long> failures,
+            Latency latency) {}
+
+    /** Each count is of the answers under its bound and not under the one before. The last count has no bound. */
+    public record Latency(List<Long> boundsMicros, List<Long> counts, long sumMicros) {}
+
+    private static final List<Long> LATENCY_BOUNDS = LongStream.range(0, Counters.LATENCY_BUCKETS - 1)
+            .mapToObj(bucket -> 1L << bucket)
+            .toList();
+
+    /** Only on the node's loop. */
+    public static NodeStatus of(Node node) {
+        ClusterStatus cluster = node.cluster().status();
+        EngineStatus engine = node.engine().status();
+        LockManager manager = lockManager(node, cluster, engine);
+        boolean ready = node.ready() && manager != null;
+        Runtime jvm = Runtime.getRuntime();
+        return new NodeStatus(
+                cluster.node(),
+                ready,
+                ready ? cluster.waitingFor() : node.cluster().whyUnavailable(),
+                cluster.epoch(),
+                manager,
+                cluster.epoch() == 0 ? null : new Reset(toSecond(cluster.resetAtMillis()), cluster.resetCause()),
+                cluster.mayLoseOne(),
+                "%016x".formatted(cluster.clusterId()),
+                engine.applied().toString(),
+                cluster.seats(),
+                cluster.outgoingSeats(),
+                cluster.replicaSource(),
+                cluster.disk(),
+                cluster.memory(),
+                new Memory(
+                        engine.memoryUsedBytes(),
+                        engine.memoryReservedBytes(),
+                        engine.memoryLimitBytes(),
+                        cluster.windowBytes(),
+                        engine.cacheBytes(),
+                        jvm.totalMemory() - jvm.freeMemory(),
+                        engine.memoryRows()),
+                new Counts(
+                        engine.connections(),
+                        engine.sessions(),
+                        engine.locks(),
+                        engine.waiting(),
+                        engine.leases(),
+                        engine.watches()),
+                activity(engine));
+    }
+
+    /** Whether it is heard from, and votes in both groups. */
+    public static boolean isUp(ClusterStatus.SeatStatus seat) {
+        return seat.contact() == ClusterStatus.Contact.HEARD && votes(seat.disk()) && votes(seat.memory());
+    }
+
+    static boolean votes(ClusterStatus.Role role) {
+        return role == ClusterStatus.Role.VOTER || role == ClusterStatus.Role.LEADER;
+    }
+
+    private static @Nullable LockManager lockManager(Node node, ClusterStatus cluster, EngineStatus engine) {
+        String address = node.cluster().leaderAddress();
+        return cluster.seats().stream()
+                .filter(seat -> seat.address().equals(address) && engine.registration() > 0)
+                .filter(seat -> engine.isLockManager() || !seat.name().equals(cluster.node()))
+                .map(seat -> new LockManager(seat.name(), address, engine.registration()))
+                .findFirst()
+                .orElse(null);
+    }
+
+    private static Activity activity(EngineStatus engine) {
+        Counters.Totals totals = engine.totals();
+        return new Activity(
+                engine.registration(),
+                totals.memoryCommits(),
+                totals.diskCommits(),
+                totals.reads(),
+                totals.wounds(),
+                engine.cacheMisses(),
+                totals.failures(),
+                new Latency(LATENCY_BOUNDS, totals.latencyBuckets(), totals.latencySumMicros()));
+    }
+
+    private static String toSecond(long millis) {
+        return Instant.ofEpochMilli(millis).truncatedTo(ChronoUnit.SECONDS).toString();
+    }
+}

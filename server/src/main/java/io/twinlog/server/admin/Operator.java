@@ -1,0 +1,69 @@
+package io.twinlog.server.admin;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import io.twinlog.client.Twinlog;
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.server.admin.AdminActions.Leases;
+import io.twinlog.server.admin.AdminActions.Locks;
+import io.twinlog.server.admin.AdminActions.Ordered;
+import io.twinlog.server.json.Json;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/** An operator's requests, made through a client, for HTTP and the command line alike. */
+public final class Operator {
+    /** A new seat must first copy every table. */
+    private static final Duration ORDER_TIMEOUT = Duration.ofMinutes(10);
+
+    private final Twinlog client;
+
+    public Operator(Twinlog client) {
+        this.client = client;
+    }
+
+    public CompletableFuture<NodeStatus> status() {
+        return ask(client, AdminActions.STATUS, "{}", NodeStatus.class);
+    }
+
+    public CompletableFuture<NodeStatus> lockManagerStatus() {
+        return askLockManager(AdminActions.STATUS, NodeStatus.class);
+    }
+
+    public CompletableFuture<Locks> locks() {
+        return askLockManager(AdminActions.LOCKS, Locks.class);
+    }
+
+    public CompletableFuture<Leases> leases() {
+        return askLockManager(AdminActions.LEASES, Leases.class);
+    }
+
+    /** Takes {@code {"seats": [NAME, ...]}}. */
+    public CompletableFuture<Ordered> declareLost(String json) {
+        return ask(client.withTimeout(ORDER_TIMEOUT), AdminActions.DECLARE_LOST, json, Ordered.class);
+    }
+
+    /** Takes {@code {"seats": [{"name": ..., "address": ...}, ...]}}. */
+    public CompletableFuture<Ordered> changeSeats(String json) {
+        return ask(client.withTimeout(ORDER_TIMEOUT), AdminActions.CHANGE_SEATS, json, Ordered.class);
+    }
+
+    private <T> CompletableFuture<T> askLockManager(String action, Class<T> type) {
+        return status().thenCompose(status -> {
+            NodeStatus.LockManager manager = status.lockManager();
+            if (manager == null) {
+                throw ErrorCode.UNAVAILABLE.failure("there is no lock manager: " + status.waitingFor());
+            }
+            return ask(client.onNode(manager.address()), action, "{}", type);
+        });
+    }
+
+    private static <T> CompletableFuture<T> ask(Twinlog client, String action, String argument, Class<T> type) {
+        return client.adminAsync(action, argument).thenApplyAsync(json -> {
+            try {
+                return Json.MAPPER.readValue(json, type);
+            } catch (JsonProcessingException e) {
+                throw ErrorCode.INCOMPATIBLE.failure("the node's answer is not understood: " + e.getOriginalMessage());
+            }
+        });
+    }
+}

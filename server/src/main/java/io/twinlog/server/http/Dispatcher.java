@@ -1,0 +1,113 @@
+package io.twinlog.server.http;
+
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.prometheus.metrics.core.metrics.Histogram;
+import io.prometheus.metrics.model.snapshots.MetricSnapshot;
+import io.prometheus.metrics.model.snapshots.Unit;
+import io.twinlog.client.TwinlogException;
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.server.json.Problem;
+import io.twinlog.server.runtime.NodeHandle;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.LongAdder;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Takes a whole request to its route, and turns whatever goes wrong into an answer. */
+final class Dispatcher {
+    private static final Logger LOG = LoggerFactory.getLogger(Dispatcher.class);
+    private static final String BEARER = "Bearer ";
+
+    private final NodeHandle node;
+    private final Capacity capacity;
+    private final Router router = new Router();
+    private final LongAdder unanswered = new LongAdder();
+    private final Histogram latency = Histogram.builder()
+            .name("twinlog_http_request_seconds")
+            .help("From the end of an HTTP request to its answer")
+            .labelNames("status")
+            .classicOnly()
+            .classicExponentialUpperBounds(0.000_25, 4, 8)
+            .withoutExemplars()
+            .build();
+
+    Dispatcher(NodeHandle node, Gateways gateways, Capacity capacity) {
+        this.node = node;
+        this.capacity = capacity;
+        new DataRoutes(gateways).addTo(router);
+        new OperatorRoutes(node, gateways, () -> List.<MetricSnapshot>of(latency.collect())).addTo(router);
+        StaticFiles.addTo(router);
+    }
+
+    boolean idle() {
+        return unanswered.sum() == 0;
+    }
+
+    /** The result never fails. */
+    CompletableFuture<Answer> dispatch(HttpRequest request, byte[] body) {
+        long start = System.nanoTime();
+        unanswered.increment();
+        return route(request, body).exceptionallyCompose(this::explain).thenApply(answer -> {
+            unanswered.decrement();
+            int status = answer instanceof Answer.Whole whole ? whole.status() : 200;
+            latency.labelValues(Integer.toString(status)).observe(Unit.nanosToSeconds(System.nanoTime() - start));
+            return answer;
+        });
+    }
+
+    private CompletableFuture<Answer> route(HttpRequest request, byte[] body) {
+        try {
+            HttpMethod method = request.method().equals(HttpMethod.HEAD) ? HttpMethod.GET : request.method();
+            Router.Match match = router.match(method.name(), request.uri(), token(request), body);
+            return capacity.run(body.length, () -> match.route().handler().apply(match.call()));
+        } catch (RuntimeException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    static String token(HttpRequest request) {
+        String header = request.headers().get(HttpHeaderNames.AUTHORIZATION, "");
+        return header.regionMatches(true, 0, BEARER, 0, BEARER.length())
+                ? header.substring(BEARER.length()).strip()
+                : "";
+    }
+
+    /** An error that no node has put its epoch on gets this node's. */
+    CompletableFuture<Answer> explain(Throwable error) {
+        Throwable cause = TwinlogException.unwrap(error);
+        Problem problem = Problem.of(cause).orElseGet(() -> problemOf(cause));
+        if (problem.epoch() != 0) {
+            return CompletableFuture.completedFuture(refusal(problem, cause));
+        }
+        return node.onLoop(running -> running.engine().epoch())
+                .orTimeout(1, TimeUnit.SECONDS)
+                .handleAsync((epoch, stuck) -> refusal(stuck == null ? problem.inEpoch(epoch) : problem, cause));
+    }
+
+    private static Problem problemOf(Throwable error) {
+        return switch (error) {
+            case Router.NoRoute missing -> new Problem(0, ErrorCode.BAD_REQUEST, String.valueOf(missing.getMessage()));
+            case TimeoutException _ -> new Problem(0, ErrorCode.UNAVAILABLE, "this node is too busy to answer");
+            default -> {
+                LOG.error("an HTTP request failed", error);
+                // It may have failed after its commit, so this must not say "not applied".
+                yield new Problem(0, ErrorCode.UNKNOWN_OUTCOME, "an internal error; the node's log has more");
+            }
+        };
+    }
+
+    private static Answer refusal(Problem problem, Throwable cause) {
+        if (cause instanceof Router.NoRoute missing) {
+            return missing.allowed.isEmpty()
+                    ? Answer.json(404, problem.json())
+                    : Answer.json(405, problem.json()).withHeader("allow", missing.allowed);
+        }
+        Answer.Whole answer = Answer.json(problem.code().httpStatus(), problem.json());
+        return problem.code() == ErrorCode.UNAUTHENTICATED ? answer.withHeader("www-authenticate", "Bearer") : answer;
+    }
+}

@@ -1,0 +1,42 @@
+package io.twinlog.server.http;
+
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Failure;
+import io.twinlog.server.json.Input;
+import io.twinlog.server.json.Json;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A whole request, matched to its route.
+ *
+ * @param variables the parts of the path that stand where the route has braces
+ * @param token the bearer token, or empty
+ */
+record HttpCall(List<String> variables, Map<String, List<String>> query, String token, byte[] body) {
+    Input json() {
+        return Json.parse(body);
+    }
+
+    String variable(int index) {
+        return variables.get(index);
+    }
+
+    @Nullable
+    String parameter(String name) {
+        List<String> values = query.get(name);
+        return values == null ? null : values.getFirst();
+    }
+
+    /** A misspelled parameter must not be taken for an absent one. */
+    void allowParameters(List<String> names) {
+        query.forEach((name, values) -> {
+            if (!names.contains(name) || values.size() > 1) {
+                throw ErrorCode.BAD_REQUEST.failure("the query parameter " + Failure.quote(name)
+                        + " is unknown or repeated; this path takes "
+                        + (names.isEmpty() ? "none" : String.join(", ", names)));
+            }
+        });
+    }
+}

@@ -1,0 +1,85 @@
+package io.twinlog.server.http;
+
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.snapshots.MetricSnapshot;
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.server.admin.Metrics;
+import io.twinlog.server.admin.NodeStatus;
+import io.twinlog.server.admin.Operator;
+import io.twinlog.server.json.Json;
+import io.twinlog.server.json.ResultWriter;
+import io.twinlog.server.runtime.NodeHandle;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/** The routes for status, metrics and seats. A node's own status needs no other node, and no client. */
+final class OperatorRoutes {
+    private final NodeHandle node;
+    private final Gateways gateways;
+    private final Supplier<List<MetricSnapshot>> httpMetrics;
+
+    OperatorRoutes(NodeHandle node, Gateways gateways, Supplier<List<MetricSnapshot>> httpMetrics) {
+        this.node = node;
+        this.gateways = gateways;
+        this.httpMetrics = httpMetrics;
+    }
+
+    void addTo(Router router) {
+        router.add("GET", "/v1/ready", _ -> ownStatus().thenApplyAsync(OperatorRoutes::ready));
+        router.add("GET", "/v1/status", call -> json(status(call)));
+        router.add("GET", "/metrics", call -> status(call).thenApplyAsync(this::metrics));
+        router.add(
+                "GET",
+                "/v1/activity",
+                call -> json(operator(call).lockManagerStatus().thenApply(NodeStatus::activity)));
+        router.add("GET", "/v1/locks", call -> json(operator(call).locks()));
+        router.add("GET", "/v1/leases", call -> json(operator(call).leases()));
+        router.add(
+                "PUT",
+                "/v1/seats",
+                call -> json(operator(call).changeSeats(call.json().node().toString())));
+        router.add(
+                "POST",
+                "/v1/seats/lost",
+                call -> json(operator(call).declareLost(call.json().node().toString())));
+    }
+
+    private Operator operator(HttpCall call) {
+        return gateways.of(call).operator();
+    }
+
+    private CompletableFuture<NodeStatus> status(HttpCall call) {
+        gateways.authenticate(call.token());
+        return ownStatus();
+    }
+
+    private CompletableFuture<NodeStatus> ownStatus() {
+        return node.onLoop(NodeStatus::of).orTimeout(Gateways.TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+    }
+
+    private static Answer ready(NodeStatus status) {
+        if (!status.ready()) {
+            throw ErrorCode.UNAVAILABLE.failure(status.waitingFor());
+        }
+        return Answer.json(ResultWriter.answer(status.epoch(), out -> out.writeBooleanField("ready", true)));
+    }
+
+    private Answer metrics(NodeStatus status) {
+        return new Answer.Whole(200, Map.of("content-type", PrometheusTextFormatWriter.CONTENT_TYPE), out -> {
+            try {
+                PrometheusTextFormatWriter.create().write(out, Metrics.of(status, httpMetrics.get()));
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        });
+    }
+
+    private static <T> CompletableFuture<Answer> json(CompletableFuture<T> coming) {
+        return coming.thenApplyAsync(value -> Answer.json(Json.of(value)));
+    }
+}

@@ -1,0 +1,125 @@
+package io.twinlog.server.json;
+
+import io.twinlog.client.Arguments;
+import io.twinlog.client.Prepared;
+import io.twinlog.client.Result;
+import io.twinlog.client.Twinlog;
+import io.twinlog.client.TwinlogException;
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Failure;
+import io.twinlog.protocol.Schema;
+import io.twinlog.protocol.program.Program;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs JSON transactions through a client. Values are typed by the schema that the client last heard of, which may be
+ * old, so an error that a newer schema could cure is reported only after the schema has been read again.
+ */
+public final class Transactions {
+    public static final int LONGEST_TIMEOUT_MS = 60_000;
+
+    private static final List<String> FIELDS = List.of("steps", "epoch", "timeoutMs", "read");
+    private static final Prepared NO_STEPS = Prepared.once(new Program(List.of()));
+    private static final int PREPARED_PROGRAMS = 256;
+    private static final int PREPARED_JSON_BYTES = 8 << 10;
+    private static final int SCHEMA_READS = 4;
+
+    private enum Read {
+        LOCAL,
+        STALE
+    }
+
+    /** A transaction that has committed. It writes itself as the answer of {@code POST /v1/tx}. */
+    public record Answered(Program program, Result result) {
+        public Json.Output json() {
+            return ResultWriter.transaction(program, result.version(), result.steps(), result::table);
+        }
+    }
+
+    private final Twinlog client;
+    private final Map<Program, Prepared> prepared = new ConcurrentHashMap<>();
+
+    public Transactions(Twinlog client) {
+        this.client = client;
+    }
+
+    /** Fails, at once or later, with a {@link Failure} or a {@link TwinlogException}. */
+    public CompletableFuture<Answered> run(byte[] json) {
+        return attempt(json, client.tables().lastKnownSchema(), 0);
+    }
+
+    /** Each attempt parses again, because the text is many times smaller to keep than its tree. */
+    private CompletableFuture<Answered> attempt(byte[] json, Schema schema, int schemaReads) {
+        Input request = Json.parse(json).allowOnly(FIELDS);
+        Input timeoutMs = request.optional("timeoutMs");
+        Twinlog timed = timeoutMs == null
+                ? client
+                : client.withTimeout(Duration.ofMillis(timeoutMs.integer(1, LONGEST_TIMEOUT_MS)));
+        Twinlog tied = timed.inEpoch(request.optional("epoch", epoch -> epoch.integer(1, Long.MAX_VALUE), 0L));
+        Input readField = request.optional("read");
+        Read read = readField == null ? null : readField.choice(List.of(Read.values()));
+
+        ProgramReader.Parsed parsed;
+        try {
+            parsed = ProgramReader.read(request.field("steps"), schema);
+        } catch (Failure failure) {
+            if (schemaReads > 0 || !ProgramReader.dependsOnSchema(failure.code())) {
+                throw failure;
+            }
+            return readSchema(timed, read == Read.STALE).thenCompose(current -> attempt(json, current, 1));
+        }
+        Prepared program = prepare(parsed.program(), json.length);
+        return send(tied, read, program, Arguments.of(parsed.arguments()))
+                .thenApply(result -> new Answered(program.program(), result))
+                .exceptionallyCompose(error -> {
+                    if (!(TwinlogException.unwrap(error) instanceof TwinlogException refusal)
+                            || refusal.code() != ErrorCode.WRONG_TYPE) {
+                        return CompletableFuture.failedFuture(error);
+                    }
+                    return readSchema(timed, read == Read.STALE).thenCompose(current -> {
+                        if (current.revision() == schema.revision()) {
+                            throw refusal;
+                        } else if (schemaReads == SCHEMA_READS) {
+                            throw ErrorCode.CONFLICT.failure("the tables kept changing during this transaction");
+                        }
+                        return attempt(json, current, schemaReads + 1);
+                    });
+                });
+    }
+
+    private static CompletableFuture<Result> send(
+            Twinlog client, @Nullable Read read, Prepared program, Arguments arguments) {
+        return switch (read) {
+            case null -> client.runAsync(program, arguments);
+            case LOCAL -> client.reads().runAsync(program, arguments);
+            case STALE -> client.staleReads().runAsync(program, arguments);
+        };
+    }
+
+    /** A stale read must work with no lock manager. A node sends its own schema ahead of its answer to any read. */
+    public static CompletableFuture<Schema> readSchema(Twinlog client, boolean stale) {
+        return stale
+                ? send(client, Read.STALE, NO_STEPS, Arguments.none())
+                        .thenApply(_ -> client.tables().lastKnownSchema())
+                : client.tables().schemaAsync();
+    }
+
+    private Prepared prepare(Program program, int jsonBytes) {
+        if (jsonBytes > PREPARED_JSON_BYTES) {
+            return Prepared.once(program);
+        }
+        Prepared known = prepared.get(program);
+        if (known != null) {
+            return known;
+        }
+        if (prepared.size() >= PREPARED_PROGRAMS) {
+            prepared.clear();
+        }
+        return prepared.computeIfAbsent(program, Prepared::of);
+    }
+}

@@ -1,0 +1,383 @@
+openapi: 3.1.0
+info:
+  title: Twinlog
+  version: "1"
+  description: Every node serves all of this. A body is read as JSON whatever its content type.
+  license: {name: Apache 2.0, identifier: Apache-2.0}
+servers: [{url: /}]
+security: [{}, {token: []}]
+
+paths:
+  /v1/ready:
+    get:
+      operationId: ready
+      summary: 200 once this node is caught up in both groups and knows a lock manager; otherwise 503
+      security: []
+      responses:
+        "200": {description: Ready, content: {application/json: {schema: {$ref: "#/components/schemas/Ready"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/status:
+    get:
+      operationId: status
+      summary: The cluster as this node sees it
+      responses:
+        "200": {description: Status, content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/activity:
+    get:
+      operationId: activity
+      summary: The lock manager's counts of requests and their latency
+      responses:
+        "200": {description: Counts, content: {application/json: {schema: {$ref: "#/components/schemas/Activity"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/locks:
+    get:
+      operationId: listLocks
+      summary: Held locks and their waiters
+      responses:
+        "200": {description: Locks, content: {application/json: {schema: {$ref: "#/components/schemas/Locks"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tables:
+    get:
+      operationId: listTables
+      summary: Every table
+      responses:
+        "200": {description: Tables, content: {application/json: {schema: {$ref: "#/components/schemas/Tables"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tables/{table}:
+    parameters: [{$ref: "#/components/parameters/Table"}]
+    get:
+      operationId: describeTable
+      summary: One table and the state of its indexes
+      responses:
+        "200": {description: Table, content: {application/json: {schema: {$ref: "#/components/schemas/Table"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      operationId: createTable
+      summary: Create a table. Repeating the same definition succeeds
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/TableDefinition"}}}}
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: dropTable
+      summary: Drop a table with its rows and indexes
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tables/{table}/indexes/{index}:
+    parameters:
+      - $ref: "#/components/parameters/Table"
+      - {name: index, in: path, required: true, schema: {type: string}}
+    put:
+      operationId: createIndex
+      summary: Start to build an index. Its state in the table's description tells when it is ready
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/IndexDefinition"}}}}
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: dropIndex
+      summary: Drop an index
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tx:
+    post:
+      operationId: transact
+      summary: Run steps as one transaction
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Transaction"}}}}
+      responses:
+        "200": {description: Committed, content: {application/json: {schema: {$ref: "#/components/schemas/Committed"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/leases:
+    get:
+      operationId: listLeases
+      summary: Live leases
+      responses:
+        "200": {description: Leases, content: {application/json: {schema: {$ref: "#/components/schemas/Leases"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: grantLease
+      summary: Grant a lease
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/LeaseRequest"}}}}
+      responses:
+        "200": {$ref: "#/components/responses/Lease"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/leases/{lease}:
+    parameters: [{$ref: "#/components/parameters/Lease"}]
+    delete:
+      operationId: endLease
+      summary: End a lease. Its rows go soon after
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/leases/{lease}/renew:
+    parameters: [{$ref: "#/components/parameters/Lease"}]
+    post:
+      operationId: renewLease
+      summary: Make a lease last at least its TTL from when this was sent
+      responses:
+        "200": {$ref: "#/components/responses/Lease"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/watch:
+    get:
+      operationId: watch
+      summary: A table's changes in commit order, one JSON object a line
+      parameters:
+        - {name: table, in: query, required: true, schema: {type: string}}
+        - {name: after, in: query, description: "Default: now", schema: {$ref: "#/components/schemas/Version"}}
+        - {name: prefix, in: query, description: Leading key columns as a JSON object, schema: {type: string}}
+      responses:
+        "200": {description: Events, content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/Event"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/seats:
+    put:
+      operationId: changeSeats
+      summary: Change the cluster's seats to these
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Seats"}}}}
+      responses:
+        "200": {$ref: "#/components/responses/Ordered"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/seats/lost:
+    post:
+      operationId: declareSeatsLost
+      summary: Declare silent seats lost, which may reset the memory tables
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/SeatNames"}}}}
+      responses:
+        "200": {$ref: "#/components/responses/Ordered"}
+        default: {$ref: "#/components/responses/Error"}
+  /metrics:
+    get:
+      operationId: metrics
+      summary: This node's metrics, for Prometheus
+      responses:
+        "200": {description: Metrics, content: {text/plain: {schema: {type: string}}}}
+        default: {$ref: "#/components/responses/Error"}
+
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer}
+  parameters:
+    Table: {name: table, in: path, required: true, schema: {type: string}}
+    Lease: {name: lease, in: path, required: true, schema: {$ref: "#/components/schemas/Version"}}
+  responses:
+    Done: {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Done"}}}}
+    Lease: {description: The lease, content: {application/json: {schema: {$ref: "#/components/schemas/Lease"}}}}
+    Ordered: {description: Accepted, content: {application/json: {schema: {$ref: "#/components/schemas/Message"}}}}
+    Error: {description: An error, content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}}
+  schemas:
+    Version: {type: string, pattern: "^[0-9]+\\.[0-9]+$", description: EPOCH.POSITION. Compare the two as integers}
+    Count: {type: integer, format: int64, minimum: 0}
+    Names: {type: array, items: {type: string}}
+    Ready:
+      type: object
+      required: [epoch, ready]
+      properties: {epoch: {$ref: "#/components/schemas/Count"}, ready: {const: true}}
+    Done:
+      type: object
+      required: [epoch, version]
+      properties: {epoch: {$ref: "#/components/schemas/Count"}, version: {$ref: "#/components/schemas/Version"}}
+    Message:
+      type: object
+      required: [epoch, message]
+      properties: {epoch: {$ref: "#/components/schemas/Count"}, message: {type: string}}
+    Error:
+      type: object
+      required: [epoch, error]
+      properties:
+        epoch: {$ref: "#/components/schemas/Count"}
+        error:
+          type: object
+          required: [code, message, retryable, outcome]
+          properties:
+            code:
+              enum: [bad_request, no_such_table, no_such_column, no_such_index, wrong_type, too_large, already_defined,
+                     condition_failed, row_exists, unique_violation, aborted, wrong_epoch, lease_ended, index_not_ready,
+                     conflict, timed_out, overloaded, memory_full, unavailable, erased, unknown_outcome,
+                     unauthenticated, forbidden, incompatible, internal]
+            message: {type: string}
+            retryable: {type: boolean}
+            outcome: {enum: [not_applied, erased, unknown]}
+
+    Column:
+      type: object
+      additionalProperties: false
+      required: [name, type]
+      properties: {name: {type: string}, type: {enum: [string, bytes, int64, double, bool]}}
+    TableDefinition:
+      type: object
+      additionalProperties: false
+      required: [storage, key, columns]
+      properties:
+        storage: {enum: [memory, disk]}
+        key: {$ref: "#/components/schemas/Names"}
+        columns: {type: array, items: {$ref: "#/components/schemas/Column"}}
+        ordered: {type: boolean, default: true, description: "False hashes a memory table by its first key column"}
+    IndexDefinition:
+      type: object
+      additionalProperties: false
+      required: [columns]
+      properties: {columns: {$ref: "#/components/schemas/Names"}, unique: {type: boolean, default: false}}
+    Table:
+      type: object
+      required: [name, storage, ordered, key, columns, indexes]
+      properties:
+        epoch: {$ref: "#/components/schemas/Count"}
+        version: {$ref: "#/components/schemas/Version"}
+        name: {type: string}
+        storage: {enum: [memory, disk]}
+        ordered: {type: boolean}
+        key: {$ref: "#/components/schemas/Names"}
+        columns: {type: array, items: {$ref: "#/components/schemas/Column"}}
+        indexes:
+          type: array
+          items:
+            type: object
+            required: [name, columns, unique, state]
+            properties:
+              name: {type: string}
+              columns: {$ref: "#/components/schemas/Names"}
+              unique: {type: boolean}
+              state: {enum: [building, ready, failed]}
+              problem: {type: string}
+    Tables:
+      type: object
+      required: [epoch, version, tables]
+      properties:
+        epoch: {$ref: "#/components/schemas/Count"}
+        version: {$ref: "#/components/schemas/Version"}
+        tables: {type: array, items: {$ref: "#/components/schemas/Table"}}
+
+    Value: {type: [string, number, boolean, "null"], description: Typed by its column. Bytes are base64}
+    Row: {type: object, additionalProperties: {$ref: "#/components/schemas/Value"}}
+    Expression:
+      oneOf:
+        - $ref: "#/components/schemas/Value"
+        - type: object
+          minProperties: 1
+          maxProperties: 1
+          additionalProperties: false
+          properties:
+            ref: {type: string, description: "STEP.COLUMN, of the row that a named step found"}
+            sum: {$ref: "#/components/schemas/Pair"}
+            concat: {$ref: "#/components/schemas/Pair"}
+    Pair: {type: array, minItems: 2, maxItems: 2, items: {$ref: "#/components/schemas/Expression"}}
+    Columns: {type: object, additionalProperties: {$ref: "#/components/schemas/Expression"}}
+    Condition:
+      type: object
+      minProperties: 1
+      maxProperties: 1
+      additionalProperties: false
+      properties:
+        found: {type: string, description: The name of a step}
+        not: {$ref: "#/components/schemas/Condition"}
+        all: {type: array, items: {$ref: "#/components/schemas/Condition"}}
+        any: {type: array, items: {$ref: "#/components/schemas/Condition"}}
+        eq: {$ref: "#/components/schemas/Pair"}
+        ne: {$ref: "#/components/schemas/Pair"}
+        lt: {$ref: "#/components/schemas/Pair"}
+        le: {$ref: "#/components/schemas/Pair"}
+        gt: {$ref: "#/components/schemas/Pair"}
+        ge: {$ref: "#/components/schemas/Pair"}
+    Steps: {type: array, items: {$ref: "#/components/schemas/Step"}}
+    Step:
+      type: object
+      additionalProperties: false
+      required: [op]
+      properties:
+        op: {enum: [get, put, insert, update, upsert, add, delete, delete_prefix, scan, if, abort]}
+        table: {type: string, description: All but if and abort}
+        name: {type: string, description: By which later steps refer to this one}
+        quiet: {type: boolean, description: Return null for this step}
+        key: {$ref: "#/components/schemas/Columns", description: "get, update, upsert, add, delete"}
+        row: {$ref: "#/components/schemas/Columns", description: "put, insert"}
+        set: {$ref: "#/components/schemas/Columns", description: "update, upsert"}
+        by: {$ref: "#/components/schemas/Columns", description: add}
+        expect: {$ref: "#/components/schemas/Columns", description: Fail unless the row exists with these values}
+        lease: {type: [string, "null"], description: "put, insert, update, upsert, add"}
+        index: {type: string, description: scan}
+        prefix: {$ref: "#/components/schemas/Columns", description: "scan, delete_prefix"}
+        from: {$ref: "#/components/schemas/Columns", description: "scan: the lower bound, included"}
+        to: {$ref: "#/components/schemas/Columns", description: "scan: the upper bound, left out"}
+        after: {$ref: "#/components/schemas/Columns", description: "scan: the next of the page before"}
+        limit: {type: integer, minimum: 1, description: "scan: 1,000 by default; a page has at most 10,000 rows"}
+        condition: {$ref: "#/components/schemas/Condition", description: if}
+        then: {$ref: "#/components/schemas/Steps", description: if}
+        else: {$ref: "#/components/schemas/Steps", description: if}
+        reason: {$ref: "#/components/schemas/Expression", description: abort}
+    Transaction:
+      type: object
+      additionalProperties: false
+      required: [steps]
+      properties:
+        steps: {$ref: "#/components/schemas/Steps"}
+        epoch: {type: integer, format: int64, minimum: 1, description: Fail with wrong_epoch in any other}
+        timeoutMs: {type: integer, minimum: 1, maximum: 60000, default: 3000}
+        read: {enum: [local, stale], description: For steps that write nothing. Stale skips the check with the lock manager}
+    Results: {type: array, items: {$ref: "#/components/schemas/Result"}}
+    Result:
+      type: [object, "null"]
+      description: Null if the step was quiet or did not run
+      additionalProperties: false
+      properties:
+        row: {oneOf: [{$ref: "#/components/schemas/Row"}, {type: "null"}], description: The row before the step}
+        lease: {$ref: "#/components/schemas/Version"}
+        rows: {type: array, items: {$ref: "#/components/schemas/Row"}}
+        more: {type: boolean}
+        next: {$ref: "#/components/schemas/Row"}
+        deleted: {$ref: "#/components/schemas/Count"}
+        then: {$ref: "#/components/schemas/Results"}
+        else: {$ref: "#/components/schemas/Results"}
+    Committed:
+      type: object
+      required: [epoch, version, results]
+      properties:
+        epoch: {$ref: "#/components/schemas/Count"}
+        version: {$ref: "#/components/schemas/Version"}
+        results: {$ref: "#/components/schemas/Results"}
+
+    LeaseRequest:
+      type: object
+      additionalProperties: false
+      required: [ttlMs]
+      properties: {ttlMs: {type: integer, minimum: 200, maximum: 86400000}}
+    Lease:
+      type: object
+      required: [epoch, version, lease, ttlMs]
+      properties:
+        epoch: {$ref: "#/components/schemas/Count"}
+        version: {$ref: "#/components/schemas/Version"}
+        lease: {$ref: "#/components/schemas/Version"}
+        ttlMs: {type: integer}
+    Event:
+      type: object
+      required: [type, epoch, version]
+      properties:
+        type: {enum: [put, delete, progress, reset, gap, dropped, error]}
+        epoch: {$ref: "#/components/schemas/Count"}
+        version: {$ref: "#/components/schemas/Version"}
+        key: {$ref: "#/components/schemas/Row"}
+        row: {oneOf: [{$ref: "#/components/schemas/Row"}, {type: "null"}]}
+        old: {oneOf: [{$ref: "#/components/schemas/Row"}, {type: "null"}]}
+        lease: {$ref: "#/components/schemas/Version"}
+        last: {type: boolean, description: This is the last change of its transaction}
+        message: {type: string}
+
+    Seats:
+      type: object
+      additionalProperties: false
+      required: [seats]
+      properties:
+        seats:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [name, address]
+            properties: {name: {type: string}, address: {type: string}}
+    SeatNames:
+      type: object
+      additionalProperties: false
+      required: [seats]
+      properties: {seats: {$ref: "#/components/schemas/Names"}}
