@@ -20,6 +20,7 @@
     <module>faults</module>
     <module>cli</module>
     <module>examples/broker</module>
+    <module>peers</module>
   </modules>
 
   <properties>

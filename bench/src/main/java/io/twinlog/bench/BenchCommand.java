@@ -4,6 +4,7 @@ import io.twinlog.bench.claim.Claims;
 import io.twinlog.bench.claim.TwinlogClaims;
 import io.twinlog.bench.load.LoadOptions;
 import io.twinlog.bench.load.Workload;
+import io.twinlog.bench.measure.MeasureCommand;
 import io.twinlog.bench.wave.Wave;
 import io.twinlog.bench.wave.WaveOptions;
 import io.twinlog.server.command.ClientOptions;
@@ -14,7 +15,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
 /** {@code twinlog bench}. */
-@Command(name = "bench", description = "Runs a benchmark, and checks every answer.")
+@Command(name = "bench", description = "Runs a benchmark, and checks every answer.", subcommands = MeasureCommand.class)
 public final class BenchCommand {
     @Command(
             description = "Brokers admit, release and subscribe devices, beside a few disk and mixed transactions.",
@@ -39,7 +40,7 @@ public final class BenchCommand {
         try (Workload workload = load.apply(progress::println)) {
             run.warmUp(workload, progress::println);
             Report report = Report.afterChecking(workload, run.measure(workload, progress::println), progress::println);
-            System.out.println(client.json() ? report.toJson() : report.toText());
+            System.out.println(client.json() ? report.toJson().toString() : report.toText());
             return report.exitCode();
         }
     }

@@ -31,7 +31,7 @@ public record Report(Figures figures, long failed, long wrongAnswers, Map<String
         return wrongAnswers > 0 || figures.committed() == 0 ? 1 : 0;
     }
 
-    public String toJson() {
+    public ObjectNode toJson() {
         ObjectNode json = JSON.createObjectNode()
                 .put("committedPerSecond", Math.round(figures.committedPerSecond()))
                 .put("p50Ms", figures.p50Ms())
@@ -49,7 +49,7 @@ public record Report(Figures figures, long failed, long wrongAnswers, Map<String
                     .put("diskMaxGapMs", figures.besideMaxGapMs());
         }
         notes.forEach(json::putPOJO);
-        return json.toString();
+        return json;
     }
 
     public String toText() {

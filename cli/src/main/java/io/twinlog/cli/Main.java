@@ -3,6 +3,7 @@ package io.twinlog.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.twinlog.bench.BenchCommand;
+import io.twinlog.bench.DemoCommand;
 import io.twinlog.faults.FaultsCommand;
 import io.twinlog.launcher.ClusterCommand;
 import io.twinlog.server.runtime.ServerCommand;
@@ -32,6 +33,7 @@ public final class Main {
     private static Map<String, Supplier<CommandLine>> subcommands() {
         Map<String, Supplier<CommandLine>> all = new LinkedHashMap<>();
         // Running a cluster.
+        all.put("demo", () -> new CommandLine(new DemoCommand()));
         all.put("server", () -> new CommandLine(new ServerCommand()));
         all.put("cluster", () -> new CommandLine(new ClusterCommand()));
 

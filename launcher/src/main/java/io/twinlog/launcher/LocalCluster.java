@@ -165,6 +165,11 @@ public final class LocalCluster implements AutoCloseable {
         return process(node(name)).handle();
     }
 
+    /** Those of the nodes that are running. */
+    public List<ProcessHandle> handles() {
+        return List.copyOf(running().values());
+    }
+
     private NodeProcess process(NodeSpec node) {
         return processes.computeIfAbsent(node.name(), name -> new NodeProcess(folder.resolve(name)));
     }

@@ -18,12 +18,14 @@ public final class Driver implements AutoCloseable {
     private final GapMeter besideGaps = new GapMeter();
     private final Findings failures = new Findings();
     private final Duration deadline;
+    private final int laneWindow;
     private final List<Lane> lanes;
     private volatile boolean stopping;
 
     /** The lanes start on their backlog at once. */
     public Driver(List<? extends Traffic> traffic, LoadOptions options, Findings wrongAnswers) {
         deadline = Duration.ofMillis(options.deadlineMs);
+        laneWindow = options.inFlight / options.lanes();
         lanes = traffic.stream()
                 .map(share ->
                         new Lane(share, options, share.isBeside() ? besideGaps : mainGaps, failures, wrongAnswers))
@@ -39,6 +41,12 @@ public final class Driver implements AutoCloseable {
     /** Returns once every call has its final answer. The listener gets each second's figures, on this thread. */
     public Figures run(double rate, Duration length, Consumer<Figures> eachSecond) {
         return run(rate, length, eachSecond, _ -> false);
+    }
+
+    /** Like {@link #run}, for a rate past the store's capacity: what is still unsent at the end is dropped. */
+    public Figures overload(double rate, Duration length, Consumer<Figures> eachSecond) {
+        long start = System.nanoTime();
+        return run(rate, length, eachSecond, _ -> System.nanoTime() - start >= length.toNanos());
     }
 
     /** The same, but cut short as soon as the main stream's total so far is hopeless. */
@@ -86,6 +94,16 @@ public final class Driver implements AutoCloseable {
             }
         }
         return sum;
+    }
+
+    /** Lets this share of {@code --in-flight} be open at once. */
+    public void useWindow(double share) {
+        lanes.forEach(lane -> lane.setWindow((int) Math.ceil(laneWindow * Math.min(1, share))));
+    }
+
+    /** When the main stream last got an answer, by {@link System#nanoTime}. */
+    public long lastAnswerNanos() {
+        return mainGaps.lastNanos();
     }
 
     /** Ends the current run early, from any thread. */

@@ -22,6 +22,10 @@ final class GapMeter {
         }
     }
 
+    long lastNanos() {
+        return lastNanos.get();
+    }
+
     /** The longest gap that ended since the last call, or the one that is still open. */
     long takeLongest(long nowNanos) {
         return Math.max(longestNanos.getAndSet(0), nowNanos - lastNanos.get());

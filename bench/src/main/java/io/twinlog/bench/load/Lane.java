@@ -28,7 +28,7 @@ final class Lane {
     private final Traffic traffic;
     private final GapMeter gaps;
     private final Findings failures;
-    private final int window;
+    private int window;
     private final int backlogWindow;
     private final long deadlineNanos;
     private final long retryPauseNanos;
@@ -68,6 +68,11 @@ final class Lane {
         return traffic.isBeside();
     }
 
+    /** At most the window that the lane was made with. */
+    synchronized void setWindow(int calls) {
+        window = calls;
+    }
+
     synchronized void begin(double rate, long nowNanos, long lengthNanos) {
         double perSecond = traffic.arrivalsPerSecond(rate);
         startNanos = nowNanos;
@@ -84,7 +89,7 @@ final class Lane {
                 : Math.clamp((long) ((nanos - startNanos) / intervalNanos), arrived, Math.max(arrived, arrivals));
     }
 
-    /** Drops what is due and not yet sent. Only for a run whose figures are already known to be too poor. */
+    /** Drops what is due and not yet sent. Latencies then leave out the worst. */
     synchronized void cancel() {
         arrivals = arrived;
     }

@@ -1,0 +1,64 @@
+package io.twinlog.bench.measure;
+
+import io.twinlog.bench.load.Figures;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Function;
+
+/** Each measurement: the field of the report that is its figure, its options, and what it does. */
+@SuppressWarnings("ImmutableEnumChecker") // The functions hold no state.
+enum Measurement {
+    FIND_MAX("committedPerSecond", "--find-max", Measurement::wave),
+    WAVE("p99Ms", "--seconds 30", Measurement::wave),
+    PEAK("committedPerSecond", "--peak --seconds 15", Measurement::wave),
+    CLAIM("committedPerSecond", "--find-max", Measurement::claim),
+    CPU("cpuSecondsPer100k", "--peak --seconds 15", Measurement::claim),
+    IDLE("idlePercentOfCore", "--seconds 10", Pressures::idle),
+    ONE_KEY("committedPerSecond", "--find-max --one-key", Measurement::claim),
+    DISK("diskPerSecond", "--seconds 20 --disk-rate 20000 --change-skew 0", Measurement::wave),
+    INTERACTIVE(
+            "committedPerSecond",
+            "--find-max --admissions interactive --release-share 0 --subscribe-share 0",
+            Measurement::wave),
+    HTTP("committedPerSecond", "--find-max --admissions http --release-share 0 --subscribe-share 0", Measurement::wave),
+    TEN_MILLION("committedPerSecond", "--find-max --devices 10000000 --memory 10g", Measurement::wave),
+    THOUSAND_CLIENTS("committedPerSecond", "--find-max --brokers 1000", Measurement::wave),
+    CACHE_MISSES("committedPerSecond", "--find-max --user-per-device", Measurement::wave),
+    FAILOVER("maxGapMs", "", Recoveries::killLockManager),
+    FAILOVER_IDLE(
+            "maxGapMs",
+            "--rate 500 --devices 100 --users 100 --disk-rate 0 --warmup-seconds 0",
+            Recoveries::killLockManager),
+    FREEZE("maxGapMs", "", Recoveries::freezeLockManager),
+    HANDOVER("maxGapMs", "", Recoveries::stopLockManager),
+    REJOIN("upAgainMs", "", Recoveries::restartFollower),
+    RESET("backInMs", "", Recoveries::reset),
+    BROKER_DEATH("backInMs", "", Recoveries::killBroker),
+    LEASE("goneMs", "", Recoveries::endLease),
+    OVERLOAD("shareOfPeak", "--seconds 10 --in-flight 500000 --retry-ms 0", Pressures::overload),
+    GREEDY("p99Ms", "--seconds 15", Pressures::greedyClient);
+
+    final String figure;
+    final List<String> options;
+    final Function<Trial, Figures> scenario;
+
+    Measurement(String figure, String options, Function<Trial, Figures> scenario) {
+        this.figure = figure;
+        this.options = options.isEmpty() ? List.of() : List.of(options.split(" "));
+        this.scenario = scenario;
+    }
+
+    private static Figures wave(Trial trial) {
+        return trial.steady(trial.wave());
+    }
+
+    private static Figures claim(Trial trial) {
+        return trial.steady(trial.claims());
+    }
+
+    /** As it is typed. */
+    @Override
+    public String toString() {
+        return name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
+}

@@ -1,0 +1,101 @@
+package io.twinlog.peers;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import com.alipay.sofa.jraft.Closure;
+import com.alipay.sofa.jraft.Iterator;
+import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.core.StateMachineAdapter;
+import io.twinlog.protocol.ByteSink;
+import io.twinlog.protocol.ByteSource;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** The state machine of the SOFAJRaft peer: three hash maps. An entry is an {@link Operation}, then its items. */
+final class JraftTables extends StateMachineAdapter {
+    enum Operation {
+        /** Items: name, profile. With none, it asks whether this node leads. */
+        PUT_USERS,
+        /** Items: user, client ID, record, connection ID. Replies: position, old record or nothing. */
+        CLAIM,
+        /** Replies: key, value. */
+        LIST_CLIENTS,
+        LIST_CONNECTIONS
+    }
+
+    /** The leader's wait for one entry. An empty reply is a refusal; any other starts with a byte. */
+    static final class Pending implements Closure {
+        final CompletableFuture<byte[]> reply = new CompletableFuture<>();
+
+        @Override
+        public void run(Status status) {
+            reply.complete(new byte[0]);
+        }
+    }
+
+    private static final int EXPECTED_ROWS = 2_000_000;
+
+    private final Map<String, byte[]> users = new HashMap<>();
+    private final Map<String, byte[]> clients = HashMap.newHashMap(EXPECTED_ROWS);
+    private final Map<String, byte[]> connections = HashMap.newHashMap(EXPECTED_ROWS);
+    private long position;
+
+    @Override
+    public void onApply(Iterator entries) {
+        for (; entries.hasNext(); entries.next()) {
+            ByteBuffer data = entries.getData().duplicate();
+            byte[] entry = new byte[data.remaining()];
+            data.get(entry);
+            ByteSink reply = new ByteSink().writeBoolean(true);
+            apply(new ByteSource(entry), reply, entries.done() != null);
+            if (entries.done() instanceof Pending pending) {
+                pending.reply.complete(reply.toByteArray());
+            }
+        }
+    }
+
+    private void apply(ByteSource in, ByteSink reply, boolean replying) {
+        Operation operation = in.readEnum(Operation.values());
+        switch (operation) {
+            case PUT_USERS -> {
+                while (in.hasRemaining()) {
+                    users.put(key(in), in.readBytes());
+                }
+            }
+            case CLAIM -> {
+                while (in.hasRemaining()) {
+                    claim(in, reply, replying);
+                }
+            }
+            case LIST_CLIENTS, LIST_CONNECTIONS -> {
+                if (replying) {
+                    (operation == Operation.LIST_CLIENTS ? clients : connections)
+                            .forEach((key, value) ->
+                                    reply.writeBytes(key.getBytes(ISO_8859_1)).writeBytes(value));
+                }
+            }
+        }
+    }
+
+    private void claim(ByteSource in, ByteSink reply, boolean replying) {
+        boolean known = users.get(key(in)) != null;
+        byte[] clientId = in.readBytes();
+        byte[] record = in.readBytes();
+        String connectionId = key(in);
+        byte[] old = null;
+        if (known) {
+            old = clients.put(new String(clientId, ISO_8859_1), record);
+            connections.put(connectionId, clientId);
+        }
+        position++;
+        if (replying) {
+            reply.writeVarLong(position).writeBytes(old == null ? new byte[0] : old);
+        }
+    }
+
+    private static String key(ByteSource in) {
+        return new String(in.readBytes(), ISO_8859_1);
+    }
+}

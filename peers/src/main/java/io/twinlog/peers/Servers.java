@@ -1,0 +1,60 @@
+package io.twinlog.peers;
+
+import io.twinlog.launcher.LaunchException;
+import io.twinlog.launcher.Waiting;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BooleanSupplier;
+
+/** The server processes of one store. */
+final class Servers implements AutoCloseable {
+    private static final Duration START_LIMIT = Duration.ofMinutes(1);
+
+    private final Path folder;
+    private final List<Process> processes = new CopyOnWriteArrayList<>();
+
+    Servers(Path folder) {
+        this.folder = folder;
+    }
+
+    /** A new folder for this node, which also holds its log. */
+    Path folderOf(int node) {
+        try {
+            return Files.createDirectories(folder.resolve("n" + (node + 1)));
+        } catch (IOException e) {
+            throw new LaunchException("cannot create a folder in " + folder, e);
+        }
+    }
+
+    void start(int node, ProcessBuilder builder) {
+        try {
+            processes.add(builder.redirectErrorStream(true)
+                    .redirectOutput(folderOf(node).resolve("log").toFile())
+                    .start());
+        } catch (IOException e) {
+            throw new LaunchException("cannot run " + builder.command().getFirst() + "; is it on the PATH?", e);
+        }
+    }
+
+    void await(BooleanSupplier ready) {
+        BooleanSupplier oneExited = () -> !processes.stream().allMatch(Process::isAlive);
+        if (!Waiting.until(() -> oneExited.getAsBoolean() || ready.getAsBoolean(), START_LIMIT)
+                || oneExited.getAsBoolean()) {
+            throw new LaunchException("the servers did not start; see the logs in " + folder);
+        }
+    }
+
+    List<ProcessHandle> handles() {
+        return processes.stream().map(Process::toHandle).toList();
+    }
+
+    @Override
+    public void close() {
+        processes.forEach(Process::destroyForcibly);
+        processes.forEach(process -> process.onExit().join());
+    }
+}
