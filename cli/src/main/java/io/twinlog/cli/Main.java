@@ -7,6 +7,7 @@ import io.twinlog.bench.DemoCommand;
 import io.twinlog.faults.FaultsCommand;
 import io.twinlog.launcher.ClusterCommand;
 import io.twinlog.server.runtime.ServerCommand;
+import io.twinlog.simulation.run.SimulateCommand;
 import java.io.PrintWriter;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -55,6 +56,7 @@ public final class Main {
 
         // Measuring and testing.
         all.put("bench", () -> new CommandLine(new BenchCommand()));
+        all.put("simulate", () -> new CommandLine(new SimulateCommand()));
         all.put("faults", () -> new CommandLine(new FaultsCommand(Main.class)));
 
         return all;

@@ -8,6 +8,7 @@ import io.twinlog.server.cluster.OrderResult;
 import io.twinlog.server.cluster.Seat;
 import io.twinlog.server.manager.EngineSettings;
 import io.twinlog.server.node.NodeSettings;
+import io.twinlog.simulation.world.Disk;
 import io.twinlog.simulation.world.Host;
 import io.twinlog.simulation.world.Network;
 import io.twinlog.simulation.world.Time;
@@ -19,6 +20,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -39,6 +41,7 @@ public final class SimulatedCluster implements AutoCloseable {
     private final List<SimulatedNode> nodes = new ArrayList<>();
     private final List<SimulatedClient> clients = new ArrayList<>();
     private final List<SimulatedNode.Observer> observers = new ArrayList<>();
+    private Consumer<Disk> prepareDisk = _ -> {};
 
     /** Makes the machines {@code n1}, {@code n2} and so on, but starts none. */
     public SimulatedCluster(World world, int seats, Function<ClusterSettings, NodeSettings> configure) {
@@ -113,7 +116,17 @@ public final class SimulatedCluster implements AutoCloseable {
 
     private SimulatedNode add(Host host, ClusterSettings settings) {
         nodes.add(new SimulatedNode(world, network, host, configure.apply(settings), observers));
+        nodes.getLast().disks().forEach(prepareDisk);
         return nodes.getLast();
+    }
+
+    /** For every machine, those added later included. */
+    public void setDisks(long longestFlush, int checkpointPartBytes) {
+        prepareDisk = disk -> {
+            disk.setLongestFlush(longestFlush);
+            disk.setCheckpointPartBytes(checkpointPartBytes);
+        };
+        nodes.forEach(node -> node.disks().forEach(prepareDisk));
     }
 
     /** A client on a new host, which is then the last of {@link #clients}. */
@@ -236,6 +249,6 @@ public final class SimulatedCluster implements AutoCloseable {
     @Override
     public void close() {
         observers.clear();
-        nodes.forEach(SimulatedNode::kill);
+        nodes.forEach(node -> node.host().setPowered(false));
     }
 }

@@ -160,10 +160,9 @@ public final class SimulatedNode {
     }
 
     /** Hands over the lead, as on SIGTERM, and then exits. */
-    public void stop(Runnable stopped) {
+    public void stop() {
         Life stopping = life();
         world.trace().note("* {} is told to stop", name());
-        stopping.task.onDeath(() -> world.after(0, stopped));
         stopping.task.deliver(
                 () -> stopping.node.cluster().handOver(() -> world.after(Time.MILLISECOND, stopping.task::kill)));
     }

@@ -67,6 +67,11 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
         return participant.waitingFor().isEmpty();
     }
 
+    /** Whether this process counts as up in the memory group of the epoch that its tables are in. */
+    public boolean up() {
+        return participant instanceof SeatedNode node && node.up();
+    }
+
     public ClusterStatus status() {
         return participant.status();
     }

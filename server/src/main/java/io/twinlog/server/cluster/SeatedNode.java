@@ -184,6 +184,10 @@ final class SeatedNode implements Participant {
         return List.of();
     }
 
+    boolean up() {
+        return memory != null && memory.up();
+    }
+
     /** Whether one node is known to lead both logs. */
     boolean led() {
         return memory != null && lockManager().equals(memory.group.leaderSeat());
@@ -210,7 +214,7 @@ final class SeatedNode implements Participant {
                 roster.revision(),
                 tables.epoch(),
                 stopping,
-                memory != null && memory.up(),
+                up(),
                 group != null && tables.whole() && !group.raft.needsCopy(),
                 group != null && group.caughtUp(),
                 group != null && group.raft.leader() != null,

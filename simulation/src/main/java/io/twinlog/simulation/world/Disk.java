@@ -24,6 +24,7 @@ public final class Disk {
     private TreeMap<byte[], byte[]> durable = noRows();
     private TreeMap<byte[], byte[]> visible = noRows();
     private long longestFlush = 2 * Time.MILLISECOND;
+    private long slowness;
     private long writesHungUntil;
     private long readsHungUntil;
     private boolean full;
@@ -43,6 +44,11 @@ public final class Disk {
 
     public void setLongestFlush(long nanos) {
         longestFlush = nanos;
+    }
+
+    /** Adds up to this much to each flush. */
+    public void setSlowness(long nanos) {
+        slowness = nanos;
     }
 
     public void setCheckpointPartBytes(int bytes) {
@@ -129,7 +135,7 @@ public final class Disk {
     }
 
     long flushTime() {
-        return world.dice().between(longestFlush / 10, longestFlush);
+        return world.dice().between(longestFlush / 10, longestFlush + slowness);
     }
 
     /** Most reads and unsynced writes touch only a cache; a few take as long as a flush. */
@@ -149,7 +155,7 @@ public final class Disk {
         return full;
     }
 
-    boolean isCorrupt() {
+    public boolean isCorrupt() {
         return corrupt;
     }
 

@@ -77,7 +77,7 @@ public final class Network {
         return world.dice().between(SHORTEST_DELAY, weather.longestDelay);
     }
 
-    Weather weather() {
+    public Weather weather() {
         return weather;
     }
 

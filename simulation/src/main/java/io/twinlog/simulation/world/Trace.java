@@ -3,6 +3,7 @@ package io.twinlog.simulation.world;
 import java.io.PrintStream;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.helpers.MessageFormatter;
 
@@ -21,6 +22,7 @@ public final class Trace {
 
     private final Map<String, Integer> counts = new HashMap<>();
     private final @Nullable PrintStream out;
+    private BiConsumer<String, String> listener = (_, _) -> {};
     private long time;
     private String speaker = "world";
 
@@ -50,6 +52,11 @@ public final class Trace {
         speaker = newSpeaker;
     }
 
+    /** The listener gets the name of the process and the pattern of each line. It must not log. */
+    public void listen(BiConsumer<String, String> newListener) {
+        listener = newListener;
+    }
+
     public boolean printing() {
         return out != null;
     }
@@ -57,6 +64,12 @@ public final class Trace {
     /** The pattern has a {@code {}} for each argument. */
     public void note(String pattern, @Nullable Object... arguments) {
         counts.merge(pattern, 1, Integer::sum);
+        listener.accept(speaker, pattern);
+        detail(pattern, arguments);
+    }
+
+    /** A line that only a replay has, and so must have no effect on the run. */
+    public void detail(String pattern, @Nullable Object... arguments) {
         if (out != null) {
             out.printf(
                     "%11s %-6s %s%n",

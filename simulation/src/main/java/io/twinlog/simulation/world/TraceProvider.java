@@ -47,7 +47,9 @@ public final class TraceProvider implements SLF4JServiceProvider {
                 throw new AssertionError("a node logged an error: " + pattern, cause);
             }
             Trace trace = Trace.current();
-            if (trace != null) {
+            if (trace != null && level == Level.TRACE) {
+                trace.detail(pattern, arguments);
+            } else if (trace != null) {
                 trace.note(pattern, arguments);
             }
         }

@@ -1,0 +1,24 @@
+package io.twinlog.simulation.faults;
+
+/** Each seed uses some of these. With all at once, the drastic ones would hide what the subtle ones can find. */
+public enum FaultKind {
+    KILL,
+    POWER_LOSS,
+    HAND_OVER,
+    FREEZE,
+    BUSY_HOST,
+    CLOCK_JUMP,
+    PARTITION,
+    BLOCKED_LANE,
+    DROPPED_CONNECTIONS,
+    BAD_LINKS,
+    SLOW_DISK,
+    HUNG_DISK,
+    FULL_DISK,
+    EMPTY_DISK,
+    CORRUPT_DISK,
+    OLD_DISK,
+    CLIENT_TROUBLE,
+    SEAT_CHANGE,
+    DECLARED_LOST
+}

@@ -1,0 +1,215 @@
+package io.twinlog.simulation.run;
+
+import static io.twinlog.simulation.world.Time.MILLISECOND;
+import static io.twinlog.simulation.world.Time.SECOND;
+
+import io.twinlog.checker.Checker;
+import io.twinlog.checker.Report;
+import io.twinlog.checker.history.History;
+import io.twinlog.client.Twinlog;
+import io.twinlog.simulation.SimulatedCluster;
+import io.twinlog.simulation.SimulatedNode;
+import io.twinlog.simulation.checks.Agreement;
+import io.twinlog.simulation.checks.Epochs;
+import io.twinlog.simulation.faults.Nemesis;
+import io.twinlog.simulation.faults.Operator;
+import io.twinlog.simulation.schema.SchemaChurn;
+import io.twinlog.simulation.world.Dice;
+import io.twinlog.simulation.world.Trace;
+import io.twinlog.simulation.world.World;
+import io.twinlog.workload.Workload;
+import io.twinlog.workload.WorkloadSettings;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One seed: a cluster under load and faults, then healed, then judged. */
+public final class SeededRun {
+    /**
+     * @param failure null if every check passed
+     * @param reached how often each kind of line was logged
+     */
+    public record Verdict(
+            long seed,
+            @Nullable Throwable failure,
+            long fingerprint,
+            long simulatedNanos,
+            long transactions,
+            Map<String, Integer> reached) {}
+
+    private final World world;
+    private final Dice dice;
+    private final Setup setup;
+    private final SimulatedCluster cluster;
+    private final History history = new History();
+    private final Epochs epochs;
+    private final Operator operator;
+    private final Bursts bursts;
+    private final Workload workload;
+    private final SchemaChurn churn;
+
+    private SeededRun(World world) {
+        this.world = world;
+        dice = world.dice().fork();
+        setup = Setup.choose(dice);
+        world.trace().note("* {}", setup);
+        cluster = new SimulatedCluster(world, setup.seats(), setup::configure);
+        cluster.network().setWeather(setup.weather());
+        cluster.setDisks(setup.longestFlush(), setup.checkpointPartBytes());
+        for (int i = 0; i < setup.replicas(); i++) {
+            cluster.addReplica();
+        }
+        epochs = new Epochs(world);
+        cluster.observe(epochs);
+        cluster.observe(new Agreement());
+        operator = new Operator(cluster, dice.fork());
+        // A burst is long enough for a few disk commits in a row.
+        long commit = 4 * setup.weather().longestDelay() + setup.longestFlush();
+        long period = Math.max(setup.silence() * dice.pick(2, 3, 5) / 4, 8 * commit);
+        bursts = new Bursts(world, period, commit);
+        WorkloadSettings load = new WorkloadSettings(
+                "t_", dice.pick(2, 4, 4, 8, 8, 16), Duration.ofNanos(commit / 4), Set.copyOf(setup.features()));
+        workload = new Workload(connectClients(), bursts, history, load, dice.nextLong());
+        churn = new SchemaChurn(world, cluster.connect(), bursts, setup.dropsSessions());
+    }
+
+    public static Verdict run(long seed, Trace trace) {
+        World world = new World(seed, trace);
+        SeededRun run = new SeededRun(world);
+        Throwable failure = null;
+        try (SimulatedCluster _ = run.cluster) {
+            run.play();
+        } catch (RuntimeException | AssertionError | StackOverflowError e) {
+            failure = e;
+        }
+        return new Verdict(
+                seed,
+                failure,
+                world.fingerprint(),
+                world.now(),
+                run.history.transactions().size(),
+                trace.counts());
+    }
+
+    private List<Twinlog> connectClients() {
+        List<String> replicas = cluster.nodes().stream()
+                .filter(SimulatedNode::isReplica)
+                .map(node -> node.host().address())
+                .toList();
+        List<Twinlog> clients = new ArrayList<>();
+        for (int i = dice.pick(1, 2, 3); i > 0; i--) {
+            clients.add(
+                    cluster.connect(options -> options.timeout(Duration.ofMillis(dice.pick(500, 3000, 10_000, 10_000)))
+                            .retryRefusals(dice.chance(0.8))
+                            .readFrom(dice.some(replicas, 2))));
+        }
+        return clients;
+    }
+
+    private void play() {
+        CompletableFuture<Boolean> loaded = new CompletableFuture<>();
+        cluster.nodes().forEach(node -> world.after(dice.spread(1, 20 * MILLISECOND), () -> operator.start(node)));
+        workload.start(() -> loaded.complete(true));
+        if (dice.chance(0.6)) {
+            churn.start();
+        }
+        boolean faultsWhileFounding = dice.chance(0.1);
+        if (!faultsWhileFounding) {
+            cluster.await(loaded);
+        }
+        injectFaults();
+        if (dice.chance(0.3)) {
+            carryOnWithAMajority();
+        }
+        heal();
+        cluster.await(loaded);
+        awaitCommits();
+        finish();
+    }
+
+    private void injectFaults() {
+        Nemesis nemesis = new Nemesis(cluster, dice.fork(), operator, setup.faults(), setup.silence());
+        long duration = setup.silence() * dice.pick(5, 10, 15, 25);
+        for (int strikes = dice.pick(1, 2, 4, 6, 10, 16); strikes > 0; strikes--) {
+            nemesis.strikeAt(bursts.anyInstantWithin(duration, dice));
+        }
+        nemesis.ambush(dice.pick(0, 1, 3, 10) / 100.0);
+        cluster.runFor(duration + 2 * setup.silence());
+        world.trace().note("* the faults end");
+        nemesis.stop();
+    }
+
+    /** Whatever state the faults left, a bare majority with intact disks must get going without the rest. */
+    private void carryOnWithAMajority() {
+        List<SimulatedNode> seated = operator.seated();
+        List<SimulatedNode> left = new ArrayList<>(operator.damaged());
+        dice.some(seated, seated.size()).stream()
+                .filter(node -> !left.contains(node))
+                .toList()
+                .forEach(left::add);
+        left.subList((seated.size() - 1) / 2, left.size()).clear();
+        boolean founded = seated.stream()
+                .allMatch(node -> node.running() && node.node().cluster().clusterId() != 0);
+        if (operator.changingSeats()
+                || operator.hasOpenDeclaration()
+                || !founded
+                || !left.containsAll(operator.damaged())) {
+            return;
+        }
+        world.trace().note("* the others must carry on without {}", left);
+        boolean silent = dice.nextBoolean();
+        left.forEach(silent ? SimulatedNode::cutPower : SimulatedNode::kill);
+        long committed = workload.committed();
+        long declareAt = world.now() + SECOND;
+        cluster.await("a bare majority commits", () -> {
+            if (silent && world.now() > declareAt) {
+                operator.declareLost(false);
+            }
+            return workload.committed() > committed + 2;
+        });
+    }
+
+    private void heal() {
+        cluster.await("every declaration is answered", () -> !operator.hasOpenDeclaration());
+        operator.inService().forEach(operator::start);
+        cluster.await("the seats have changed", () -> !operator.changingSeats());
+        // A corrupt disk is found out only when it is used.
+        cluster.await("every damaged disk is rebuilt", () -> operator.damaged().isEmpty());
+        cluster.awaitReady(operator.inService());
+        if (dice.chance(0.1)) {
+            world.trace().note("* every node loses power, to show what the disks hold");
+            operator.inService().forEach(SimulatedNode::cutPower);
+            operator.inService().forEach(operator::start);
+        }
+    }
+
+    private void awaitCommits() {
+        long committed = workload.committed();
+        cluster.await("the healed cluster commits", () -> workload.committed() > committed + 2);
+    }
+
+    private void finish() {
+        world.trace().note("* the clients stop");
+        CompletableFuture<Boolean> finished = new CompletableFuture<>();
+        CompletableFuture<Boolean> churned = churn.finish();
+        workload.finish(() -> finished.complete(true));
+        bursts.end();
+        world.runUntil(finished::isDone, 300 * SECOND);
+        if (!workload.problems().isEmpty()) {
+            throw new AssertionError("workload: " + String.join("\n", workload.problems()));
+        }
+        cluster.await(finished);
+        cluster.await(churned);
+        cluster.awaitReady(operator.inService());
+        epochs.check(operator.seatings(), history);
+        Report report = Checker.check(history);
+        if (!report.passed()) {
+            throw new AssertionError("history: " + report.anomalies().getFirst().kind() + "\n" + report);
+        }
+        Agreement.checkAtRest(cluster, operator.inService());
+    }
+}
