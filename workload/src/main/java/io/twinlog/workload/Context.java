@@ -131,7 +131,8 @@ final class Context {
             case UNKNOWN -> Verdict.UNKNOWN;
         };
         if (verdict == Verdict.NOT_APPLIED && !error.retryable() && error.code() != ErrorCode.WRONG_EPOCH) {
-            problem("a sound request was refused for good: " + error.getMessage());
+            problem("a sound request was refused for good at %.1fs, in epoch %d: %s"
+                    .formatted(answer.end() / 1e9, error.epoch(), error.getMessage()));
         }
         return new Call(answer.start(), answer.end(), verdict, Stamp.epochOnly(error.epoch()));
     }

@@ -170,7 +170,7 @@ public final class Stage implements AutoCloseable {
         nodes.countAsDown(silent);
         ObjectNode argument = JsonNodeFactory.instance.objectNode();
         silent.forEach(argument.putArray("seats")::add);
-        order("declare-lost", argument, others(silent));
+        order("seats-lost", argument, others(silent));
     }
 
     /** Returns once the cluster has done it. New seats must be running. */
@@ -182,7 +182,7 @@ public final class Stage implements AutoCloseable {
                 .put("name", seat)
                 .put("address", nodes.spec(seat).seat()));
         long begun = chronicle.nanos();
-        order("change-seats", argument, seats.stream().filter(wanted::contains).toList());
+        order("seats-change", argument, seats.stream().filter(wanted::contains).toList());
         history.add(new Seating(seats, seatedAt, chronicle.nanos()));
         seats = List.copyOf(wanted);
         seatedAt = begun;
