@@ -4,6 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.twinlog.bench.BenchCommand;
 import io.twinlog.bench.DemoCommand;
+import io.twinlog.cli.operate.BackupCommand;
+import io.twinlog.cli.operate.CertsCommand;
+import io.twinlog.cli.operate.CredentialsCommand;
+import io.twinlog.cli.operate.RecoverCommand;
+import io.twinlog.cli.operate.RestoreCommand;
 import io.twinlog.faults.FaultsCommand;
 import io.twinlog.launcher.ClusterCommand;
 import io.twinlog.server.runtime.ServerCommand;
@@ -37,6 +42,11 @@ public final class Main {
         all.put("demo", () -> new CommandLine(new DemoCommand()));
         all.put("server", () -> new CommandLine(new ServerCommand()));
         all.put("cluster", () -> new CommandLine(new ClusterCommand()));
+        all.put("certs", () -> new CommandLine(new CertsCommand()));
+        all.put("credentials", () -> new CommandLine(new CredentialsCommand()));
+        all.put("backup", () -> new CommandLine(new BackupCommand()));
+        all.put("restore", () -> new CommandLine(new RestoreCommand()));
+        all.put("recover", () -> new CommandLine(new RecoverCommand()));
 
         // Using one.
         all.put("status", () -> new CommandLine(new StatusCommand()));

@@ -4,12 +4,12 @@ import java.time.Duration;
 import java.util.function.Supplier;
 
 /** Says on standard error, every two seconds until it is closed, how long work stands. */
-final class Progress implements AutoCloseable {
+public final class Progress implements AutoCloseable {
     private static final Duration PERIOD = Duration.ofSeconds(2);
 
     private final Thread reporter;
 
-    Progress(Supplier<String> state) {
+    public Progress(Supplier<String> state) {
         reporter = Thread.ofPlatform().daemon().start(() -> {
             try {
                 for (Duration elapsed = PERIOD; ; elapsed = elapsed.plus(PERIOD)) {

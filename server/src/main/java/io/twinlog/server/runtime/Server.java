@@ -85,7 +85,7 @@ public final class Server implements NodeHandle, AutoCloseable {
         Peers peers = own(new Peers(loop, settings.tls()));
         var random = new SplittableRandom(new SecureRandom().nextLong());
         node = new Node(nodeSettings(), new Ports(new SystemClock(), random, peers, logStore, tableStore));
-        own(node::close);
+        own(node);
         own(loop);
         peers.deliverTo(node.peers());
         Clients clients =

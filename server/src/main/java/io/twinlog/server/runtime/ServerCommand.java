@@ -1,6 +1,8 @@
 package io.twinlog.server.runtime;
 
+import io.twinlog.server.transport.Address;
 import java.io.IOException;
+import java.io.PrintStream;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import org.slf4j.Logger;
@@ -24,6 +26,8 @@ public final class ServerCommand implements Callable<Integer> {
     @Mixin
     private ServerOptions options = new ServerOptions();
 
+    private final BackgroundOutput log = new BackgroundOutput(System.err);
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         ServerSettings settings = options.toSettings();
@@ -31,26 +35,39 @@ public final class ServerCommand implements Callable<Integer> {
         if (Runtime.getRuntime().maxMemory() > MemoryBudget.HEAP_BYTES) {
             LOG.warn("The Java heap may grow past the {} MiB that --memory counts", MemoryBudget.HEAP_BYTES >> 20);
         }
-        Server server = Server.start(settings, ServerCommand::halt);
+        Server server = Server.start(settings, this::halt);
+        System.setErr(new PrintStream(log, true, System.err.charset()));
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(server), "stop"));
-        LOG.info("{} listens on {}, and for HTTP on {}", server.name(), settings.listen(), settings.http());
+        LOG.info(
+                "{} listens on {}, and for HTTP on {}",
+                server.name(),
+                Address.of(settings.listen()),
+                Address.of(settings.http()));
         new CountDownLatch(1).await();
         return 0;
     }
 
     /** Nothing is closed: a node is always ready for a crash, and a hung disk must not keep it from stopping. */
-    private static void stop(Server server) {
+    private void stop(Server server) {
         server.handOver();
         LOG.info("{} stops", server.name());
-        Runtime.getRuntime().halt(0);
+        exit(0);
     }
 
     /** A node that has found itself wrong must not vote or answer again. A restart makes it a sound one. */
-    private static void halt(Throwable bug) {
+    private void halt(Throwable bug) {
         try {
             LOG.error("The node stops because of an internal error", bug);
         } finally {
-            Runtime.getRuntime().halt(EXIT_BUG);
+            exit(EXIT_BUG);
+        }
+    }
+
+    private void exit(int code) {
+        try {
+            log.awaitWritten();
+        } finally {
+            Runtime.getRuntime().halt(code);
         }
     }
 }

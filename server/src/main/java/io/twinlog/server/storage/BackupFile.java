@@ -37,7 +37,7 @@ public final class BackupFile {
                 out.write(FIRST_LINE);
                 PartSequence sequence = new PartSequence();
                 int number = 0;
-                for (byte[] part; (part = source.part(number)).length > 0; number++) {
+                for (byte[] part = source.part(number); part.length > 0; part = source.part(++number)) {
                     sequence.next(part);
                     out.writeInt(part.length);
                     out.write(part);

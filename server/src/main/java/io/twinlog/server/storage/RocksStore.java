@@ -23,7 +23,6 @@ import org.jspecify.annotations.Nullable;
 public final class RocksStore implements Store, AutoCloseable {
     private static final int KEYS_PER_READER = 64;
     private static final long GROUP_BYTES = 8 << 20;
-    private static final Runnable NOTHING = () -> {};
 
     private final StoreKind kind;
     private final StoreFolder folder;
@@ -57,7 +56,7 @@ public final class RocksStore implements Store, AutoCloseable {
                 folder.clean();
                 return folder.open();
             });
-            return NOTHING;
+            return () -> {};
         });
     }
 
@@ -199,7 +198,7 @@ public final class RocksStore implements Store, AutoCloseable {
             released = true;
             completions.submit(copier, () -> {
                 Folders.delete(files);
-                return NOTHING;
+                return () -> {};
             });
         }
     }
@@ -244,7 +243,7 @@ public final class RocksStore implements Store, AutoCloseable {
         public void abandon() {
             end(() -> {
                 files.abandon();
-                return NOTHING;
+                return () -> {};
             });
         }
 
@@ -274,7 +273,7 @@ public final class RocksStore implements Store, AutoCloseable {
     public void discardSetAside() {
         onWriter(() -> {
             folder.discardSetAside();
-            return NOTHING;
+            return () -> {};
         });
     }
 

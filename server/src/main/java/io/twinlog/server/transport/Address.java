@@ -18,6 +18,10 @@ public record Address(String host, int port) {
         return new Address(parts.group(1) != null ? parts.group(1) : parts.group(2), port);
     }
 
+    public static Address of(InetSocketAddress address) {
+        return new Address(address.getHostString(), address.getPort());
+    }
+
     /** May block on a name server. The result is unresolved if the name is unknown. */
     public InetSocketAddress resolve() {
         return new InetSocketAddress(host, port);

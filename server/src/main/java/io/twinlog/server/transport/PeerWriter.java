@@ -6,7 +6,6 @@ import io.netty.channel.EventLoop;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 
 /** Gathers one pass's messages for the connections of one thread, and hands them over with one wake-up. */
 final class PeerWriter {
@@ -53,14 +52,14 @@ final class PeerWriter {
     }
 
     private static void write(List<Delivery> batch) {
-        Map<byte[], ByteBuf> shared = new IdentityHashMap<>(4);
+        IdentityHashMap<byte[], ByteBuf> shared = new IdentityHashMap<>(4);
         for (Delivery delivery : batch) {
             delivery.connection().write(encode(delivery.messages(), shared), delivery.bytes());
         }
         shared.values().forEach(ByteBuf::release);
     }
 
-    private static List<ByteBuf> encode(List<byte[][]> messages, Map<byte[], ByteBuf> shared) {
+    private static List<ByteBuf> encode(List<byte[][]> messages, IdentityHashMap<byte[], ByteBuf> shared) {
         List<ByteBuf> buffers = new ArrayList<>();
         ByteBuf own = null;
         for (byte[][] message : messages) {

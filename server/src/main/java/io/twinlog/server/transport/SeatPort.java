@@ -66,7 +66,7 @@ public final class SeatPort implements AutoCloseable {
                 .awaitUninterruptibly();
         if (!bound.isSuccess()) {
             throw new IOException(
-                    "cannot listen on " + address.getHostString() + ":" + address.getPort() + ": "
+                    "cannot listen on " + Address.of(address) + ": "
                             + bound.cause().getMessage(),
                     bound.cause());
         }

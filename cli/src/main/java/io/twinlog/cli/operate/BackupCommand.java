@@ -1,0 +1,131 @@
+package io.twinlog.cli.operate;
+
+import io.twinlog.cli.Progress;
+import io.twinlog.client.Twinlog;
+import io.twinlog.client.TwinlogException;
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Limits;
+import io.twinlog.server.command.ClientOptions;
+import io.twinlog.server.json.Json;
+import io.twinlog.server.runtime.BackupSource;
+import io.twinlog.server.storage.BackupFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** {@code twinlog backup}. */
+@Command(
+        name = "backup",
+        description = {
+            "Copy the disk tables and the schema, at one point, from a running cluster to a file.",
+            "It holds every transaction acknowledged before it began. The first node of --connect that can, serves it."
+        })
+public final class BackupCommand implements Callable<Integer> {
+    private static final Duration POSITION_TIMEOUT = Duration.ofSeconds(2);
+    private static final int ROUNDS = 10;
+    private static final Duration BETWEEN_ROUNDS = Duration.ofMillis(200);
+
+    @Spec
+    private CommandSpec spec = CommandSpec.create();
+
+    @Mixin
+    private ClientOptions client = new ClientOptions();
+
+    @Option(names = "--to", paramLabel = "PATH", required = true, description = "The file to make.")
+    private Path file = Path.of("");
+
+    private volatile String state = "a node is checking its tables";
+
+    private record Source(String address, Twinlog node, long bytes) {}
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        if (Files.exists(file)) {
+            throw new IOException(file + " exists already");
+        }
+        try (Twinlog db = client.options().connect();
+                Progress _ = new Progress(() -> state)) {
+            copy(begin(db, committedIndex(db)));
+        }
+        return 0;
+    }
+
+    /** A lock manager that has been replaced may not know it yet, so the highest answer counts. */
+    private static long committedIndex(Twinlog db) throws IOException {
+        db.tables().schema();
+        long index = 0;
+        for (String seat : db.seats()) {
+            try {
+                index = Math.max(index, position(db.onNode(seat)));
+            } catch (TwinlogException e) {
+                if (e.code() == ErrorCode.FORBIDDEN) {
+                    throw e;
+                }
+            }
+        }
+        if (index == 0) {
+            throw new IOException("the lock manager did not answer; try again");
+        }
+        return index;
+    }
+
+    private static long position(Twinlog node) {
+        return Long.parseLong(node.withTimeout(POSITION_TIMEOUT).admin(BackupSource.POSITION, "0"));
+    }
+
+    private Source begin(Twinlog db, long index) throws IOException, InterruptedException {
+        List<String> nodes = Stream.concat(client.addresses().stream(), db.seats().stream())
+                .distinct()
+                .toList();
+        List<String> problems = new ArrayList<>();
+        for (int round = 0; round < ROUNDS; round++) {
+            problems.clear();
+            for (String address : nodes) {
+                try {
+                    // The node reads all its tables first, which can take minutes. A dead one must not be given as
+                    // long.
+                    Twinlog node = db.onNode(address);
+                    position(node);
+                    String bytes = node.withTimeout(Duration.ofMillis(Limits.CALL_TIMEOUT_MS))
+                            .admin(BackupSource.BEGIN, Long.toString(index));
+                    return new Source(address, node, Long.parseLong(bytes));
+                } catch (TwinlogException e) {
+                    problems.add(address + ": " + e.detail());
+                }
+            }
+            Thread.sleep(BETWEEN_ROUNDS);
+        }
+        throw new IOException("no node can serve a backup. " + String.join("; ", problems));
+    }
+
+    private void copy(Source source) throws IOException {
+        long[] copied = {0};
+        BackupFile.write(file, number -> {
+            String quoted = source.node().admin(BackupSource.READ, Integer.toString(number));
+            byte[] part = Base64.getDecoder().decode(quoted.substring(1, quoted.length() - 1));
+            copied[0] += part.length;
+            state = "copied %,d of %,d MiB".formatted(copied[0] >> 20, source.bytes() >> 20);
+            return part;
+        });
+        long size = Files.size(file);
+        spec.commandLine()
+                .getOut()
+                .println(
+                        client.json()
+                                ? Json.text(Json.of(new Summary(file.toString(), size, source.address())))
+                                : "Wrote " + size + " bytes from " + source.address() + " to " + file);
+    }
+
+    public record Summary(String file, long bytes, String node) {}
+}

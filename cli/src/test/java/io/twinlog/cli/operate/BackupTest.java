@@ -1,0 +1,128 @@
+package io.twinlog.cli.operate;
+
+import static io.twinlog.cli.operate.Fixtures.connect;
+import static io.twinlog.cli.operate.Fixtures.createTables;
+import static io.twinlog.cli.operate.Fixtures.keys;
+import static io.twinlog.cli.operate.Fixtures.row;
+import static io.twinlog.cli.operate.Fixtures.run;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.twinlog.client.Steps;
+import io.twinlog.client.Twinlog;
+import io.twinlog.launcher.LocalCluster;
+import io.twinlog.launcher.NodeSpec;
+import io.twinlog.protocol.Version;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(300)
+class BackupTest {
+    @TempDir
+    Path folder;
+
+    /** Transaction {@code number} writes two disk rows, far apart, and a memory row. */
+    private static Version commit(Twinlog db, int number) {
+        Steps steps = new Steps();
+        steps.put("users", row("a%06d".formatted(number)));
+        steps.put("users", row("b%06d".formatted(number)));
+        steps.put("clients", row("c" + number));
+        return db.run(steps).version();
+    }
+
+    /** Returns how many transactions the tables hold, which must be the first ones, each whole. */
+    private static int transactionsIn(Twinlog db) {
+        List<String> keys = keys(db, "users");
+        int count = keys.size() / 2;
+        assertThat(keys)
+                .isEqualTo(IntStream.range(0, 2 * count)
+                        .mapToObj(i -> (i < count ? "a%06d" : "b%06d").formatted(i % count))
+                        .toList());
+        assertThat(keys(db, "clients")).isEmpty();
+        return count;
+    }
+
+    @Test
+    void aBackupTakenUnderWritesFoundsANewClusterAtOnePoint() {
+        Path backup = folder.resolve("backup");
+        int acknowledgedBefore;
+        Version lastOfOld;
+        try (LocalCluster old = LocalCluster.up(folder.resolve("old"), 3);
+                Twinlog db = connect(old)) {
+            createTables(db);
+            AtomicInteger acknowledged = new AtomicInteger();
+            while (acknowledged.get() < 20) {
+                commit(db, acknowledged.getAndIncrement());
+            }
+            AtomicBoolean stop = new AtomicBoolean();
+            CompletableFuture<Version> writer = CompletableFuture.supplyAsync(() -> {
+                Version last;
+                do {
+                    last = commit(db, acknowledged.get());
+                    acknowledged.incrementAndGet();
+                } while (!stop.get());
+                return last;
+            });
+            String follower = old.awaitLockManager().equals("n1") ? "n2" : "n1";
+            String arguments = "--connect " + old.node(follower).seat() + " --to " + backup;
+            acknowledgedBefore = acknowledged.get();
+            assertThat(run(new BackupCommand(), arguments))
+                    .contains(old.node(follower).seat());
+            stop.set(true);
+            lastOfOld = writer.join();
+            assertThatThrownBy(() -> run(new BackupCommand(), arguments)).hasMessageContaining("exists already");
+        }
+
+        try (LocalCluster restored = LocalCluster.create(folder.resolve("new"), NodeSpec.onLoopback(3));
+                Twinlog db = connect(restored)) {
+            for (NodeSpec node : restored.nodes()) {
+                run(new RestoreCommand(), "--from " + backup + " --data " + restored.dataFolder(node.name()));
+            }
+            restored.start();
+            restored.awaitReady();
+            int count = transactionsIn(db);
+            assertThat(count).isGreaterThanOrEqualTo(acknowledgedBefore);
+            assertThat(commit(db, count).epoch()).isGreaterThan(lastOfOld.epoch());
+        }
+    }
+
+    @Test
+    void oneSurvivingDiskStartsANewCluster() {
+        try (LocalCluster cluster = LocalCluster.up(folder.resolve("cluster"), 3)) {
+            Version lastOfOld;
+            try (Twinlog db = connect(cluster)) {
+                createTables(db);
+                lastOfOld = IntStream.range(0, 20)
+                        .mapToObj(number -> commit(db, number))
+                        .toList()
+                        .getLast();
+            }
+            String survivor = cluster.awaitLockManager();
+            String arguments = "--accept-data-loss --data " + cluster.dataFolder(survivor);
+            assertThatThrownBy(() -> run(new RecoverCommand(), arguments)).hasMessageContaining("in use");
+
+            cluster.kill();
+            List<NodeSpec> lost = cluster.nodes().stream()
+                    .filter(node -> !node.name().equals(survivor))
+                    .toList();
+            for (NodeSpec node : lost) {
+                cluster.wipe(node.name());
+                cluster.forget(node.name());
+            }
+            run(new RecoverCommand(), arguments);
+            cluster.start();
+            cluster.awaitReady();
+            try (Twinlog db = connect(cluster)) {
+                assertThat(transactionsIn(db)).isEqualTo(20);
+                assertThat(commit(db, 20).epoch()).isGreaterThan(lastOfOld.epoch());
+            }
+        }
+    }
+}

@@ -1,0 +1,63 @@
+package io.twinlog.cli.operate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinlog.client.Columns;
+import io.twinlog.client.Scan;
+import io.twinlog.client.TableBuilder;
+import io.twinlog.client.Twinlog;
+import io.twinlog.launcher.LocalCluster;
+import io.twinlog.protocol.ColumnType;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine;
+
+/** What the tests of the operator's commands share. */
+final class Fixtures {
+    static final Duration PATIENCE = Duration.ofSeconds(60);
+
+    private Fixtures() {}
+
+    /** Runs a command, and returns its output or throws its error. */
+    static String run(CommandLine command, String arguments) {
+        StringWriter out = new StringWriter();
+        Exception[] failure = new Exception[1];
+        int exitCode = command.setOut(new PrintWriter(out, true))
+                .setExecutionExceptionHandler((error, _, _) -> {
+                    failure[0] = error;
+                    return 1;
+                })
+                .execute(arguments.split(" +"));
+        if (failure[0] != null) {
+            throw new IllegalStateException(failure[0].getMessage(), failure[0]);
+        }
+        assertThat(exitCode).isZero();
+        return out.toString().strip();
+    }
+
+    static String run(Callable<Integer> command, String arguments) {
+        return run(new CommandLine(command), arguments);
+    }
+
+    static Twinlog connect(LocalCluster cluster) {
+        return Twinlog.options(cluster.seatAddresses()).timeout(PATIENCE).connect();
+    }
+
+    /** A disk table {@code users} and a memory table {@code clients}, each with a key and a value. */
+    static void createTables(Twinlog db) {
+        for (TableBuilder table : List.of(TableBuilder.diskTable("users"), TableBuilder.memoryTable("clients"))) {
+            db.tables().create(table.key("k", ColumnType.STRING).column("v", ColumnType.STRING));
+        }
+    }
+
+    static Columns row(String key) {
+        return Columns.with("k", key).and("v", "value of " + key);
+    }
+
+    static List<String> keys(Twinlog db, String table) {
+        return db.reads().list(Scan.of(table)).map(row -> row.getString("k")).toList();
+    }
+}

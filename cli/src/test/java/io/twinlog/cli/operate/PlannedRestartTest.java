@@ -1,0 +1,56 @@
+package io.twinlog.cli.operate;
+
+import static io.twinlog.cli.operate.Fixtures.createTables;
+import static io.twinlog.cli.operate.Fixtures.keys;
+import static io.twinlog.cli.operate.Fixtures.row;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinlog.client.Twinlog;
+import io.twinlog.launcher.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(300)
+class PlannedRestartTest {
+    @TempDir
+    Path folder;
+
+    @Test
+    void stoppingEachLockManagerInTurnFailsNoCallAndKeepsEveryRow() throws IOException {
+        try (LocalCluster cluster = LocalCluster.up(folder, 3);
+                Twinlog db = Fixtures.connect(cluster)) {
+            createTables(db);
+            long epoch = db.epoch();
+            AtomicBoolean stop = new AtomicBoolean();
+            CompletableFuture<Integer> writer = CompletableFuture.supplyAsync(() -> {
+                int count = 0;
+                do {
+                    assertThat(db.put("clients", row("c" + count))).isEmpty();
+                    assertThat(db.put("users", row("u" + count))).isEmpty();
+                    count++;
+                } while (!stop.get());
+                return count;
+            });
+            for (int round = 0; round < 3; round++) {
+                String leader = cluster.awaitLockManager();
+                cluster.stop(leader);
+                assertThat(Files.readString(cluster.logFile(leader)))
+                        .endsWith(leader + " stops\n")
+                        .doesNotContain("No other node took over");
+                cluster.start(leader);
+                cluster.awaitReady();
+            }
+            stop.set(true);
+            int count = writer.join();
+            assertThat(keys(db, "clients")).hasSize(count);
+            assertThat(keys(db, "users")).hasSize(count);
+            assertThat(db.epoch()).isEqualTo(epoch);
+        }
+    }
+}

@@ -1,0 +1,218 @@
+package io.twinlog.cli.operate;
+
+import static io.twinlog.cli.operate.Fixtures.PATIENCE;
+import static io.twinlog.cli.operate.Fixtures.createTables;
+import static io.twinlog.cli.operate.Fixtures.keys;
+import static io.twinlog.cli.operate.Fixtures.row;
+import static io.twinlog.cli.operate.Fixtures.run;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.twinlog.client.Steps;
+import io.twinlog.client.Twinlog;
+import io.twinlog.client.TwinlogException;
+import io.twinlog.launcher.LocalCluster;
+import io.twinlog.launcher.NodeSpec;
+import io.twinlog.launcher.Waiting;
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.LeaseId;
+import io.twinlog.server.security.Certificates;
+import io.twinlog.server.security.Tls;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
+
+/** Three real nodes with TLS and credentials, set up as the manual says. */
+@Timeout(300)
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class SecuredClusterTest {
+    private Path folder;
+    private Certificates files;
+    private SSLContext tls;
+    private LocalCluster cluster;
+    private HttpClient http;
+
+    @BeforeAll
+    void start(@TempDir Path temporary) throws IOException {
+        folder = temporary;
+        files = new Certificates(folder.resolve("certs"));
+        List<NodeSpec> nodes = NodeSpec.onLoopback(3);
+        String seats =
+                nodes.stream().map(node -> node.name() + "=" + node.seat()).collect(Collectors.joining(","));
+        String printed = run(new CertsCommand(), "--dir " + files.folder() + " --seats " + seats);
+        tls = Tls.trusting(files.authority());
+        http = HttpClient.newBuilder()
+                .sslContext(tls)
+                .proxy(HttpClient.Builder.NO_PROXY)
+                .build();
+        cluster = LocalCluster.create(
+                folder.resolve("cluster"),
+                nodes.stream()
+                        .map(node -> node.withFlags(flagsOf(node, printed)))
+                        .toList());
+        cluster.start();
+        for (NodeSpec node : nodes) {
+            assertThat(Waiting.until(() -> status(node, "/v1/ready", "", "") == 200, PATIENCE))
+                    .isTrue();
+        }
+        try (Twinlog root = connect(Files.readString(files.rootToken()).strip())) {
+            createTables(root);
+        }
+    }
+
+    private static List<String> flagsOf(NodeSpec node, String printed) {
+        String start = node.name() + " (new): ";
+        String line =
+                printed.lines().filter(text -> text.startsWith(start)).findAny().orElseThrow();
+        return List.of(line.substring(start.length()).split(" "));
+    }
+
+    @AfterAll
+    void stop() {
+        cluster.close();
+        http.shutdownNow();
+    }
+
+    private Twinlog connect(String token) {
+        return Twinlog.options(cluster.seatAddresses())
+                .tls(tls)
+                .token(token)
+                .timeout(PATIENCE)
+                .connect();
+    }
+
+    private String asRoot() {
+        return " --connect %s --tls-ca %s --token-file %s --timeout-ms 60000"
+                .formatted(String.join(",", cluster.seatAddresses()), files.authority(), files.rootToken());
+    }
+
+    private String credentials(String arguments) {
+        return run(new CommandLine(new CredentialsCommand()), arguments + asRoot());
+    }
+
+    /** Zero if there is no answer. */
+    private int status(NodeSpec node, String path, String token, String body) {
+        HttpRequest.Builder request = HttpRequest.newBuilder(URI.create("https://" + node.http() + path));
+        if (!token.isEmpty()) {
+            request.header("Authorization", "Bearer " + token);
+        }
+        if (!body.isEmpty()) {
+            request.header("Content-Type", "application/json").POST(HttpRequest.BodyPublishers.ofString(body));
+        }
+        return http.sendAsync(request.build(), HttpResponse.BodyHandlers.discarding())
+                .handle((response, _) -> response == null ? 0 : response.statusCode())
+                .join();
+    }
+
+    private int putOverHttp(NodeSpec node, String token, String table) {
+        String body = """
+                {"steps": [{"op": "put", "table": "%s", "row": {"k": "http"}}]}""";
+        return status(node, "/v1/tx", token, body.formatted(table));
+    }
+
+    private void awaitEveryNode(String token, String table, int wanted) {
+        for (NodeSpec node : cluster.nodes()) {
+            Waiting.until(() -> putOverHttp(node, token, table) == wanted, PATIENCE);
+            assertThat(putOverHttp(node, token, table)).isEqualTo(wanted);
+        }
+    }
+
+    private static void assertFails(ErrorCode code, ThrowingCallable call) {
+        assertThat(TwinlogException.unwrap(catchThrowable(call)))
+                .isInstanceOfSatisfying(
+                        TwinlogException.class,
+                        error -> assertThat(error.code()).isEqualTo(code));
+    }
+
+    @Test
+    void rightsHoldOverBothProtocolsAndChangeOnALiveCluster() {
+        String token = credentials("add broker read:users,write:clients");
+        awaitEveryNode(token, "clients", 200);
+        awaitEveryNode(token, "users", 403);
+        awaitEveryNode("", "clients", 401);
+        try (Twinlog broker = connect(token)) {
+            broker.put("clients", row("a"));
+            assertThat(keys(broker, "clients")).contains("a");
+            assertFails(ErrorCode.FORBIDDEN, () -> broker.put("users", row("a")));
+            assertFails(ErrorCode.FORBIDDEN, () -> keys(broker, "_credentials"));
+
+            credentials("grant broker write:*");
+            awaitEveryNode(token, "users", 200);
+            broker.put("users", row("a"));
+            assertThat(credentials("list")).containsPattern("broker +write:\\*");
+
+            String next = credentials("rotate broker");
+            awaitEveryNode(token, "users", 401);
+            awaitEveryNode(next, "users", 200);
+            assertFails(ErrorCode.UNAUTHENTICATED, () -> broker.put("users", row("b")));
+
+            credentials("revoke broker");
+            awaitEveryNode(next, "users", 401);
+        }
+    }
+
+    @Test
+    void aLeaseIsOnlyItsHolders() {
+        String holderToken = credentials("add holder write:clients");
+        String otherToken = credentials("add other write:clients");
+        awaitEveryNode(otherToken, "clients", 200);
+        try (Twinlog holder = connect(holderToken);
+                Twinlog other = connect(otherToken)) {
+            LeaseId lease = holder.leases().grantAsync(Duration.ofMinutes(5)).join();
+            Steps steps = new Steps();
+            steps.put("clients", row("leased")).lease(lease);
+            assertFails(ErrorCode.FORBIDDEN, () -> other.run(steps));
+            assertFails(
+                    ErrorCode.FORBIDDEN, () -> other.leases().renewAsync(lease).join());
+            assertFails(
+                    ErrorCode.FORBIDDEN, () -> other.leases().endAsync(lease).join());
+            holder.run(steps);
+        }
+    }
+
+    @Test
+    void noTokenReachesALogADiskOrABackup() throws IOException {
+        String token = credentials("add secretive write:clients");
+        awaitEveryNode(token, "clients", 200);
+        run(new BackupCommand(), "--to " + folder.resolve("cluster/backup") + asRoot());
+        try (Stream<Path> paths = Files.walk(folder.resolve("cluster"))) {
+            String all = paths.filter(Files::isRegularFile)
+                    .map(SecuredClusterTest::content)
+                    .collect(Collectors.joining());
+            assertThat(all.contains("secretive")).isTrue();
+            assertThat(all.contains(token.substring(4, 20))).isFalse();
+            assertThat(all.contains(Files.readString(files.rootToken()).substring(4, 20)))
+                    .isFalse();
+        }
+        for (Path secret : List.of(files.rootToken(), files.authorityKey(), files.key("n1"))) {
+            assertThat(Files.getPosixFilePermissions(secret)).isEqualTo(PosixFilePermissions.fromString("rw-------"));
+        }
+    }
+
+    private static String content(Path file) {
+        try {
+            return Files.readString(file, StandardCharsets.ISO_8859_1);
+        } catch (IOException deletedByItsNode) {
+            return "";
+        }
+    }
+}
