@@ -13,7 +13,10 @@ import java.util.Set;
  * whose time runs out starts a new pre-vote but still counts late votes, so slow disks cannot starve an election.
  */
 final class Election {
-    private static final int MAX_BACKOFF_DOUBLINGS = 6;
+    private static final int MAX_BACKOFF_DOUBLINGS = 3;
+    /** At the start, so that a member that is told to stand has the field to itself. */
+    private static final int IDLE_TURNS = 4;
+
     private static final long NEVER_HEARD = Long.MIN_VALUE;
 
     private final Member self;
@@ -37,7 +40,7 @@ final class Election {
         this.log = state.log;
         this.host = host;
         this.tuning = tuning;
-        this.standAt = host.nowNanos() + tuning.turnNanos() * turnAfter("");
+        this.standAt = host.nowNanos() + tuning.turnNanos() * (IDLE_TURNS + turnAfter(""));
     }
 
     long standAt() {
@@ -78,6 +81,10 @@ final class Election {
         preVotes.clear();
         votes.clear();
         waitForResult(now);
+    }
+
+    void hurry(long now) {
+        standAt = Math.max(now, loyalUntil);
     }
 
     void postpone(long now) {
@@ -152,7 +159,7 @@ final class Election {
     }
 
     private void waitForResult(long now) {
-        long wait = (2 * tuning.turnNanos()) << Math.min(termsWithoutLeader, MAX_BACKOFF_DOUBLINGS);
+        long wait = tuning.heartbeatNanos() << Math.clamp(termsWithoutLeader - 1, 0, MAX_BACKOFF_DOUBLINGS);
         standAt = now + wait + host.random().nextLong(wait);
     }
 

@@ -126,6 +126,11 @@ public final class Raft {
         }
     }
 
+    /** Stands without waiting for this member's turn, unless a leader is being heard. */
+    public void standFirst() {
+        election.hurry(host.nowNanos());
+    }
+
     /** An unwilling member still votes and takes entries, but does not stand. */
     public void setWilling(boolean willingToLead) {
         willing = willingToLead;

@@ -88,7 +88,11 @@ final class SeatedNode implements Participant {
                     group.receive(from, consensus, peers.get(from).justDisconnected());
                 }
             }
-            case Beacon beacon -> gossip.onBeacon(from, beacon);
+            case Beacon beacon -> {
+                gossip.onBeacon(from, beacon);
+                // The epoch's first election may be right behind the news of it.
+                followEpoch();
+            }
             case Pulled pulled when fetch != null -> fetch.onPulled(pulled);
             case Declined declined when fetch != null -> fetch.onDeclined(declined);
             case CheckpointPull pull -> disk.onCheckpointPull(from, pull);
@@ -240,18 +244,25 @@ final class SeatedNode implements Participant {
 
     private long runMembers() {
         long next = disk.poll();
-        Epoch epoch = context.roster().epoch();
-        if (epoch.number() > tables.epoch()) {
-            LOG.info("Epoch {} begins with empty memory tables, because {}", epoch.number(), epoch.cause());
-            memory = new MemoryMember(context, peers, tables, epoch);
-            tables.beginEpoch(epoch);
-        }
+        followEpoch();
         if (memory != null) {
             next = Math.min(next, memory.poll());
         }
         // Applying one log may have proposed to the other.
         Group diskGroup = diskGroup();
         return diskGroup == null ? next : Math.min(next, diskGroup.deadline());
+    }
+
+    private void followEpoch() {
+        Epoch epoch = context.roster().epoch();
+        if (epoch.number() > tables.epoch()) {
+            LOG.info(
+                    "Entering epoch {}, which began with empty memory tables because {}",
+                    epoch.number(),
+                    epoch.cause());
+            memory = new MemoryMember(context, peers, tables, epoch);
+            tables.beginEpoch(epoch);
+        }
     }
 
     private void review() {
@@ -273,6 +284,9 @@ final class SeatedNode implements Participant {
         }
         groups().forEach(Group::touch);
         reviewAt = Math.min(orders.repeat(this::sendToDiskLeader), gossip.send(own, !led()));
+        if (own.leadsDisk() && memory != null && memory.group.raft.term() == 0) {
+            memory.group.raft.standFirst();
+        }
         if (stopping || !led() || !disk.healthy() || context.roster().changing() || anyoneJoining(own)) {
             reviewAt = Math.min(reviewAt, context.now() + context.pace.urgent());
         }

@@ -106,7 +106,7 @@ final class StatusView {
         }
         return "only " + up.size() + " of " + context.roster().allSeats().size()
                 + " seats are known to hold the memory tables"
-                + absentees() + ". Bring them back, or reset the memory tables with: twinlog declare-lost "
+                + absentees() + ". Bring them back, or reset the memory tables with: twinlog seats lost "
                 + String.join(" ", absent);
     }
 

@@ -66,7 +66,7 @@ class EpochTest {
         all.world.runFor(60 * SECOND);
         List<String> silent = four.stream().map(node -> node.host.name()).toList();
         assertThat(leader.epoch()).isEqualTo(1);
-        assertThat(leader.cluster.whyUnavailable()).contains(silent).contains("declare-lost");
+        assertThat(leader.cluster.whyUnavailable()).contains(silent).contains("seats lost");
 
         assertThat(all.order(done -> leader.cluster.declareLost(silent, done), leader)
                         .done())
