@@ -1,7 +1,12 @@
 package io.twinlog.client.socket;
 
 import io.twinlog.protocol.Failure;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -19,5 +24,13 @@ public final class Addresses {
         }
         String host = parts.group(1) != null ? parts.group(1) : parts.group(2);
         return InetSocketAddress.createUnresolved(host, Integer.parseInt(parts.group(3)));
+    }
+
+    /** A name may stand for several nodes, so each attempt takes one at random, of the IP version that comes first. */
+    static InetSocketAddress resolve(String address) throws UnknownHostException {
+        InetSocketAddress named = parse(address);
+        InetAddress[] all = InetAddress.getAllByName(named.getHostString());
+        List<InetAddress> hosts = Arrays.stream(all).filter(all[0].getClass()::isInstance).toList();
+        return new InetSocketAddress(hosts.get(ThreadLocalRandom.current().nextInt(hosts.size())), named.getPort());
     }
 }

@@ -10,7 +10,6 @@ import io.twinlog.protocol.wire.ReplyCodec;
 import io.twinlog.protocol.wire.Wire;
 import java.io.EOFException;
 import java.io.IOException;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.StandardSocketOptions;
 import java.net.UnknownHostException;
@@ -52,9 +51,7 @@ final class SocketLink implements Link {
     /** The one method that runs off the loop. */
     void resolve(String address) {
         try {
-            InetSocketAddress named = Addresses.parse(address);
-            InetSocketAddress resolved =
-                    new InetSocketAddress(InetAddress.getByName(named.getHostString()), named.getPort());
+            InetSocketAddress resolved = Addresses.resolve(address);
             loop.execute(() -> open(resolved));
         } catch (UnknownHostException | IllegalArgumentException e) {
             loop.execute(() -> fail(e));

@@ -1,0 +1,131 @@
+package io.twinlog.client.socket;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.twinlog.client.Arguments;
+import io.twinlog.client.Prepared;
+import io.twinlog.client.Result;
+import io.twinlog.client.Steps;
+import io.twinlog.client.Twinlog;
+import io.twinlog.client.TwinlogException;
+import io.twinlog.protocol.Value;
+import io.twinlog.protocol.Values;
+import java.nio.file.Path;
+import java.security.KeyStore;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import javax.net.ServerSocketFactory;
+import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SocketTest {
+    private static final Prepared ECHO = new Steps().prepare();
+    private static final Duration PATIENCE = Duration.ofSeconds(60);
+    private static final String STORE_PASSWORD = "for-tests";
+
+    /** Holds, and trusts, a certificate for 127.0.0.1. */
+    private static SSLContext tls;
+
+    @BeforeAll
+    static void makeCertificate(@TempDir Path folder) throws Exception {
+        Path file = folder.resolve("node.p12");
+        List<String> keytool = new ArrayList<>(List.of(System.getProperty("java.home") + "/bin/keytool", "-genkeypair"));
+        keytool.addAll(List.of("-keystore", file.toString(), "-storepass", STORE_PASSWORD));
+        keytool.addAll(List.of("-keyalg", "EC", "-dname", "CN=node", "-ext", "SAN=ip:127.0.0.1"));
+        assertThat(new ProcessBuilder(keytool).start().waitFor()).isZero();
+        KeyStore store = KeyStore.getInstance(file.toFile(), STORE_PASSWORD.toCharArray());
+        KeyManagerFactory keys = KeyManagerFactory.getInstance("PKIX");
+        keys.init(store, STORE_PASSWORD.toCharArray());
+        TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
+        trust.init(store);
+        tls = SSLContext.getInstance("TLS");
+        tls.init(keys.getKeyManagers(), trust.getTrustManagers(), null);
+    }
+
+    private static EchoNode node(boolean encrypted) throws Exception {
+        return new EchoNode(encrypted ? tls.getServerSocketFactory() : ServerSocketFactory.getDefault());
+    }
+
+    private static Twinlog connect(EchoNode node, boolean encrypted) {
+        return Twinlog.options(node.address()).tls(encrypted ? tls : null).timeout(PATIENCE).connect();
+    }
+
+    private static void assertEchoes(Twinlog db, int calls, int longestBytes) {
+        Random random = new Random(1);
+        List<CompletableFuture<Void>> checks = new ArrayList<>();
+        for (int i = 0; i < calls; i++) {
+            byte[] bytes = new byte[random.nextInt(i % 100 == 0 ? longestBytes : 300)];
+            random.nextBytes(bytes);
+            checks.add(db.runAsync(ECHO, new Arguments().add(bytes))
+                    .thenAccept(result -> assertThat(result.encoded()).isEqualTo(Values.encode(List.of(Value.of(bytes))))));
+        }
+        checks.forEach(CompletableFuture::join);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void pipelinedCallsFarLargerThanAnyBufferEachGetTheirOwnAnswer(boolean encrypted) throws Exception {
+        try (EchoNode node = node(encrypted);
+                Twinlog db = connect(node, encrypted)) {
+            assertEchoes(db, 1500, 12 << 20);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void repliesMayArriveAByteAtATime(boolean encrypted) throws Exception {
+        try (EchoNode node = node(encrypted)) {
+            node.writeBytes = 1;
+            try (Twinlog db = connect(node, encrypted)) {
+                assertEchoes(db, 100, 1000);
+            }
+        }
+    }
+
+    @Test
+    void aCertificateForAnotherHostOrAuthorityIsRefused() throws Exception {
+        try (EchoNode node = node(true);
+                Twinlog otherHost = Twinlog.options("localhost:" + node.port()).tls(tls).connect();
+                Twinlog otherAuthority = Twinlog.options(node.address()).tls(SSLContext.getDefault()).connect()) {
+            assertThatThrownBy(() -> otherHost.onNode("localhost:" + node.port()).admin("status", ""))
+                    .isInstanceOf(TwinlogException.Refused.class)
+                    .hasMessageContaining("localhost found");
+            assertThatThrownBy(() -> otherAuthority.onNode(node.address()).admin("status", ""))
+                    .hasMessageContaining("PKIX");
+        }
+    }
+
+    @Test
+    void aPlainClientOfAnEncryptedPortIsToldToCheckTls() throws Exception {
+        try (EchoNode node = node(true);
+                Twinlog db = connect(node, false)) {
+            assertThatThrownBy(() -> db.onNode(node.address()).admin("status", "")).hasMessageContaining("TLS");
+        }
+    }
+
+    @Test
+    void waitingInACallbackFailsInsteadOfHanging() throws Exception {
+        try (EchoNode node = node(false);
+                Twinlog db = connect(node, false)) {
+            CompletableFuture<Result> inner = new CompletableFuture<>();
+            db.run(ECHO, Arguments.none(), (result, error) -> {
+                try {
+                    inner.complete(db.runAsync(ECHO, Arguments.none()).join());
+                } catch (IllegalStateException e) {
+                    inner.completeExceptionally(e);
+                }
+            });
+            assertThatThrownBy(inner::join).hasMessageContaining("must not wait");
+        }
+    }
+}
