@@ -103,10 +103,18 @@ class ClientFaultsTest {
             }
 
             List<Long> counts = LongStream.rangeClosed(1, CALLS).boxed().toList();
-            assertThat(calls.stream().map(call -> call.join().row(before).map(row -> row.getLong("n")).orElse(0L) + 1).sorted())
+            assertThat(calls.stream()
+                            .map(call -> call.join()
+                                            .row(before)
+                                            .map(row -> row.getLong("n"))
+                                            .orElse(0L)
+                                    + 1)
+                            .sorted())
                     .containsExactlyElementsOf(counts);
-            assertThat(db.get(table + "_disk", with("id", 1)).orElseThrow().getLong("n")).isEqualTo(CALLS / 10);
-            assertThat(Waiting.until(() -> watched.size() >= CALLS && lease.isHeld(), PATIENCE)).isTrue();
+            assertThat(db.get(table + "_disk", with("id", 1)).orElseThrow().getLong("n"))
+                    .isEqualTo(CALLS / 10);
+            assertThat(Waiting.until(() -> watched.size() >= CALLS && lease.isHeld(), PATIENCE))
+                    .isTrue();
             assertThat(watched).isEqualTo(counts);
         }
     }
@@ -114,12 +122,15 @@ class ClientFaultsTest {
     @Test
     void anIdleClientHearsOfAResetAndRegistersAgainWithoutDisplacingAnyone() throws Exception {
         try (Twinlog db = connectTo("n1")) {
-            long epoch = db.tables().create(memoryTable("owners").key("id", INT64).column("owner", STRING)).epoch();
+            long epoch = db.tables()
+                    .create(memoryTable("owners").key("id", INT64).column("owner", STRING))
+                    .epoch();
             Steps steps = new Steps();
             steps.claim("owners", with("id", arg(0)), with("owner", "me")).quiet();
             Prepared claim = steps.prepare();
             List<Integer> ids = IntStream.range(0, 10_000).boxed().toList();
-            assertThat(db.reregister(epoch, claim, ids, id -> new Arguments().add(id))).isEmpty();
+            assertThat(db.reregister(epoch, claim, ids, id -> new Arguments().add(id)))
+                    .isEmpty();
             Mirror mirror = db.mirror("owners");
             assertThat(mirror.rows()).hasSize(ids.size());
             CompletableFuture<Long> heard = new CompletableFuture<>();
@@ -128,14 +139,18 @@ class ClientFaultsTest {
             cluster.restart("n1", "n2");
             long newEpoch = heard.get(PATIENCE.toSeconds(), TimeUnit.SECONDS);
             assertThat(newEpoch).isGreaterThan(epoch);
-            assertThat(Waiting.until(() -> mirror.isFollowing() && mirror.rows().isEmpty(), PATIENCE)).isTrue();
+            assertThat(Waiting.until(() -> mirror.isFollowing() && mirror.rows().isEmpty(), PATIENCE))
+                    .isTrue();
 
             db.put("owners", with("id", 77).and("owner", "another"));
             for (int run = 0; run < 2; run++) {
-                assertThat(db.reregister(newEpoch, claim, ids, id -> new Arguments().add(id))).containsExactly(77);
+                assertThat(db.reregister(newEpoch, claim, ids, id -> new Arguments().add(id)))
+                        .containsExactly(77);
             }
-            assertThat(db.get("owners", with("id", 77)).orElseThrow().getString("owner")).isEqualTo("another");
-            assertThat(Waiting.until(() -> mirror.rows().size() == ids.size(), PATIENCE)).isTrue();
+            assertThat(db.get("owners", with("id", 77)).orElseThrow().getString("owner"))
+                    .isEqualTo("another");
+            assertThat(Waiting.until(() -> mirror.rows().size() == ids.size(), PATIENCE))
+                    .isTrue();
         }
     }
 }

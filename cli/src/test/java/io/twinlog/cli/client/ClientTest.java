@@ -78,23 +78,51 @@ class ClientTest {
 
     @Test
     void theManualsExampleNamesTheDisplacedOwner() throws IOException {
-        assertThat(ClaimExample.displacedOwner(cluster.seatAddresses().getLast())).isEqualTo("conn-8");
+        assertThat(ClaimExample.displacedOwner(cluster.seatAddresses().getLast()))
+                .isEqualTo("conn-8");
+        assertQuoted("ClaimExample", "try (", "docs/clients.md");
+    }
 
-        String source = Files.readString(Path.of("src/test/java/io/twinlog/cli/client/ClaimExample.java"));
-        String example = source.substring(source.indexOf("try ("), source.lastIndexOf("\n    }"));
-        assertThat(Files.readString(Path.of("../docs/clients.md"))).containsIgnoringWhitespaces(example);
+    @Test
+    void theRecipeDeletesOnlyQueuesWithNoOwner() throws IOException {
+        db.tables().create(diskTable("queues").key("name", STRING));
+        long epoch = db.tables()
+                .create(memoryTable("queue_owners").key("queue", STRING))
+                .epoch();
+        db.put("queues", with("name", "orphan"));
+        db.put("queues", with("name", "owned"));
+        db.put("queue_owners", with("queue", "owned"));
+        OrphanExample.deleteOrphans(db, epoch);
+        assertThat(db.reads().list(Scan.of("queues")))
+                .map(row -> row.getString("name"))
+                .containsExactly("owned");
+        assertQuoted("OrphanExample", "Steps steps", "docs/recipes.md");
+    }
+
+    /** The page holds the example's method, from these words to its end. */
+    private static void assertQuoted(String example, String start, String page) throws IOException {
+        String source = Files.readString(Path.of("src/test/java/io/twinlog/cli/client", example + ".java"));
+        assertThat(Files.readString(Path.of("..", page)))
+                .containsIgnoringWhitespaces(source.substring(source.indexOf(start), source.lastIndexOf("\n    }")));
     }
 
     @ParameterizedTest
     @EnumSource
     void everyTypeComesBackAsItWent(Storage storage) {
         String name = "typed_" + storage;
-        db.tables().create(table(name, storage).column("blob", BYTES).key("s", STRING).key("n", INT64)
-                .column("d", DOUBLE).column("b", BOOL).column("none", STRING));
+        db.tables()
+                .create(table(name, storage)
+                        .column("blob", BYTES)
+                        .key("s", STRING)
+                        .key("n", INT64)
+                        .column("d", DOUBLE)
+                        .column("b", BOOL)
+                        .column("none", STRING));
         byte[] blob = new byte[1 << 20];
         new Random(1).nextBytes(blob);
         Columns key = with("s", "a\0é😀").and("n", -5);
-        assertThat(db.put(name, key.and("blob", blob).and("d", 2.5).and("b", true))).isEmpty();
+        assertThat(db.put(name, key.and("blob", blob).and("d", 2.5).and("b", true)))
+                .isEmpty();
 
         Row row = db.get(name, key).orElseThrow();
         assertThat(row.getString("s")).isEqualTo("a\0é😀");
@@ -110,7 +138,11 @@ class ClientTest {
 
     @Test
     void stepsBranchAndFeedOneAnother() {
-        db.tables().create(memoryTable("feeds").key("group", STRING).key("id", INT64).column("n", INT64));
+        db.tables()
+                .create(memoryTable("feeds")
+                        .key("group", STRING)
+                        .key("id", INT64)
+                        .column("n", INT64));
         Steps steps = new Steps();
         RowStep counter = steps.add("feeds", with("group", arg(0)).and("id", 0), "n", value(1));
         steps.when(
@@ -130,7 +162,9 @@ class ClientTest {
         aborted.deletePrefix("feeds", with("group", "g"));
         aborted.abort(concat(value("changed "), value("my mind")));
         assertThatThrownBy(() -> db.run(aborted))
-                .isInstanceOfSatisfying(TwinlogException.ConditionFailed.class, e -> assertThat(e.detail()).isEqualTo("changed my mind"));
+                .isInstanceOfSatisfying(
+                        TwinlogException.ConditionFailed.class,
+                        e -> assertThat(e.detail()).isEqualTo("changed my mind"));
         assertThatThrownBy(() -> db.inEpoch(third.epoch() + 1).run(next, Arguments.of("g")))
                 .isInstanceOf(TwinlogException.WrongEpoch.class);
         assertThatThrownBy(() -> db.put("feeds", with("group", 1).and("id", 1))).hasMessageContaining("group");
@@ -146,13 +180,28 @@ class ClientTest {
         tables.forEach(table -> db.put(table, key.and("n", 1000)));
         List<CompletableFuture<Void>> threads = IntStream.range(0, 6)
                 .mapToObj(thread -> CompletableFuture.runAsync(
-                        () -> IntStream.range(0, 20).forEach(_ -> db.transact(tx -> {
-                            String from = tables.get(thread % 2);
-                            String to = tables.get(1 - thread % 2);
-                            tx.put(from, key.and("n", tx.get(from, key).orElseThrow().getLong("n") - thread));
-                            tx.put(to, key.and("n", tx.get(to, key).orElseThrow().getLong("n") + thread));
-                            return null;
-                        })),
+                        () -> IntStream.range(0, 20)
+                                .forEach(_ -> db.transact(tx -> {
+                                    String from = tables.get(thread % 2);
+                                    String to = tables.get(1 - thread % 2);
+                                    tx.put(
+                                            from,
+                                            key.and(
+                                                    "n",
+                                                    tx.get(from, key)
+                                                                    .orElseThrow()
+                                                                    .getLong("n")
+                                                            - thread));
+                                    tx.put(
+                                            to,
+                                            key.and(
+                                                    "n",
+                                                    tx.get(to, key)
+                                                                    .orElseThrow()
+                                                                    .getLong("n")
+                                                            + thread));
+                                    return null;
+                                })),
                         task -> Thread.ofPlatform().start(task)))
                 .toList();
         threads.forEach(CompletableFuture::join);
@@ -162,7 +211,9 @@ class ClientTest {
                     throw new IllegalStateException("saw " + tx.get("wallet", key));
                 }))
                 .hasMessage("saw Optional.empty");
-        assertThat(tables).map(table -> db.get(table, key).orElseThrow().getLong("n")).containsExactly(1060L, 940L);
+        assertThat(tables)
+                .map(table -> db.get(table, key).orElseThrow().getLong("n"))
+                .containsExactly(1060L, 940L);
     }
 
     @ParameterizedTest
@@ -171,14 +222,24 @@ class ClientTest {
         String name = "listed_" + storage;
         db.tables().create(table(name, storage).key("id", INT64).column("rest", INT64));
         Steps fill = new Steps();
-        LongStream.range(0, 2500).forEach(id -> fill.put(name, with("id", id).and("rest", id % 3)).quiet());
+        LongStream.range(0, 2500)
+                .forEach(id ->
+                        fill.put(name, with("id", id).and("rest", id % 3)).quiet());
         db.run(fill);
         db.tables().createIndex(name, new IndexDefinition("by_rest", List.of("rest"), false));
 
         assertThat(db.reads().list(Scan.of(name)).map(row -> row.getLong("id")))
                 .containsExactlyElementsOf(LongStream.range(0, 2500).boxed().toList());
-        assertThat(db.reads().list(Scan.of(name).index("by_rest").prefix(with("rest", 1)).limit(100)).map(row -> row.getLong("id")))
-                .containsExactlyElementsOf(LongStream.range(0, 2500).filter(id -> id % 3 == 1).boxed().toList());
+        assertThat(db.reads()
+                        .list(Scan.of(name)
+                                .index("by_rest")
+                                .prefix(with("rest", 1))
+                                .limit(100))
+                        .map(row -> row.getLong("id")))
+                .containsExactlyElementsOf(LongStream.range(0, 2500)
+                        .filter(id -> id % 3 == 1)
+                        .boxed()
+                        .toList());
         assertThatThrownBy(() -> db.tables().createIndex(name, new IndexDefinition("once", List.of("rest"), true)))
                 .isInstanceOf(TwinlogException.ConditionFailed.class);
     }
@@ -189,8 +250,13 @@ class ClientTest {
         for (int n = 0; n < 30; n++) {
             db.put("fresh", with("id", 1).and("n", n));
             Twinlog node = db.onNode(cluster.seatAddresses().get(n % 3));
-            assertThat(node.get("fresh", with("id", 1)).orElseThrow().getLong("n")).isEqualTo(n);
-            assertThat(node.staleReads().get("fresh", with("id", 1)).orElseThrow().getLong("n")).isEqualTo(n);
+            assertThat(node.get("fresh", with("id", 1)).orElseThrow().getLong("n"))
+                    .isEqualTo(n);
+            assertThat(node.staleReads()
+                            .get("fresh", with("id", 1))
+                            .orElseThrow()
+                            .getLong("n"))
+                    .isEqualTo(n);
         }
         assertThat(db.onNode(cluster.node("n2").seat()).admin("status", "{}")).contains("\"node\":\"n2\"");
     }
@@ -217,14 +283,20 @@ class ClientTest {
         lease.abandon();
         assertThat(seen.poll(60, TimeUnit.SECONDS)).isEqualTo("delete");
         assertThatThrownBy(() -> db.run(steps)).isInstanceOf(TwinlogException.LeaseEnded.class);
-        assertThat(db.reads().list(Scan.of("leased"))).map(row -> row.getString("id")).containsExactly("free");
+        assertThat(db.reads().list(Scan.of("leased")))
+                .map(row -> row.getString("id"))
+                .containsExactly("free");
         db.tables().drop("leased");
         assertThat(seen.poll(60, TimeUnit.SECONDS)).isEqualTo("Ended");
     }
 
     @Test
     void aMirrorOpenedUnderWritesComesToEqualTheTable() {
-        db.tables().create(memoryTable("mirrored").key("id", INT64).column("n", INT64).unordered());
+        db.tables()
+                .create(memoryTable("mirrored")
+                        .key("id", INT64)
+                        .column("n", INT64)
+                        .unordered());
         Steps steps = new Steps();
         steps.when(
                 steps.get("mirrored", with("id", arg(0))).quiet().found(),
@@ -232,18 +304,24 @@ class ClientTest {
                 () -> steps.put("mirrored", with("id", arg(0)).and("n", arg(1))).quiet());
         Prepared toggle = steps.prepare();
         Random random = new Random(2);
-        Runnable churn = () -> Stream.generate(() -> db.runAsync(toggle, new Arguments().add(random.nextInt(30_000)).add(random.nextLong())))
-                .limit(10_000).toList().forEach(CompletableFuture::join);
+        Runnable churn = () -> Stream.generate(() -> db.runAsync(
+                        toggle, new Arguments().add(random.nextInt(30_000)).add(random.nextLong())))
+                .limit(10_000)
+                .toList()
+                .forEach(CompletableFuture::join);
         churn.run();
         churn.run();
         var opening = db.mirrorAsync("mirrored", List.of());
         churn.run();
         try (var mirror = opening.join()) {
             var last = db.reads().scan(Scan.of("mirrored").limit(1)).version();
-            assertThat(Waiting.until(() -> mirror.version().compareTo(last) >= 0, PATIENCE)).isTrue();
+            assertThat(Waiting.until(() -> mirror.version().compareTo(last) >= 0, PATIENCE))
+                    .isTrue();
             List<Row> listed = db.reads().list(Scan.of("mirrored")).toList();
             assertThat(listed).hasSizeGreaterThan(10_000).hasSameSizeAs(mirror.rows());
-            assertThat(listed).allMatch(row -> mirror.get(List.of(row.value("id"))).orElseThrow().equals(row));
+            assertThat(listed)
+                    .allMatch(row ->
+                            mirror.get(List.of(row.value("id"))).orElseThrow().equals(row));
         }
     }
 
@@ -252,8 +330,11 @@ class ClientTest {
         db.tables().create(memoryTable("crowd").key("id", INT64).column("n", INT64));
         Steps steps = new Steps();
         steps.add("crowd", with("id", 1), "n", value(1));
-        List<Twinlog> clients = Stream.generate(() -> Twinlog.options(cluster.seatAddresses()).timeout(PATIENCE).connect())
-                .limit(1000).toList();
+        List<Twinlog> clients = Stream.generate(() -> Twinlog.options(cluster.seatAddresses())
+                        .timeout(PATIENCE)
+                        .connect())
+                .limit(1000)
+                .toList();
         try {
             clients.stream().map(client -> client.runAsync(steps)).toList().forEach(CompletableFuture::join);
         } finally {

@@ -30,7 +30,8 @@ public final class Addresses {
     static InetSocketAddress resolve(String address) throws UnknownHostException {
         InetSocketAddress named = parse(address);
         InetAddress[] all = InetAddress.getAllByName(named.getHostString());
-        List<InetAddress> hosts = Arrays.stream(all).filter(all[0].getClass()::isInstance).toList();
+        List<InetAddress> hosts =
+                Arrays.stream(all).filter(all[0].getClass()::isInstance).toList();
         return new InetSocketAddress(hosts.get(ThreadLocalRandom.current().nextInt(hosts.size())), named.getPort());
     }
 }

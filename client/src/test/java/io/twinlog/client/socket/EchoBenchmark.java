@@ -39,7 +39,9 @@ final class EchoBenchmark {
                     "p50 %.2f ms, p99 %.2f ms, %d failed, %.1f calls a frame, %.2f us of event thread a call%n",
                     latencies[calls / 2] / 1e6,
                     latencies[calls - calls / 100] / 1e6,
-                    Arrays.stream(latencies).filter(each -> each == Long.MAX_VALUE).count(),
+                    Arrays.stream(latencies)
+                            .filter(each -> each == Long.MAX_VALUE)
+                            .count(),
                     (double) calls / node.frames.sum(),
                     cpuMicros);
         }
@@ -50,21 +52,23 @@ final class EchoBenchmark {
         long[] latencies = new long[calls];
         CountDownLatch answered = new CountDownLatch(calls);
         long start = System.nanoTime();
-        IntStream.range(0, SENDERS).forEach(sender -> new Thread(() -> {
-                    for (int next = sender; next < calls; next += SENDERS) {
-                        int call = next;
-                        long due = start + call * 1_000_000_000L / rate;
-                        while (System.nanoTime() < due) {
-                            LockSupport.parkNanos(due - System.nanoTime());
-                        }
-                        Arguments values = Arguments.of("a-user-of-16-byt", "a-client-id-of-24-bytes-").add(RECORD);
-                        clients.get(call % clients.size()).run(PROGRAM, values, (result, error) -> {
-                            latencies[call] = error == null ? System.nanoTime() - due : Long.MAX_VALUE;
-                            answered.countDown();
-                        });
-                    }
-                })
-                .start());
+        IntStream.range(0, SENDERS)
+                .forEach(sender -> new Thread(() -> {
+                            for (int next = sender; next < calls; next += SENDERS) {
+                                int call = next;
+                                long due = start + call * 1_000_000_000L / rate;
+                                while (System.nanoTime() < due) {
+                                    LockSupport.parkNanos(due - System.nanoTime());
+                                }
+                                Arguments values = Arguments.of("a-user-of-16-byt", "a-client-id-of-24-bytes-")
+                                        .add(RECORD);
+                                clients.get(call % clients.size()).run(PROGRAM, values, (result, error) -> {
+                                    latencies[call] = error == null ? System.nanoTime() - due : Long.MAX_VALUE;
+                                    answered.countDown();
+                                });
+                            }
+                        })
+                        .start());
         answered.await();
         return latencies;
     }

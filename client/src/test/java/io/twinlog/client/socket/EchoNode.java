@@ -70,7 +70,8 @@ final class EchoNode implements AutoCloseable {
 
     private void answer(Request request, FrameWriter replies) {
         if (request instanceof Request.Call call) {
-            replies.add(new Reply.Done(call.sequence(), 1, call.sequence(), ((Command.Run) call.command()).arguments()));
+            replies.add(
+                    new Reply.Done(call.sequence(), 1, call.sequence(), ((Command.Run) call.command()).arguments()));
         } else if (request instanceof Request.Hello) {
             replies.add(new Reply.Welcome(1, 7, "echo", List.of()));
         } else if (request instanceof Request.Attach attach) {

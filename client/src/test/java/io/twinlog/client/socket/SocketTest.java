@@ -39,7 +39,8 @@ class SocketTest {
     @BeforeAll
     static void makeCertificate(@TempDir Path folder) throws Exception {
         Path file = folder.resolve("node.p12");
-        List<String> keytool = new ArrayList<>(List.of(System.getProperty("java.home") + "/bin/keytool", "-genkeypair"));
+        List<String> keytool =
+                new ArrayList<>(List.of(System.getProperty("java.home") + "/bin/keytool", "-genkeypair"));
         keytool.addAll(List.of("-keystore", file.toString(), "-storepass", STORE_PASSWORD));
         keytool.addAll(List.of("-keyalg", "EC", "-dname", "CN=node", "-ext", "SAN=ip:127.0.0.1"));
         assertThat(new ProcessBuilder(keytool).start().waitFor()).isZero();
@@ -57,7 +58,10 @@ class SocketTest {
     }
 
     private static Twinlog connect(EchoNode node, boolean encrypted) {
-        return Twinlog.options(node.address()).tls(encrypted ? tls : null).timeout(PATIENCE).connect();
+        return Twinlog.options(node.address())
+                .tls(encrypted ? tls : null)
+                .timeout(PATIENCE)
+                .connect();
     }
 
     private static void assertEchoes(Twinlog db, int calls, int longestBytes) {
@@ -67,7 +71,8 @@ class SocketTest {
             byte[] bytes = new byte[random.nextInt(i % 100 == 0 ? longestBytes : 300)];
             random.nextBytes(bytes);
             checks.add(db.runAsync(ECHO, new Arguments().add(bytes))
-                    .thenAccept(result -> assertThat(result.encoded()).isEqualTo(Values.encode(List.of(Value.of(bytes))))));
+                    .thenAccept(
+                            result -> assertThat(result.encoded()).isEqualTo(Values.encode(List.of(Value.of(bytes))))));
         }
         checks.forEach(CompletableFuture::join);
     }
@@ -95,9 +100,13 @@ class SocketTest {
     @Test
     void aCertificateForAnotherHostOrAuthorityIsRefused() throws Exception {
         try (EchoNode node = node(true);
-                Twinlog otherHost = Twinlog.options("localhost:" + node.port()).tls(tls).connect();
-                Twinlog otherAuthority = Twinlog.options(node.address()).tls(SSLContext.getDefault()).connect()) {
-            assertThatThrownBy(() -> otherHost.onNode("localhost:" + node.port()).admin("status", ""))
+                Twinlog otherHost =
+                        Twinlog.options("localhost:" + node.port()).tls(tls).connect();
+                Twinlog otherAuthority = Twinlog.options(node.address())
+                        .tls(SSLContext.getDefault())
+                        .connect()) {
+            assertThatThrownBy(
+                            () -> otherHost.onNode("localhost:" + node.port()).admin("status", ""))
                     .isInstanceOf(TwinlogException.Refused.class)
                     .hasMessageContaining("localhost found");
             assertThatThrownBy(() -> otherAuthority.onNode(node.address()).admin("status", ""))
@@ -109,7 +118,8 @@ class SocketTest {
     void aPlainClientOfAnEncryptedPortIsToldToCheckTls() throws Exception {
         try (EchoNode node = node(true);
                 Twinlog db = connect(node, false)) {
-            assertThatThrownBy(() -> db.onNode(node.address()).admin("status", "")).hasMessageContaining("TLS");
+            assertThatThrownBy(() -> db.onNode(node.address()).admin("status", ""))
+                    .hasMessageContaining("TLS");
         }
     }
 
