@@ -21,6 +21,9 @@ public record Report(Figures figures, long failed, long wrongAnswers, Map<String
     public static Report afterChecking(Workload workload, Figures figures, Consumer<String> progress) {
         progress.accept("Checking the tables");
         workload.verify();
+        workload.driver()
+                .refusals()
+                .forEach((code, message) -> progress.accept("Some attempts met " + code.label() + ": " + message));
         Findings failures = workload.driver().failures();
         failures.examples().forEach(example -> progress.accept("failed: " + example));
         workload.wrongAnswers().examples().forEach(example -> progress.accept("WRONG: " + example));

@@ -248,7 +248,7 @@ public final class LocalCluster implements AutoCloseable {
         return get(node(name), "/v1/ready").isPresent();
     }
 
-    /** Throws, with the end of its log, if a node exits or takes minutes. */
+    /** Throws, with lines from its log, if a node exits or takes minutes. */
     public void awaitReady(String... targets) {
         awaitReady(READY_LIMIT, targets);
     }
@@ -278,8 +278,7 @@ public final class LocalCluster implements AutoCloseable {
 
     private LaunchException failure(NodeSpec node, String what) {
         NodeProcess process = process(node);
-        return new LaunchException(
-                node.name() + " " + what + ". The end of " + process.log() + ":\n" + process.logTail());
+        return new LaunchException(node.name() + " " + what + ". From " + process.log() + ":\n" + process.logExcerpt());
     }
 
     /** The node's {@code /v1/status}, or empty if it does not answer. */

@@ -1,6 +1,7 @@
 package io.twinlog.launcher;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -15,10 +16,11 @@ import org.jspecify.annotations.Nullable;
 final class NodeProcess {
     private static final String MAIN_CLASS = "io.twinlog.server.runtime.ServerMain";
     private static final Duration REAPING = Duration.ofSeconds(2);
-    private static final int LOG_TAIL_LINES = 15;
+    private static final int EXCERPT_LINES = 8;
 
     private final Path folder;
     private volatile @Nullable Process child;
+    private volatile long logStart;
 
     NodeProcess(Path folder) {
         this.folder = folder;
@@ -52,6 +54,7 @@ final class NodeProcess {
         arguments.addAll(spec.flags());
         try {
             Files.createDirectories(folder);
+            logStart = log().toFile().length();
             Process process = Jvm.server(spec.prefix(), spec.jvmFlags(), MAIN_CLASS, arguments)
                     .redirectErrorStream(true)
                     .redirectOutput(ProcessBuilder.Redirect.appendTo(log().toFile()))
@@ -91,12 +94,18 @@ final class NodeProcess {
         return ended;
     }
 
-    String logTail() {
-        try {
-            List<String> lines = new String(Files.readAllBytes(log()), StandardCharsets.UTF_8)
+    /** The first and last lines since this program started the node. A bad flag is named first, and a crash last. */
+    String logExcerpt() {
+        try (InputStream in = Files.newInputStream(log())) {
+            in.skipNBytes(logStart);
+            List<String> lines = new ArrayList<>(new String(in.readAllBytes(), StandardCharsets.UTF_8)
                     .lines()
-                    .toList();
-            return String.join("\n", lines.subList(Math.max(0, lines.size() - LOG_TAIL_LINES), lines.size()));
+                    .toList());
+            if (lines.size() > 2 * EXCERPT_LINES) {
+                lines.subList(EXCERPT_LINES, lines.size() - EXCERPT_LINES).clear();
+                lines.add(EXCERPT_LINES, "...");
+            }
+            return String.join("\n", lines);
         } catch (IOException e) {
             return "(no log: " + e + ")";
         }

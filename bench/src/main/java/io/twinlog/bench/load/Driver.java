@@ -1,8 +1,11 @@
 package io.twinlog.bench.load;
 
 import io.twinlog.launcher.Waiting;
+import io.twinlog.protocol.ErrorCode;
 import java.time.Duration;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
@@ -36,6 +39,13 @@ public final class Driver implements AutoCloseable {
     /** Every call that never succeeded, in any run or outside one. */
     public Findings failures() {
         return failures;
+    }
+
+    /** One example of each reason for which an attempt has failed. */
+    public Map<ErrorCode, String> refusals() {
+        Map<ErrorCode, String> all = new EnumMap<>(ErrorCode.class);
+        lanes.forEach(lane -> lane.copyRefusalsTo(all));
+        return all;
     }
 
     /** Returns once every call has its final answer. The listener gets each second's figures, on this thread. */

@@ -1,7 +1,10 @@
 package io.twinlog.bench.load;
 
+import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import java.util.ArrayDeque;
+import java.util.EnumMap;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -35,6 +38,7 @@ final class Lane {
     private final Queue<Call> finished;
     private final Queue<Call> retries = new ArrayDeque<>();
     private final Tally tally = new Tally();
+    private final Map<ErrorCode, String> refusals = new EnumMap<>(ErrorCode.class);
     private final Thread thread;
 
     private long startNanos;
@@ -112,6 +116,10 @@ final class Lane {
 
     synchronized long backlogDone() {
         return backlogDone;
+    }
+
+    synchronized void copyRefusalsTo(Map<ErrorCode, String> all) {
+        all.putAll(refusals);
     }
 
     synchronized void moveTallyTo(Tally sum) {
@@ -220,6 +228,7 @@ final class Lane {
         Failure failure = call.failure;
         if (failure != null) {
             tally.refusals++;
+            refusals.putIfAbsent(failure.code(), failure.getMessage());
             if (call.attemptFailed(failure.code())) {
                 retryLater(call, now);
             } else {
