@@ -5,7 +5,8 @@ import org.jspecify.annotations.Nullable;
 
 /** What a node sends to a client. */
 public sealed interface Reply {
-    /** Answers {@link Request.Hello}. The cluster id is zero until the cluster is founded. */
+    /** Answers {@link Request.Hello}. The cluster id is zero until the cluster is founded. It comes again, unasked,
+     * when the seats may have changed. */
     record Welcome(int version, long clusterId, String node, List<String> seatAddresses) implements Reply {}
 
     /** The node closes the connection after this. */

@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Leads for one term: appends, replicates, commits, changes the voters and hands over. */
@@ -26,6 +27,7 @@ final class Leader {
     private @Nullable Member successor;
     private boolean successorTold;
     private long handOverUntil;
+    private boolean starved;
 
     Leader(Member self, DurableState state, Host host, Tuning tuning) {
         this.self = self;
@@ -125,10 +127,20 @@ final class Leader {
             return false;
         }
         long since = now - tuning.silenceNanos() - 2 * tuning.heartbeatNanos();
-        return !log.configuration().hasQuorum(member -> {
+        starved = !hasQuorum(feed -> feed.heardAt() > since && !feed.progress().copying());
+        return starved && !hasQuorum(feed -> feed.heardAt() > since);
+    }
+
+    private boolean hasQuorum(Predicate<Feed> counts) {
+        return log.configuration().hasQuorum(member -> {
             Feed feed = feeds.get(member);
-            return feed == null ? member.equals(self) : feed.heardAt() > since;
+            return feed == null ? member.equals(self) : counts.test(feed);
         });
+    }
+
+    /** Whether a majority can take entries. It cannot while voters that it needs are fetching a copy. */
+    boolean canCommit() {
+        return !starved;
     }
 
     boolean removed() {

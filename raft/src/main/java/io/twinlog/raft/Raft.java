@@ -71,6 +71,11 @@ public final class Raft {
         return leading != null && leading.established();
     }
 
+    /** Whether this member leads, and at its last heartbeat did not depend on a voter that is fetching a copy. */
+    public boolean canCommit() {
+        return leading != null && leading.canCommit();
+    }
+
     public boolean isHandingOver() {
         return leading != null && leading.handingOver();
     }

@@ -58,6 +58,11 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
         return context.clusterId();
     }
 
+    /** Grows with each new epoch and each change of the seats. */
+    public long rosterRevision() {
+        return context.roster().revision();
+    }
+
     public List<String> seatAddresses() {
         return context.roster().allSeats().stream().map(context::addressOf).toList();
     }

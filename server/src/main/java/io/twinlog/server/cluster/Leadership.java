@@ -22,7 +22,9 @@ final class Leadership {
                         && disk.group.raft.equals(tenure.disk())
                         && tenure.epoch() == context.roster().epoch().number()
                         && leads(tenure.disk(), tenure.diskTerm())
-                        && leads(tenure.memory(), tenure.memoryTerm()))) {
+                        && leads(tenure.memory(), tenure.memoryTerm())
+                        // A lock manager gives a copy only once its tail commits, which may need the one who asks.
+                        && tenure.memory().canCommit())) {
             tenure = null;
         }
         return tenure == null ? 0 : tenure.number();
@@ -35,6 +37,7 @@ final class Leadership {
         boolean begins = number(disk) == 0
                 && leads(diskRaft, diskRaft.term())
                 && leads(memoryRaft, memoryRaft.term())
+                && memoryRaft.canCommit()
                 && disk.applied() == diskRaft.log().lastIndex()
                 && tables.applied() == memoryRaft.log().lastIndex()
                 && disk.tables.header().roster().epoch().number() == tables.epoch()

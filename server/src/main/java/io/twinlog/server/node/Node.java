@@ -14,7 +14,9 @@ import io.twinlog.server.port.PeerNetwork;
 import io.twinlog.server.port.Ports;
 import io.twinlog.server.port.Store;
 import io.twinlog.server.state.DiskState;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /**
@@ -25,6 +27,10 @@ public final class Node implements ClientConnection.Listener, AutoCloseable {
     private final String name;
     private final Cluster cluster;
     private final Engine engine;
+    /** The protocol version of each open connection. */
+    private final Map<ClientConnection, Integer> versions = new LinkedHashMap<>();
+
+    private long announcedRoster;
     private AdminHandler admin = (_, _, _) -> {
         throw ErrorCode.BAD_REQUEST.failure("this node takes no operator's requests");
     };
@@ -70,6 +76,7 @@ public final class Node implements ClientConnection.Listener, AutoCloseable {
         cluster.poll();
         long wait = engine.poll();
         wait = Math.min(wait, cluster.poll());
+        announceSeats();
         return Math.max(0, Math.min(wait, engine.waitNanos()));
     }
 
@@ -94,6 +101,7 @@ public final class Node implements ClientConnection.Listener, AutoCloseable {
 
     @Override
     public void onClosed(ClientConnection connection) {
+        versions.remove(connection);
         engine.onClosed(connection);
     }
 
@@ -113,9 +121,22 @@ public final class Node implements ClientConnection.Listener, AutoCloseable {
             connection.close();
             return false;
         }
-        connection.send(new Reply.Welcome(version, clusterId, name, cluster.seatAddresses()));
+        versions.put(connection, version);
+        welcome(connection, version);
         engine.onConnected(connection);
         return true;
+    }
+
+    private void welcome(ClientConnection connection, int version) {
+        connection.send(new Reply.Welcome(version, cluster.clusterId(), name, cluster.seatAddresses()));
+    }
+
+    /** A client that knew only the old seats would be lost once those are gone. */
+    private void announceSeats() {
+        if (announcedRoster != cluster.rosterRevision()) {
+            announcedRoster = cluster.rosterRevision();
+            versions.forEach(this::welcome);
+        }
     }
 
     private void administer(ClientConnection connection, long sequence, Command.Admin command) {

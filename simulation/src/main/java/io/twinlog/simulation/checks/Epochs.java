@@ -102,14 +102,15 @@ public final class Epochs implements SimulatedNode.Observer {
                 .flatMap(instant -> inForce(seatings, instant)
                         .map(seating -> lost(
                                 seating, instant, process -> process.upSince.getOrDefault(epoch, FOREVER) <= instant))
-                        .filter(lost -> !lost.isEmpty())
                         .map(lost -> lost.stream()
                                 .map(seat -> new Downtime(seat, instant, ended))
                                 .toList()))
-                .findFirst()
-                .orElseThrow(() ->
-                        new AssertionError("reset without cause: a majority was up all through epoch %d, from %s to %s"
-                                .formatted(epoch, Time.format(began), Time.format(ended))));
+                .flatMap(List::stream)
+                .toList();
+        if (cause.isEmpty()) {
+            throw new AssertionError("reset without cause: a majority was up all through epoch %d, from %s to %s"
+                    .formatted(epoch, Time.format(began), Time.format(ended)));
+        }
         cause.forEach(history::add);
     }
 

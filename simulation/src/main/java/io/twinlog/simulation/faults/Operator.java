@@ -63,6 +63,11 @@ public final class Operator {
         return !outgoing.isEmpty();
     }
 
+    /** A client that was cut off while the seats changed may know no present seat but one. */
+    public boolean isDispensable(SimulatedNode node) {
+        return node != anchor || seatings.size() == 1;
+    }
+
     public boolean hasOpenDeclaration() {
         return !heldDown.isEmpty();
     }

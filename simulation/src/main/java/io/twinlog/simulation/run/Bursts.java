@@ -10,7 +10,7 @@ import io.twinlog.workload.Scheduler;
  */
 final class Bursts implements Scheduler {
     private final World world;
-    private final long period;
+    private long period;
     private long length;
 
     Bursts(World world, long period, long length) {
@@ -35,6 +35,16 @@ final class Bursts implements Scheduler {
     long anyInstantWithin(long duration, Dice dice) {
         long instant = world.now() + dice.nextLong(duration);
         return instant - instant % period + period + dice.nextLong(length);
+    }
+
+    /** With the tiny logs of some seeds, no copy could keep up with the full load. So the load thins out as time goes on. */
+    void thinOutEvery(long interval) {
+        world.after(interval, () -> {
+            if (length < period && period < interval) {
+                period *= 2;
+                thinOutEvery(interval);
+            }
+        });
     }
 
     /** From now on nothing is held back. */

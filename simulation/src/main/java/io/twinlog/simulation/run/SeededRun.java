@@ -122,6 +122,7 @@ public final class SeededRun {
             cluster.await(loaded);
         }
         injectFaults();
+        bursts.thinOutEvery(5 * SECOND);
         if (dice.chance(0.3)) {
             carryOnWithAMajority();
         }
@@ -148,7 +149,7 @@ public final class SeededRun {
         List<SimulatedNode> seated = operator.seated();
         List<SimulatedNode> left = new ArrayList<>(operator.damaged());
         dice.some(seated, seated.size()).stream()
-                .filter(node -> !left.contains(node))
+                .filter(node -> !left.contains(node) && operator.isDispensable(node))
                 .toList()
                 .forEach(left::add);
         left.subList((seated.size() - 1) / 2, left.size()).clear();
@@ -157,7 +158,8 @@ public final class SeededRun {
         if (operator.changingSeats()
                 || operator.hasOpenDeclaration()
                 || !founded
-                || !left.containsAll(operator.damaged())) {
+                || !left.containsAll(operator.damaged())
+                || !left.stream().allMatch(operator::isDispensable)) {
             return;
         }
         world.trace().note("* the others must carry on without {}", left);
