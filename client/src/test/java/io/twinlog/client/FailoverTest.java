@@ -47,7 +47,7 @@ class FailoverTest extends ScriptedTest {
 
         Received again = cluster.nextCall();
         Received readAgain = cluster.nextCall();
-        assertThat(cluster.millis() - elected).isLessThan(15);
+        assertThat(cluster.millis() - elected).isLessThan(3);
         assertThat(again.call().sequence()).isEqualTo(first.call().sequence());
         assertThat(again.call().firstSent()).isEqualTo(new Request.FirstSent(new Version(1, 5), 40));
         assertThat(readAgain.call().sequence()).isGreaterThan(first.call().sequence());
@@ -69,7 +69,7 @@ class FailoverTest extends ScriptedTest {
         long elected = cluster.millis();
         Received again = cluster.nextCall();
         assertThat(again.node()).isEqualTo(C);
-        assertThat(cluster.millis() - elected).isLessThan(15);
+        assertThat(cluster.millis() - elected).isLessThan(3);
 
         first.link().deliver(new Reply.Failed(first.call().sequence(), 1, ErrorCode.OVERLOADED, "late"));
         cluster.pass(500);

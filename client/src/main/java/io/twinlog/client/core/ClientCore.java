@@ -301,7 +301,7 @@ public final class ClientCore {
                 disconnect(connection, rejection.message(), rejection);
             } else if (reply instanceof Reply.Attached attached) {
                 sawEpoch(attached.session().epoch());
-                if (locator.onAttached(connection, attached, now)) {
+                if (locator.onAttached(connection, attached)) {
                     session.onAttached(connection, attached);
                 }
             } else if (reply instanceof Reply.Detached detached && connection.founded()) {

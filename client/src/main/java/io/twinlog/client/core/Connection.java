@@ -23,6 +23,7 @@ final class Connection implements Link.Listener {
     /** The latest attach sent here. An answer to an earlier one is out of date. */
     long attachAttempt;
 
+    long attachSentAt;
     long attachAllowedAt;
     int localCalls;
     int watches;
@@ -36,6 +37,7 @@ final class Connection implements Link.Listener {
     private final List<Request> held = new ArrayList<>();
 
     private int preparedBytes;
+    private int preparedSteps;
     private boolean welcomed;
     private boolean founded;
     private long lastHeard;
@@ -85,12 +87,14 @@ final class Connection implements Link.Listener {
         }
         int id = prepared.size() + 1;
         if (id >= Limits.PREPARED_PROGRAMS_PER_CONNECTION
+                || statement.steps() > Limits.PREPARED_STEPS_PER_CONNECTION - preparedSteps
                 || statement.bytes() > Wire.PREPARED_BYTES_PER_CONNECTION - preparedBytes) {
             return statement.inline();
         }
         program = new ProgramRef(id, null);
         prepared.put(statement, program);
         preparedBytes += statement.bytes();
+        preparedSteps += statement.steps();
         send(new Request.Prepare(id, statement.program()));
         return program;
     }

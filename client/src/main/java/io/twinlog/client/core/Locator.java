@@ -91,6 +91,7 @@ final class Locator {
             return false;
         }
         connection.attachAttempt = ++attempts;
+        connection.attachSentAt = now;
         connection.attachAllowedAt = now + Timing.GIVE_UP;
         connection.lastUsed = now;
         connection.send(new Request.Attach(clientId, attempts));
@@ -104,11 +105,11 @@ final class Locator {
     }
 
     /** Returns whether the connection is now the one to the lock manager. */
-    boolean onAttached(Connection connection, Reply.Attached attached, long now) {
+    boolean onAttached(Connection connection, Reply.Attached attached) {
         if (attached.attempt() != connection.attachAttempt) {
             return false;
         }
-        connection.attachAllowedAt = now + Timing.LEAST_ATTACH_GAP;
+        connection.attachAllowedAt = connection.attachSentAt + Timing.LEAST_ATTACH_GAP;
         if (attached.registration() < bestRegistration
                 || (attached.registration() == bestRegistration && attached.attempt() <= bestAttempt)) {
             return false;
@@ -123,7 +124,7 @@ final class Locator {
 
     void onDetached(Connection connection, Reply.Detached detached, long now) {
         // The gap keeps two nodes that name each other from spinning the client.
-        connection.attachAllowedAt = now + Timing.LEAST_ATTACH_GAP;
+        connection.attachAllowedAt = connection.attachSentAt + Timing.LEAST_ATTACH_GAP;
         lastReason = detached.reason();
         if (connection == manager) {
             manager = null;

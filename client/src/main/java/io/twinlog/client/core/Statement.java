@@ -9,6 +9,7 @@ public final class Statement {
     private final Program program;
     private final Command.ProgramRef inline;
     private final int bytes;
+    private final int steps;
     private final boolean mayWrite;
     private final boolean reused;
 
@@ -17,6 +18,7 @@ public final class Statement {
         this.program = program;
         this.inline = new Command.ProgramRef(0, program);
         this.bytes = ProgramEncoder.encode(program).length;
+        this.steps = reused ? program.allSteps().size() : 0;
         this.mayWrite = program.mayWrite();
         this.reused = reused;
     }
@@ -35,6 +37,11 @@ public final class Statement {
 
     public boolean mayWrite() {
         return mayWrite;
+    }
+
+    /** Counted only if it is reused. */
+    int steps() {
+        return steps;
     }
 
     boolean reused() {
