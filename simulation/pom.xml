@@ -18,5 +18,10 @@
       <groupId>io.twinlog</groupId>
       <artifactId>twinlog-workload</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.tngtech.archunit</groupId>
+      <artifactId>archunit</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>
