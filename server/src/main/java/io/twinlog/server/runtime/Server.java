@@ -51,6 +51,7 @@ public final class Server implements NodeHandle, AutoCloseable {
     private final EventLoopGroup ioThreads;
     private final Authenticator authenticator;
     private final Node node;
+    private @Nullable HttpServer http;
 
     /**
      * Returns once the node listens, which is before it is ready.
@@ -61,7 +62,7 @@ public final class Server implements NodeHandle, AutoCloseable {
         Deque<AutoCloseable> parts = new ArrayDeque<>();
         try {
             Server server = new Server(settings, onBug, parts);
-            parts.push(HttpServer.start(settings.http(), server));
+            server.http = server.own(HttpServer.start(settings.http(), server));
             return server;
         } catch (IOException | RuntimeException e) {
             closeAll(parts);
@@ -134,13 +135,22 @@ public final class Server implements NodeHandle, AutoCloseable {
         return credentials;
     }
 
-    /** Gives up any leadership, so that the others need no election. Waits for that, but not for long. */
-    public void handOver() {
+    /**
+     * A planned stop: gives up any leadership, so that the others need no election, answers the HTTP requests in flight,
+     * and closes every connection. The stores are left alone. They are always ready for a crash, and may be hung.
+     */
+    public void leave() {
         CompletableFuture<Boolean> done = new CompletableFuture<>();
         loop.execute(() -> node.cluster().handOver(() -> done.complete(true)));
         if (!done.completeOnTimeout(false, HAND_OVER_SECONDS, TimeUnit.SECONDS).join()) {
             LOG.warn("No other node took over within {} s", HAND_OVER_SECONDS);
         }
+        if (http != null) {
+            parts.remove(http);
+            http.close();
+        }
+        Sockets.stop(ioThreads);
+        loop.close();
     }
 
     @Override

@@ -47,9 +47,8 @@ public final class ServerCommand implements Callable<Integer> {
         return 0;
     }
 
-    /** Nothing is closed: a node is always ready for a crash, and a hung disk must not keep it from stopping. */
     private void stop(Server server) {
-        server.handOver();
+        server.leave();
         LOG.info("{} stops", server.name());
         exit(0);
     }
