@@ -63,7 +63,7 @@ final class Gossip {
     /**
      * Sends the beacons that are due, and returns when the next are.
      *
-     * @param urgent whether there is no lock manager
+     * @param urgent whether there has been no lock manager for a while
      */
     long send(Standing standing, boolean urgent) {
         long now = context.now();

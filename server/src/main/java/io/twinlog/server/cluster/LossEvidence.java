@@ -30,7 +30,7 @@ final class LossEvidence {
     void noteMemoryLeader(boolean knownHere) {
         if (knownHere
                 || peers.present().stream()
-                        .anyMatch(peer -> peer.inOurEpoch() && peer.standing().memoryLed())) {
+                        .anyMatch(peer -> peer.inOurEpoch() && peer.report().memoryLed())) {
             memoryLedAt = context.now();
         }
     }

@@ -17,13 +17,16 @@ record Report(
         Standing standing,
         DiskReport disk,
         long memoryApplied,
+        boolean memoryLed,
         List<String> refusing) {
     void write(ByteSink out) {
         Optionals.write(charter, Charter::write, out);
         roster.write(out);
         standing.write(out);
         disk.write(out);
-        out.writeVarLong(memoryApplied).writeList(refusing, (seat, sink) -> sink.writeString(seat));
+        out.writeVarLong(memoryApplied)
+                .writeBoolean(memoryLed)
+                .writeList(refusing, (seat, sink) -> sink.writeString(seat));
     }
 
     static Report read(ByteSource in) {
@@ -33,6 +36,7 @@ record Report(
                 Standing.read(in),
                 DiskReport.read(in),
                 in.readVarLong(),
+                in.readBoolean(),
                 in.readList(ByteSource::readString));
     }
 }

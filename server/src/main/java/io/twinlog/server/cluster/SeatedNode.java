@@ -37,6 +37,7 @@ final class SeatedNode implements Participant {
     private final Leadership leadership;
     private @Nullable MemoryMember memory;
     private long reviewAt;
+    private long unledSince = Long.MAX_VALUE;
     private boolean stopping;
     private long stopBy;
     private @Nullable Runnable handedOver;
@@ -192,6 +193,10 @@ final class SeatedNode implements Participant {
         return memory != null && memory.up();
     }
 
+    boolean memoryLed() {
+        return memory != null && memory.group.raft.leader() != null;
+    }
+
     /** Whether one node is known to lead both logs. */
     boolean led() {
         return memory != null && lockManager().equals(memory.group.leaderSeat());
@@ -221,7 +226,6 @@ final class SeatedNode implements Participant {
                 up(),
                 group != null && tables.whole() && !group.raft.needsCopy(),
                 group != null && group.caughtUp(),
-                group != null && group.raft.leader() != null,
                 group != null && group.raft.isLeader(),
                 roster.changing()
                         && group != null
@@ -239,7 +243,14 @@ final class SeatedNode implements Participant {
                 .filter(Peer::refusing)
                 .map(peer -> peer.seat)
                 .toList();
-        return new Report(context.charter(), context.roster(), standing(), disk.report(), tables.applied(), refusing);
+        return new Report(
+                context.charter(),
+                context.roster(),
+                standing(),
+                disk.report(),
+                tables.applied(),
+                memoryLed(),
+                refusing);
     }
 
     private long runMembers() {
@@ -274,7 +285,7 @@ final class SeatedNode implements Participant {
         }
         disk.review();
         Standing own = standing();
-        evidence.noteMemoryLeader(own.memoryLed());
+        evidence.noteMemoryLeader(memoryLed());
         DiskMember member = disk.member();
         if (member != null) {
             reviewDisk(member, own);
@@ -283,7 +294,10 @@ final class SeatedNode implements Participant {
             reviewMemory(memory.group);
         }
         groups().forEach(Group::touch);
-        reviewAt = Math.min(orders.repeat(this::sendToDiskLeader), gossip.send(own, !led()));
+        unledSince = led() ? Long.MAX_VALUE : Math.min(unledSince, context.now());
+        // An ordinary failover needs no gossip, and is quicker without it.
+        boolean stuck = context.now() - unledSince > context.pace.heartbeat();
+        reviewAt = Math.min(orders.repeat(this::sendToDiskLeader), gossip.send(own, stuck));
         if (own.leadsDisk() && memory != null && memory.group.raft.term() == 0) {
             memory.group.raft.standFirst();
         }

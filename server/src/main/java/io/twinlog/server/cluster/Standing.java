@@ -17,7 +17,7 @@ record Standing(
         boolean up,
         boolean memoryWhole,
         boolean memoryCaughtUp,
-        boolean memoryLed,
+
         boolean leadsMemory,
         boolean memorySeated,
         DiskPhase diskPhase,
@@ -27,7 +27,7 @@ record Standing(
 
     void write(ByteSink out) {
         out.writeVarLong(revision).writeVarLong(epoch).writeBoolean(stopping).writeBoolean(up);
-        out.writeBoolean(memoryWhole).writeBoolean(memoryCaughtUp).writeBoolean(memoryLed);
+        out.writeBoolean(memoryWhole).writeBoolean(memoryCaughtUp);
         out.writeBoolean(leadsMemory).writeBoolean(memorySeated).writeByte(diskPhase.ordinal());
         out.writeBoolean(diskHealthy).writeBoolean(diskCaughtUp).writeBoolean(leadsDisk);
     }
@@ -36,7 +36,6 @@ record Standing(
         return new Standing(
                 in.readVarLong(),
                 in.readVarLong(),
-                in.readBoolean(),
                 in.readBoolean(),
                 in.readBoolean(),
                 in.readBoolean(),

@@ -38,7 +38,7 @@ final class StatusView {
         if (node.diskLeader() == null) {
             return "the disk log has no leader" + absentees();
         }
-        if (!own.memoryLed()) {
+        if (!node.memoryLed()) {
             return whyNoMemoryLeader(own);
         }
         if (!node.led()) {

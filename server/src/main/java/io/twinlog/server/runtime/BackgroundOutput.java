@@ -1,6 +1,7 @@
 package io.twinlog.server.runtime;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.twinlog.server.rehearsal.Rehearsal;
 import java.io.OutputStream;
 import java.io.PrintStream;
 import java.util.Arrays;
@@ -31,11 +32,14 @@ final class BackgroundOutput extends OutputStream {
 
     @Override
     public void write(int value) {
-        writer.execute(() -> target.write(value));
+        write(new byte[] {(byte) value}, 0, 1);
     }
 
     @Override
     public void write(byte[] bytes, int offset, int length) {
+        if (Rehearsal.playing()) {
+            return;
+        }
         byte[] copy = Arrays.copyOfRange(bytes, offset, offset + length);
         writer.execute(() -> target.writeBytes(copy));
     }

@@ -1,5 +1,6 @@
 package io.twinlog.server.runtime;
 
+import io.twinlog.server.rehearsal.Rehearsal;
 import io.twinlog.server.transport.Address;
 import java.io.IOException;
 import java.io.PrintStream;
@@ -43,6 +44,9 @@ public final class ServerCommand implements Callable<Integer> {
                 server.name(),
                 Address.of(settings.listen()),
                 Address.of(settings.http()));
+        if (!settings.cluster().replica()) {
+            Rehearsal.warmUp();
+        }
         new CountDownLatch(1).await();
         return 0;
     }
