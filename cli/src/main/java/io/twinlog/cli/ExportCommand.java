@@ -19,6 +19,7 @@ import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.commons.csv.CSVPrinter;
@@ -101,8 +102,10 @@ final class ExportCommand extends ClientCommand {
     }
 
     private void forEachRow(Twinlog db, Table table, RowWriter writer) throws IOException {
-        Iterable<Row> rows = db.reads().list(Scan.of(tableName).limit(Limits.SCAN_ROWS))::iterator;
-        for (Row row : rows) {
+        Iterator<Row> rows =
+                db.reads().list(Scan.of(tableName).limit(Limits.SCAN_ROWS)).iterator();
+        while (rows.hasNext()) {
+            Row row = rows.next();
             if (row.table().id() != table.id()) {
                 throw ErrorCode.NO_SUCH_TABLE.failure("the table " + tableName + " was dropped during the export");
             }

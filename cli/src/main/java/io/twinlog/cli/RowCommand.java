@@ -45,7 +45,7 @@ abstract class RowCommand extends ClientCommand {
     final ObjectNode step = request.putArray("steps").addObject();
 
     Transactions.Answered send(Twinlog db, String op, String field, boolean stale) {
-        Table table = Transactions.readSchema(db, stale).join().table(tableName);
+        Table table = db.tables().schema().table(tableName);
         step.put("op", op).put("table", tableName);
         setColumns(field, columns, table);
         if (expect != null) {

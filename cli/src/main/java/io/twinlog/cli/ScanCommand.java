@@ -6,7 +6,6 @@ import io.twinlog.client.Twinlog;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.Table;
-import io.twinlog.server.json.Transactions;
 import io.twinlog.server.json.ValueJson;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -53,7 +52,7 @@ final class ScanCommand extends ClientCommand {
         if (limit < 1) {
             throw ErrorCode.BAD_REQUEST.failure("--limit must be at least 1");
         }
-        Table table = Transactions.readSchema(db, stale).join().table(tableName);
+        Table table = db.tables().schema().table(tableName);
         Scan scan = Scan.of(tableName)
                 .prefix(TextValues.toColumns(prefix, table))
                 .from(TextValues.toColumns(from, table))

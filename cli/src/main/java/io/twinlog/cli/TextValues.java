@@ -20,6 +20,7 @@ import java.math.BigInteger;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -92,7 +93,7 @@ final class TextValues {
     /** For a terminal. */
     static List<String> cells(Row row) {
         return columnNames(row.table()).stream()
-                .map(column -> toText(row.value(column)) instanceof String text ? text : "(null)")
+                .map(column -> Objects.requireNonNullElse(toText(row.value(column)), "(null)"))
                 .toList();
     }
 }

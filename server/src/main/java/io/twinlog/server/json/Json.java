@@ -130,8 +130,8 @@ public final class Json {
     }
 
     private static Failure malformed(JsonLocation at, String why) {
-        return ErrorCode.BAD_REQUEST.failure(
-                "bad JSON at line " + at.getLineNr() + ", column " + at.getColumnNr() + ": " + why);
+        String line = at.getLineNr() > 1 ? "line " + at.getLineNr() + ", " : "";
+        return ErrorCode.BAD_REQUEST.failure("bad JSON at " + line + "column " + at.getColumnNr() + ": " + why);
     }
 
     /** Jackson's message without its advice to programmers. */

@@ -24,7 +24,6 @@ public final class Transactions {
     public static final int LONGEST_TIMEOUT_MS = 60_000;
 
     private static final List<String> FIELDS = List.of("steps", "epoch", "timeoutMs", "read");
-    private static final Prepared NO_STEPS = Prepared.once(new Program(List.of()));
     private static final int PREPARED_PROGRAMS = 256;
     private static final int PREPARED_JSON_BYTES = 8 << 10;
     private static final int SCHEMA_READS = 4;
@@ -71,7 +70,7 @@ public final class Transactions {
             if (schemaReads > 0 || !ProgramReader.dependsOnSchema(failure.code())) {
                 throw failure;
             }
-            return readSchema(timed, read == Read.STALE).thenCompose(current -> attempt(json, current, 1));
+            return timed.tables().schemaAsync().thenCompose(current -> attempt(json, current, 1));
         }
         Prepared program = prepare(parsed.program(), json.length);
         return send(tied, read, program, Arguments.of(parsed.arguments()))
@@ -81,7 +80,7 @@ public final class Transactions {
                             || refusal.code() != ErrorCode.WRONG_TYPE) {
                         return CompletableFuture.failedFuture(error);
                     }
-                    return readSchema(timed, read == Read.STALE).thenCompose(current -> {
+                    return timed.tables().schemaAsync().thenCompose(current -> {
                         if (current.revision() == schema.revision()) {
                             throw refusal;
                         } else if (schemaReads == SCHEMA_READS) {
@@ -99,14 +98,6 @@ public final class Transactions {
             case LOCAL -> client.reads().runAsync(program, arguments);
             case STALE -> client.staleReads().runAsync(program, arguments);
         };
-    }
-
-    /** A stale read must work with no lock manager. A node sends its own schema ahead of its answer to any read. */
-    public static CompletableFuture<Schema> readSchema(Twinlog client, boolean stale) {
-        return stale
-                ? send(client, Read.STALE, NO_STEPS, Arguments.none())
-                        .thenApply(_ -> client.tables().lastKnownSchema())
-                : client.tables().schemaAsync();
     }
 
     private Prepared prepare(Program program, int jsonBytes) {

@@ -224,7 +224,6 @@ components:
       required: [name, storage, ordered, key, columns, indexes]
       properties:
         epoch: {$ref: "#/components/schemas/Count"}
-        version: {$ref: "#/components/schemas/Version"}
         name: {type: string}
         storage: {enum: [memory, disk]}
         ordered: {type: boolean}
@@ -243,10 +242,9 @@ components:
               problem: {type: string}
     Tables:
       type: object
-      required: [epoch, version, tables]
+      required: [epoch, tables]
       properties:
         epoch: {$ref: "#/components/schemas/Count"}
-        version: {$ref: "#/components/schemas/Version"}
         tables: {type: array, items: {$ref: "#/components/schemas/Table"}}
 
     Value: {type: [string, number, boolean, "null"], description: Typed by its column. Bytes are base64}
@@ -344,10 +342,9 @@ components:
       properties: {ttlMs: {type: integer, minimum: 200, maximum: 86400000}}
     Lease:
       type: object
-      required: [epoch, version, lease, ttlMs]
+      required: [epoch, lease, ttlMs]
       properties:
         epoch: {$ref: "#/components/schemas/Count"}
-        version: {$ref: "#/components/schemas/Version"}
         lease: {$ref: "#/components/schemas/Version"}
         ttlMs: {type: integer}
     Event:
@@ -381,3 +378,134 @@ components:
       additionalProperties: false
       required: [seats]
       properties: {seats: {$ref: "#/components/schemas/Names"}}
+
+    Status:
+      type: object
+      required: [node, ready, waitingFor, epoch, lockManager, reset, mayLoseOne, clusterId, version, seats, outgoingSeats, replicaSource, diskLog, memoryLog, memory, counts, activity]
+      properties:
+        node: {type: string}
+        ready: {type: boolean}
+        waitingFor: {type: string, description: Why this node is not ready}
+        epoch: {$ref: "#/components/schemas/Count"}
+        lockManager: {oneOf: [{$ref: "#/components/schemas/LockManager"}, {type: "null"}]}
+        reset: {oneOf: [{$ref: "#/components/schemas/Reset"}, {type: "null"}]}
+        mayLoseOne: {type: boolean, description: Both groups would outlast one more node going down}
+        clusterId: {type: string}
+        version: {$ref: "#/components/schemas/Version"}
+        seats: {type: array, items: {$ref: "#/components/schemas/SeatStatus"}}
+        outgoingSeats: {$ref: "#/components/schemas/Names"}
+        replicaSource: {type: [string, "null"]}
+        diskLog: {$ref: "#/components/schemas/Log"}
+        memoryLog: {$ref: "#/components/schemas/Log"}
+        memory: {$ref: "#/components/schemas/Memory"}
+        counts: {$ref: "#/components/schemas/Counts"}
+        activity: {$ref: "#/components/schemas/Activity"}
+    LockManager:
+      type: object
+      required: [node, address, registration]
+      properties:
+        node: {type: string}
+        address: {type: string}
+        registration: {$ref: "#/components/schemas/Count"}
+    Reset:
+      type: object
+      required: [at, cause]
+      properties:
+        at: {type: string, format: date-time}
+        cause: {type: string}
+    Role: {enum: [unknown, starting, copying, learner, voter, leader, stalled]}
+    SeatStatus:
+      type: object
+      required: [name, address, contact, disk, diskLag, memory, memoryLag]
+      properties:
+        name: {type: string}
+        address: {type: string}
+        contact: {enum: [heard, refusing, silent]}
+        disk: {$ref: "#/components/schemas/Role"}
+        diskLag: {$ref: "#/components/schemas/Count"}
+        memory: {$ref: "#/components/schemas/Role"}
+        memoryLag: {$ref: "#/components/schemas/Count"}
+    Log:
+      type: object
+      required: [leader, term, lastIndex, commitIndex, appliedIndex]
+      properties:
+        leader: {type: [string, "null"]}
+        term: {$ref: "#/components/schemas/Count"}
+        lastIndex: {$ref: "#/components/schemas/Count"}
+        commitIndex: {$ref: "#/components/schemas/Count"}
+        appliedIndex: {$ref: "#/components/schemas/Count"}
+    Memory:
+      type: object
+      required: [tableBytes, tableReservedBytes, tableLimitBytes, logBytes, cacheBytes, heapBytes, rows]
+      properties:
+        tableBytes: {$ref: "#/components/schemas/Count"}
+        tableReservedBytes: {$ref: "#/components/schemas/Count"}
+        tableLimitBytes: {$ref: "#/components/schemas/Count"}
+        logBytes: {$ref: "#/components/schemas/Count"}
+        cacheBytes: {$ref: "#/components/schemas/Count"}
+        heapBytes: {$ref: "#/components/schemas/Count"}
+        rows: {type: object, additionalProperties: {$ref: "#/components/schemas/Count"}}
+    Counts:
+      type: object
+      required: [connections, sessions, locks, waiting, leases, watches]
+      properties:
+        connections: {$ref: "#/components/schemas/Count"}
+        sessions: {$ref: "#/components/schemas/Count"}
+        locks: {$ref: "#/components/schemas/Count"}
+        waiting: {$ref: "#/components/schemas/Count"}
+        leases: {$ref: "#/components/schemas/Count"}
+        watches: {$ref: "#/components/schemas/Count"}
+    Activity:
+      type: object
+      required: [registration, memoryCommits, diskCommits, reads, wounds, cacheMisses, failures, latency]
+      properties:
+        registration: {$ref: "#/components/schemas/Count"}
+        memoryCommits: {$ref: "#/components/schemas/Count"}
+        diskCommits: {$ref: "#/components/schemas/Count"}
+        reads: {$ref: "#/components/schemas/Count"}
+        wounds: {$ref: "#/components/schemas/Count"}
+        cacheMisses: {$ref: "#/components/schemas/Count"}
+        failures: {type: object, additionalProperties: {$ref: "#/components/schemas/Count"}}
+        latency: {$ref: "#/components/schemas/Latency"}
+    Latency:
+      type: object
+      required: [boundsMicros, counts, sumMicros]
+      properties:
+        boundsMicros: {type: array, items: {$ref: "#/components/schemas/Count"}}
+        counts: {type: array, items: {$ref: "#/components/schemas/Count"}}
+        sumMicros: {$ref: "#/components/schemas/Count"}
+    Locks:
+      type: object
+      required: [epoch, total, locks]
+      properties:
+        epoch: {$ref: "#/components/schemas/Count"}
+        total: {$ref: "#/components/schemas/Count"}
+        locks: {type: array, items: {$ref: "#/components/schemas/Lock"}}
+    Lock:
+      type: object
+      required: [transaction, table, key, range, exclusive, granted, committing, waiters]
+      properties:
+        transaction: {type: integer}
+        table: {type: string}
+        key: {type: string}
+        range: {type: boolean}
+        exclusive: {type: boolean}
+        granted: {type: boolean}
+        committing: {type: boolean}
+        waiters: {$ref: "#/components/schemas/Count"}
+    Leases:
+      type: object
+      required: [epoch, total, leases]
+      properties:
+        epoch: {$ref: "#/components/schemas/Count"}
+        total: {$ref: "#/components/schemas/Count"}
+        leases: {type: array, items: {$ref: "#/components/schemas/LiveLease"}}
+    LiveLease:
+      type: object
+      required: [lease, ttlMs, remainingMs, closed, principal]
+      properties:
+        lease: {$ref: "#/components/schemas/Version"}
+        ttlMs: {$ref: "#/components/schemas/Count"}
+        remainingMs: {type: integer}
+        closed: {type: boolean}
+        principal: {type: string}

@@ -75,7 +75,7 @@ class ProgramReaderTest {
             {}, "leas": "1.1"            | BAD_REQUEST    | steps[0]: unknown field "leas"
             {}, "lease": "x"             | BAD_REQUEST    | steps[0].lease: "x" is not
             {}, "expect": null           | BAD_REQUEST    | steps[0].expect: expected an object, found null
-            {"id": "a",}                 | BAD_REQUEST    | line 1, column
+            {"id": "a",}                 | BAD_REQUEST    | bad JSON at column
             """)
     void badRowsAreNamed(String row, ErrorCode code, String message) {
         Failure failure = failureOf(put(row));

@@ -1,0 +1,209 @@
+package io.twinlog.cli;
+
+import static io.twinlog.cli.Http.json;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinlog.launcher.LocalCluster;
+import io.twinlog.launcher.NodeSpec;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The client commands, against a real node. */
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class ClientCommandsTest {
+    @TempDir
+    static Path folder;
+
+    private static LocalCluster cluster;
+
+    private record Ran(int exitCode, String out, String err) {
+        String ok() {
+            assertThat(exitCode).as(err).isZero();
+            return out;
+        }
+
+        String failed(int expected) {
+            assertThat(exitCode).as(out + err).isEqualTo(expected);
+            return err;
+        }
+    }
+
+    @BeforeAll
+    static void start() {
+        cluster = LocalCluster.up(folder.resolve("cluster"), 1);
+    }
+
+    @AfterAll
+    static void stop() {
+        cluster.close();
+    }
+
+    /** The words of a command line, and then any arguments that hold spaces. */
+    private static Ran twinlog(String words, String... more) {
+        String[] arguments = Stream.of(
+                        Stream.of(words.split(" ", -1)),
+                        Stream.of(more),
+                        Stream.of("--connect", cluster.seatAddresses().getFirst()))
+                .flatMap(part -> part)
+                .toArray(String[]::new);
+        ByteArrayOutputStream out = new ByteArrayOutputStream();
+        StringWriter err = new StringWriter();
+        PrintStream real = System.out;
+        System.setOut(new PrintStream(out, true, UTF_8));
+        try {
+            int exitCode =
+                    Main.commandFor(arguments).setErr(new PrintWriter(err)).execute(arguments);
+            return new Ran(exitCode, out.toString(UTF_8), err.toString());
+        } finally {
+            System.setOut(real);
+        }
+    }
+
+    @Test
+    void rowsAreWrittenReadAndDeleted() {
+        twinlog("table create subs --storage memory --key conn:string,topic:string --column qos:int64")
+                .ok();
+        twinlog("put subs conn=c1 topic=a=b qos=1").ok();
+        twinlog("put subs", "{\"conn\": \"c1\", \"topic\": \"\\u001b[2J\"}").ok();
+        twinlog("put subs conn=c2 topic=t qos=2").ok();
+
+        assertThat(twinlog("scan subs --prefix conn=c1").ok()).isEqualTo("""
+                conn  topic      qos
+                c1    \\u001b[2J  (null)
+                c1    a=b        1
+                """);
+        assertThat(json(twinlog("get subs conn=c2 topic=t --stale --json").ok())
+                        .at("/results/0/row/qos")
+                        .asInt())
+                .isEqualTo(2);
+        assertThat(twinlog("delete subs --prefix conn=c1").ok()).endsWith(": 2\n");
+        assertThat(twinlog("tx --json", "{\"steps\": [{\"op\": \"scan\", \"table\": \"subs\"}]}")
+                        .ok())
+                .doesNotContain("c1");
+        twinlog("table drop subs").ok();
+        assertThat(twinlog("table list").ok()).doesNotContain("subs");
+    }
+
+    @Test
+    void exitCodesTellFailuresApart() {
+        twinlog("table create codes --storage disk --key id:int64 --column on:bool")
+                .ok();
+        twinlog("put codes id=1 on=true").ok();
+
+        twinlog("get codes id=2").failed(ExitCodes.NOT_MET);
+        twinlog("delete codes id=1 --expect on=false").failed(ExitCodes.NOT_MET);
+        assertThat(twinlog("put codes id=one").failed(ExitCodes.BAD_INPUT))
+                .startsWith("twinlog: id: expected an int64");
+        assertThat(twinlog("get cods id=1").failed(ExitCodes.BAD_INPUT)).contains("no table \"cods\"");
+        assertThat(twinlog("scan codes --limt 1").failed(ExitCodes.BAD_INPUT)).contains("--limit");
+        assertThat(twinlog("tx absent.json").failed(ExitCodes.FAILED)).contains("there is no file absent.json");
+        assertThat(json(twinlog("put codes id=1 --insert --json").out())
+                        .at("/error/code")
+                        .asText())
+                .isEqualTo("row_exists");
+    }
+
+    @Test
+    void indexesLeasesAndStatus() {
+        twinlog("table create owners --storage memory --key id:string --column owner:string")
+                .ok();
+        String lease = twinlog("lease grant --ttl-ms 60000").ok().strip();
+        twinlog("put owners id=a owner=x --lease " + lease).ok();
+        twinlog("index create owners by_owner --columns owner --unique").ok();
+
+        assertThat(twinlog("table describe owners").ok()).containsPattern("by_owner +owner +yes +ready");
+        assertThat(twinlog("scan owners --index by_owner --prefix owner=x --json")
+                        .ok())
+                .isEqualTo("{\"id\":\"a\",\"owner\":\"x\"}\n");
+        assertThat(twinlog("lease list").ok()).contains(lease);
+        twinlog("lease renew " + lease).ok();
+        twinlog("lease end " + lease).ok();
+        twinlog("lease renew " + lease).failed(ExitCodes.NOT_MET);
+        twinlog("index drop owners by_owner").ok();
+        assertThat(twinlog("locks").ok()).startsWith("TRANSACTION");
+        assertThat(twinlog("status").ok()).contains("NO more nodes may go down").containsPattern("n1 .* leader");
+    }
+
+    @Test
+    void aSeatIsAddedAndRemoved() {
+        NodeSpec ports = NodeSpec.onLoopback(1).getFirst();
+        cluster.define(NodeSpec.of("n2", "r2", ports.seat(), ports.http()));
+        cluster.start("n2");
+        twinlog("seats add n2=" + ports.seat()).ok();
+        assertThat(json(twinlog("status --json").ok()).get("seats")).hasSize(2);
+        twinlog("seats remove n3").failed(ExitCodes.BAD_INPUT);
+        twinlog("seats remove n2").ok();
+        cluster.forget("n2");
+        twinlog("table create after --storage disk --key id:string").ok();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"csv", "jsonl"})
+    void whatIsExportedImportsAsItWas(String format) throws IOException {
+        for (String table : List.of("from_" + format, "to_" + format)) {
+            twinlog("table create " + table
+                            + " --storage disk --key id:string --column t:string,b:bytes,x:double,on:bool")
+                    .ok();
+        }
+        String rows = """
+                {"id":"","t":"","b":"","x":"NaN","on":false}
+                {"id":"\\u0000","t":null,"b":null,"x":null,"on":null}
+                {"id":"a,\\"b\\"","t":" é\\r\\nñ ","b":"AP8=","x":-1.0E-300,"on":true}
+                """
+                + IntStream.range(10_000, 21_000)
+                        .mapToObj("{\"id\":\"k%d\",\"t\":null,\"b\":null,\"x\":0.1,\"on\":null}\n"::formatted)
+                        .collect(Collectors.joining());
+        twinlog(
+                        "import from_" + format,
+                        Files.writeString(folder.resolve("rows"), rows).toString())
+                .ok();
+        String file = folder.resolve("exported." + format).toString();
+        twinlog("export from_" + format, file).ok();
+
+        assertThat(twinlog("import to_" + format, file).ok()).isEqualTo("11003 rows imported\n");
+        assertThat(twinlog("export to_" + format).ok()).isEqualTo(rows);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            a.csv   | id,n~"x~y",1~~z,1.5      | line 5: n: expected an int64, found the string "1.5" | 1
+            b.csv   | id,n~x,1~y               | line 3: the row has 1 cells                          | 1
+            c.csv   | id;n~x;1                 | line 1: the header names "id;n"                      | 0
+            d.csv   | id,n~x,1~é,2             | line 3: id: the text is not UTF-8                    | 1
+            e.csv   | id,n~x,1~,2              | line 3: id: a column of the key needs a value        | 1
+            f.csv   | id,n~x,1~"y,2            | line 3: bad quoting                                  | 1
+            g.csv   | id,n~x,1~y,2~x,3~z,4     | line 4:                                              | 2
+            h.jsonl | {"id": "x"}~~{"id": 7}   | line 3: id: expected a string                        | 1
+            i.jsonl | {"id": "x"}~{"id" "y"}   | line 2: bad JSON at column 7                         | 1
+            """)
+    void anImportStopsAtTheBadRow(String name, String lines, String message, int imported) throws IOException {
+        twinlog("table create " + name + " --storage memory --key id:string --column n:int64")
+                .ok();
+        Path file = Files.writeString(folder.resolve(name), lines.replace('~', '\n'), ISO_8859_1);
+
+        Ran ran = twinlog("import --insert " + name, file.toString());
+
+        assertThat(ran.exitCode()).isNotZero();
+        assertThat(ran.err()).contains(message, "rows imported before it: " + imported);
+        assertThat(twinlog("scan --json " + name).ok()).hasLineCount(imported);
+    }
+}

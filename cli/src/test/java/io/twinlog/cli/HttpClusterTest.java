@@ -1,0 +1,135 @@
+package io.twinlog.cli;
+
+import static io.twinlog.cli.Http.json;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.twinlog.launcher.LocalCluster;
+import java.nio.file.Path;
+import java.util.Iterator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** HTTP on three real nodes, while schemas change and nodes fail. */
+@Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class HttpClusterTest {
+    private static final String TABLE = """
+            {"storage": "memory", "key": ["id"],
+             "columns": [{"name": "id", "type": "string"}, {"name": "v", "type": "%s"}]}""";
+    private static final String PUT = """
+            {"op": "put", "table": "%s", "row": {"id": "a", "v": %s}}""";
+
+    private static LocalCluster cluster;
+    private String manager;
+    private String follower;
+    private String third;
+    private Http http;
+
+    @BeforeAll
+    static void start(@TempDir Path folder) {
+        cluster = LocalCluster.up(folder, 3);
+    }
+
+    @BeforeEach
+    void chooseAFollower() {
+        cluster.resume();
+        cluster.start();
+        cluster.awaitReady();
+        manager = cluster.awaitLockManager();
+        List<String> others = Stream.of("n1", "n2", "n3")
+                .filter(name -> !name.equals(manager))
+                .toList();
+        follower = others.get(0);
+        third = others.get(1);
+        http = new Http(cluster.node(follower).http());
+    }
+
+    @AfterAll
+    static void stop() {
+        cluster.close();
+    }
+
+    @Test
+    void aTableMadeAgainElsewhereIsReadWithItsNewTypes() {
+        Http other = new Http(cluster.node(third).http());
+        List<List<String>> typesAndValues = List.of(
+                List.of("string", "\"AP8=\""),
+                List.of("bytes", "\"AP8=\""),
+                List.of("string", "\"not base64\""),
+                List.of("double", "1.5"),
+                List.of("int64", "9007199254740993"));
+        for (List<String> next : typesAndValues) {
+            other.send("PUT", "/v1/tables/changing", TABLE.formatted(next.get(0)))
+                    .ok();
+            String put = PUT.formatted("changing", next.get(1));
+            assertThat(http.tx(put + "," + put).ok().at("/results/1/row/v")).isEqualTo(json(next.get(1)));
+            other.send("DELETE", "/v1/tables/changing", "").ok();
+        }
+    }
+
+    @Test
+    void aRequestAndAWatchOutliveTheLockManager() {
+        http.send("PUT", "/v1/tables/kept", TABLE.formatted("int64")).ok();
+        try (Stream<JsonNode> watch = http.watch("table=kept")) {
+            http.tx(PUT.formatted("kept", 1)).ok();
+            cluster.kill(manager);
+            String patient = "{\"timeoutMs\": 30000, \"steps\": [" + PUT.formatted("kept", 2) + "]}";
+            assertThat(http.send("POST", "/v1/tx", patient)
+                            .ok()
+                            .at("/results/0/row/v")
+                            .asInt())
+                    .isOne();
+            assertThat(watch.limit(2).map(event -> event.at("/row/v").asInt())).containsExactly(1, 2);
+        }
+    }
+
+    @Test
+    void aNodeLeftAloneRefusesCleanlyThenReportsTheReset() throws InterruptedException {
+        http.send("PUT", "/v1/tables/lost", TABLE.formatted("int64")).ok();
+        String scan = "{\"op\": \"scan\", \"table\": \"lost\"}";
+        try (Stream<JsonNode> watch = http.watch("table=lost")) {
+            Iterator<JsonNode> events = watch.iterator();
+            long epoch = http.tx(PUT.formatted("lost", 1)).ok().get("epoch").asLong();
+            assertThat(events.next().get("type").asText()).isEqualTo("put");
+
+            cluster.kill(manager, third);
+            while (cluster.isReady(follower)) {
+                Thread.sleep(20);
+            }
+            http.get("/v1/ready").refused(503, "unavailable");
+            assertThat(http.get("/v1/status").ok().get("lockManager").isNull()).isTrue();
+            http.tx(PUT.formatted("lost", 2)).refused(503, "unavailable");
+            // Its rows may be of an epoch that has ended.
+            http.send("POST", "/v1/tx", "{\"read\": \"stale\", \"steps\": [" + scan + "]}")
+                    .refused(503, "unavailable");
+
+            cluster.start();
+            cluster.awaitReady();
+            JsonNode reset = events.next();
+            assertThat(reset.get("type").asText()).isEqualTo("reset");
+            assertThat(reset.get("epoch").asLong()).isGreaterThan(epoch);
+            assertThat(http.tx(scan).ok().at("/results/0/rows")).isEmpty();
+        }
+    }
+
+    @Test
+    void aSilentSeatCanBeDeclaredLost() throws InterruptedException {
+        long epoch = http.get("/v1/status").ok().get("epoch").asLong();
+        http.send("POST", "/v1/seats/lost", "{\"seats\": [\"n9\"]}").refused(400, "bad_request");
+        http.send("PUT", "/v1/seats", "{\"seats\": []}").refused(400, "bad_request");
+        cluster.pause(third);
+        cluster.restart(manager);
+        while (!http.get("/v1/status").ok().get("waitingFor").asText().contains("seats lost")) {
+            Thread.sleep(50);
+        }
+        http.send("POST", "/v1/seats/lost", "{\"seats\": [\"" + third + "\"]}").ok();
+        cluster.awaitReady(follower);
+        assertThat(http.get("/v1/ready").ok().get("epoch").asLong()).isGreaterThan(epoch);
+    }
+}

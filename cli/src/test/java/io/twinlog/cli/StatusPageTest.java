@@ -1,0 +1,100 @@
+package io.twinlog.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.twinlog.launcher.LocalCluster;
+import java.io.File;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.openqa.selenium.By;
+import org.openqa.selenium.chrome.ChromeDriver;
+import org.openqa.selenium.chrome.ChromeDriverService;
+import org.openqa.selenium.chrome.ChromeOptions;
+
+/** The status page in a real browser. Skipped where Chromium is not installed, except under {@code .ci/run}. */
+class StatusPageTest {
+    @Test
+    void thePageFollowsTheClusterAndOtherPagesCannotWrite(@TempDir Path folder) {
+        ChromeDriver browser = openBrowser(folder.resolve("profile"));
+        try (LocalCluster cluster = LocalCluster.up(folder.resolve("cluster"), 3)) {
+            String manager = cluster.awaitLockManager();
+            List<String> others = Stream.of("n1", "n2", "n3")
+                    .filter(name -> !name.equals(manager))
+                    .toList();
+            Http http = new Http(cluster.node(manager).http());
+            http.send("PUT", "/v1/tables/t", """
+                    {"storage": "memory", "key": ["id"], "columns": [{"name": "id", "type": "int64"}]}""").ok();
+            String put = "{\"op\": \"put\", \"table\": \"t\", \"row\": {\"id\": 1}}";
+
+            // Another port is another origin, and this page of it has no policy of its own against sending.
+            browser.get("http://" + cluster.node(others.get(0)).http() + "/metrics");
+            assertThat(browser.executeAsyncScript(
+                            "fetch(arguments[0], {method: 'POST', mode: 'no-cors', body: arguments[1]})"
+                                    + ".then(() => 'answered', String).then(arguments[2])",
+                            "http://" + cluster.node(manager).http() + "/v1/tx",
+                            "{\"steps\": [" + put + "]}"))
+                    .isEqualTo("answered");
+            assertThat(http.tx(put).ok().at("/results/0/row").isNull()).isTrue();
+
+            browser.get("http://" + cluster.node(others.get(0)).http() + "/");
+            await(browser, "//*[@id='verdict'][.='Ready']");
+            await(browser, "//*[@id='lock-manager'][.='" + manager + "']");
+            await(browser, "//*[@id='may-lose'][.='yes']");
+            assertThat(browser.findElements(By.cssSelector("#seats tr"))).hasSize(3);
+
+            long deadline = System.nanoTime() + Duration.ofMinutes(1).toNanos();
+            while (!browser.executeScript("return [...document.querySelectorAll('#latency path, #rate path')]"
+                            + ".filter(line => line.getAttribute('d').includes('L')).length")
+                    .equals(4L)) {
+                assertThat(System.nanoTime()).as("all four lines are drawn").isLessThan(deadline);
+                http.tx(put).ok();
+            }
+
+            cluster.kill(others.get(1));
+            await(browser, "//*[@id='may-lose'][.='no']");
+            await(browser, "//tr[td='" + others.get(1) + "'][td='refusing']");
+            cluster.kill(others.get(0));
+            await(browser, "//*[@id='verdict'][.='This node does not answer']");
+        } finally {
+            browser.quit();
+        }
+    }
+
+    private static void await(ChromeDriver browser, String path) {
+        assertThat(browser.findElement(By.xpath(path)).isDisplayed()).isTrue();
+    }
+
+    private static ChromeDriver openBrowser(Path profile) {
+        Optional<File> chromium = onPath("chromium");
+        Optional<File> driver = onPath("chromedriver");
+        assumeTrue(System.getenv("CI") != null || (chromium.isPresent() && driver.isPresent()));
+        ChromeOptions options = new ChromeOptions()
+                .setBinary(chromium.orElseThrow())
+                .addArguments("--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-sync")
+                .addArguments("--disable-background-networking", "--disable-component-update")
+                .addArguments("--user-data-dir=" + profile);
+        if (System.getProperty("user.name").equals("root")) {
+            options.addArguments("--no-sandbox");
+        }
+        ChromeDriver browser = new ChromeDriver(
+                new ChromeDriverService.Builder()
+                        .usingDriverExecutable(driver.orElseThrow())
+                        .build(),
+                options);
+        browser.manage().timeouts().implicitlyWait(Duration.ofMinutes(1));
+        return browser;
+    }
+
+    private static Optional<File> onPath(String program) {
+        return Stream.of(System.getenv("PATH").split(File.pathSeparator, -1))
+                .map(folder -> new File(folder, program))
+                .filter(File::canExecute)
+                .findFirst();
+    }
+}

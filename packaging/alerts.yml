@@ -1,0 +1,50 @@
+# Example Prometheus rules for one cluster, scraped under the job name "twinlog".
+groups:
+  - name: twinlog
+    rules:
+      - alert: TwinlogNoLockManager
+        expr: absent(twinlog_lock_manager == 1)
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: Transactions are refused. `twinlog status` says what the cluster waits for.
+      - alert: TwinlogNoNodeToSpare
+        expr: twinlog_may_lose_one == 0 and twinlog_lock_manager == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: One more node down stops the cluster, and may empty its memory tables.
+      - alert: TwinlogReset
+        expr: max(max_over_time(twinlog_epoch[10m])) > min(min_over_time((twinlog_epoch > 0)[10m:]))
+        labels: {severity: page}
+        annotations:
+          summary: The memory tables were emptied. `twinlog status` gives the time and the cause.
+      - alert: TwinlogSeatDown
+        expr: twinlog_seat_up == 0 and on (instance) twinlog_lock_manager == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: Seat {{ $labels.seat }} is not voting in the {{ $labels.log }} group.
+      - alert: TwinlogFailovers
+        expr: changes(twinlog_registration[15m]) > 3
+        labels: {severity: ticket}
+        annotations:
+          summary: The lock manager keeps changing.
+      - alert: TwinlogMemoryNearLimit
+        expr: twinlog_table_bytes / twinlog_table_limit_bytes > 0.85
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: At the limit, writes that grow memory tables are refused.
+      - alert: TwinlogRefusals
+        expr: sum by (code) (rate(twinlog_failures_total{code=~"overloaded|memory_full|timed_out|internal"}[5m])) > 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: Requests fail with {{ $labels.code }}.
+      - alert: TwinlogSlowCommits
+        expr: histogram_quantile(0.99, sum by (le) (rate(twinlog_commit_latency_seconds_bucket[5m]))) > 0.02
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: One commit in a hundred takes over 20 ms.
