@@ -30,6 +30,7 @@ final class WaveTables {
     final MemoryTable connections;
     final MemoryTable subscriptions;
 
+    private final MemoryStore store;
     private final MemoryTable users;
     private final MemoryTable permissions;
     private final SplittableRandom random = new SplittableRandom(1);
@@ -52,6 +53,7 @@ final class WaveTables {
 
     /** The rows of users and permissions are hashed either way: they stand for the cache of disk rows. */
     WaveTables(MemoryStore store, boolean hashed, int devices) {
+        this.store = store;
         users = store.createHashed();
         permissions = store.createHashed();
         clients = hashed ? store.createHashed() : store.createOrdered();
@@ -108,10 +110,10 @@ final class WaveTables {
         for (Request request : batch) {
             drawClient(request);
             if (prefetch) {
-                clients.prefetchSlot(request.client.array(), 0, CLIENT_KEY_BYTES);
+                clients.willNeed(request.client.array(), 0, CLIENT_KEY_BYTES);
             }
         }
-        clients.prefetchRow(0);
+        store.prefetch();
         for (Request request : batch) {
             clients.get(request.client.array(), 0, CLIENT_KEY_BYTES, results);
         }
@@ -120,22 +122,22 @@ final class WaveTables {
     /** Two rounds, because the displaced connection is known only from the client's row. */
     private void prefetchBatch() {
         for (Request request : batch) {
-            clients.prefetchSlot(request.client.array(), 0, CLIENT_KEY_BYTES);
+            clients.willNeed(request.client.array(), 0, CLIENT_KEY_BYTES);
             if (request.dice < ADMIT_PERCENT) {
-                users.prefetchSlot(request.user.array(), 0, ID_BYTES);
-                permissions.prefetchSlot(request.user.array(), 0, ID_BYTES);
-                connections.prefetchSlot(request.connection.array(), 0, ID_BYTES);
+                users.willNeed(request.user.array(), 0, ID_BYTES);
+                permissions.willNeed(request.user.array(), 0, ID_BYTES);
+                connections.willNeed(request.connection.array(), 0, ID_BYTES);
             }
         }
-        clients.prefetchRow(0);
+        store.prefetch();
         for (Request request : batch) {
             int owner = results.size();
             if (clients.get(request.client.array(), 0, CLIENT_KEY_BYTES, results) != MemoryTable.ABSENT) {
-                connections.prefetchSlot(results.array(), owner, ID_BYTES);
-                subscriptions.prefetchSlot(results.array(), owner, ID_BYTES);
+                connections.willNeed(results.array(), owner, ID_BYTES);
+                subscriptions.willNeed(results.array(), owner, ID_BYTES);
             }
         }
-        clients.prefetchRow(0);
+        store.prefetch();
     }
 
     private void admit(Request request) {

@@ -5,7 +5,6 @@ import io.twinlog.protocol.Keys;
 import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.StoredRow;
 import io.twinlog.server.state.DiskKeys;
-import io.twinlog.server.state.Prefetcher;
 import io.twinlog.server.state.PublishedRows;
 import io.twinlog.server.state.Writes;
 import java.util.ArrayDeque;
@@ -128,9 +127,15 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
         recent.remove(oldest.key, oldest);
     }
 
-    public void prefetch(Prefetcher prefetcher, int tableId, byte[] key, int keyLength) {
+    /** Notes a row for the next {@link #prefetch}. */
+    public void willNeed(int tableId, byte[] key, int keyLength) {
         setStoreKey(tableId, key, keyLength);
-        prefetcher.add(cache.table(), storeKey.array(), 0, storeKey.size());
+        cache.willNeed(storeKey.array(), storeKey.size());
+    }
+
+    /** Brings the noted rows, if they are in the row cache, into the processor's. */
+    public void prefetch() {
+        cache.prefetch();
     }
 
     /** Appends the row and returns its length, or {@link Writes#NONE} if there is none or it has to be fetched. */

@@ -33,8 +33,12 @@ final class RowCache implements AutoCloseable {
         this.rows = store.createHashed();
     }
 
-    MemoryTable table() {
-        return rows;
+    void willNeed(byte[] key, int keyLength) {
+        rows.willNeed(key, 0, keyLength);
+    }
+
+    void prefetch() {
+        store.prefetch();
     }
 
     long usedBytes() {

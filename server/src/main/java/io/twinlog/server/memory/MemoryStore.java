@@ -35,6 +35,14 @@ public final class MemoryStore implements AutoCloseable {
         tables.drop(table);
     }
 
+    /**
+     * Brings the rows of the keys {@link MemoryTable#willNeed noted} since the last call into the processor's cache,
+     * together. With 32 or more keys, that takes a fraction of the time of missing them one by one.
+     */
+    public void prefetch() {
+        tables.prefetcher.run();
+    }
+
     /** Does a short step of freeing and compaction, and returns true if more is left. */
     public boolean maintain() {
         return tables.mayCompact() && tables.compactor.step();

@@ -36,14 +36,9 @@ public interface MemoryTable {
     long rowCount();
 
     /**
-     * The first of two stages that overlap the cache misses of a batch: call it for 32 to 64 keys,
-     * then {@link #prefetchRow}, then run the operations. This stage only notes the key.
+     * Notes a key for the store's next {@link MemoryStore#prefetch}.
      *
      * @param key a whole key, or its first column alone
-     * @return a token, which no change to the table makes unsafe to use
      */
-    long prefetchSlot(byte[] key, int keyOffset, int keyLength);
-
-    /** The second stage. The first call loads the rows of all noted keys, in every table of the store. */
-    void prefetchRow(long token);
+    void willNeed(byte[] key, int keyOffset, int keyLength);
 }

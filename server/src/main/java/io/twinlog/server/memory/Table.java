@@ -106,19 +106,10 @@ abstract sealed class Table implements MemoryTable permits OrderedTable, HashedT
         return rowCount;
     }
 
-    /** Only notes the key, so the token has nothing to say. */
     @Override
-    public final long prefetchSlot(byte[] key, int keyOffset, int keyLength) {
+    public final void willNeed(byte[] key, int keyOffset, int keyLength) {
         checkReadable();
         set.prefetcher.add(owner, hash(key, keyOffset, keyLength), key, keyOffset, keyLength);
-        return 0;
-    }
-
-    @Override
-    public final void prefetchRow(long token) {
-        if (!retired) {
-            set.prefetcher.run();
-        }
     }
 
     /** Makes whatever points to one of this table's blocks point to its copy. */

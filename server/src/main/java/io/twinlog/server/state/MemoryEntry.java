@@ -182,7 +182,11 @@ public final class MemoryEntry {
         return settledThrough;
     }
 
-    /** A commit's result, a confirmation's exceptions or a session's principal. */
+    void addOutcomeTo(Session session) {
+        session.record(sequence, position, in.array(), payload, payloadLength);
+    }
+
+    /** A confirmation's exceptions or a session's principal. */
     byte[] payload() {
         return Arrays.copyOfRange(in.array(), payload, payload + payloadLength);
     }

@@ -20,7 +20,6 @@ public final class MemoryState {
     private final MemoryTables tables;
     private final PublishedRows diskRows;
     private final Outcomes outcomes = new Outcomes();
-    private final Prefetcher prefetcher = new Prefetcher();
     private long registration;
     private Cut committed = Cut.START;
     private long position;
@@ -100,16 +99,18 @@ public final class MemoryState {
     /** Returns the number of records passed. */
     private int prefetch(MemoryEntry ahead) {
         int records = 0;
-        while (prefetcher.size() < PREFETCH_WRITES && ahead.next()) {
+        int keys = 0;
+        while (keys < PREFETCH_WRITES && ahead.next()) {
             records++;
-            for (Writes writes = ahead.writes(); prefetcher.size() < 4 * PREFETCH_WRITES && writes.next(); ) {
+            for (Writes writes = ahead.writes(); keys < 4 * PREFETCH_WRITES && writes.next(); ) {
                 MemoryTable table = tables.find(writes.tableId());
                 if (table != null) {
-                    prefetcher.add(table, writes.array(), writes.keyOffset(), writes.keyLength());
+                    table.willNeed(writes.array(), writes.keyOffset(), writes.keyLength());
+                    keys++;
                 }
             }
         }
-        prefetcher.finish();
+        tables.store().prefetch();
         return records;
     }
 

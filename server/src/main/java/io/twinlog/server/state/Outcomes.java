@@ -66,10 +66,10 @@ public final class Outcomes {
             sessions.remove(record.clientId());
             return;
         }
-        byte[] payload = record.payload();
         if (record.kind() == MemoryEntry.Kind.COMMIT) {
-            session.record(record.sequence(), new Session.Committed(record.position(), payload));
+            record.addOutcomeTo(session);
         } else {
+            byte[] payload = record.payload();
             long[] except = new long[payload.length / Long.BYTES];
             ByteBuffer.wrap(payload).asLongBuffer().get(except);
             session.confirm(record.sequence(), except);

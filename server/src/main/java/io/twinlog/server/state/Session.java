@@ -3,23 +3,33 @@ package io.twinlog.server.state;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
 import java.util.Arrays;
-import java.util.List;
-import org.agrona.collections.Long2ObjectHashMap;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** One client's record in the memory log: the outcomes of its memory commits, until it confirms them. */
+/**
+ * One client's record in the memory log: the outcomes of its memory commits, until it confirms them. Every node stores
+ * one for each commit and almost none is ever read, so they are only appended to a byte log, and indexed when asked for.
+ */
 public final class Session {
-    /** What the heap spends on an outcome beside its result. */
-    private static final int OUTCOME_OVERHEAD = 64;
+    private static final int SHRINK_ABOVE_BYTES = 256 << 10;
 
     public record Committed(long position, byte[] result) {}
 
     private final long openedAt;
     private final String principal;
-    private final Long2ObjectHashMap<Committed> outcomes = new Long2ObjectHashMap<>();
+    /** For each outcome: its sequence number, its length, then its position and result. */
+    private ByteSink log = new ByteSink();
+
+    private int count;
+    private long highestSequence;
     private long confirmedBelow;
     private long[] unconfirmed = {};
-    private long bytes;
+    private long confirmedSinceCompaction;
+    /** From sequence number to offset, for the log up to {@link #indexedBytes}. */
+    private @Nullable Map<Long, Integer> index;
+
+    private int indexedBytes;
 
     Session(long openedAt, String principal) {
         this.openedAt = openedAt;
@@ -34,22 +44,42 @@ public final class Session {
         return principal;
     }
 
+    /** It may count some confirmed outcomes too, but never more of them than of unconfirmed ones. */
     public long unconfirmedBytes() {
-        return bytes;
-    }
-
-    public @Nullable Committed outcome(long sequence) {
-        return outcomes.get(sequence);
+        return log.size();
     }
 
     public boolean isConfirmed(long sequence) {
-        return sequence < confirmedBelow && Arrays.binarySearch(unconfirmed, sequence) < 0;
+        return sequence < confirmedBelow && (unconfirmed.length == 0 || Arrays.binarySearch(unconfirmed, sequence) < 0);
     }
 
-    void record(long sequence, Committed outcome) {
+    /** For a sequence number that is not confirmed. */
+    public @Nullable Committed outcome(long sequence) {
+        if (sequence > highestSequence) {
+            return null;
+        }
+        index = index != null ? index : new HashMap<>();
+        for (ByteSource in = from(indexedBytes); in.hasRemaining(); in.skip(in.readInt())) {
+            index.put(in.readLong(), in.position());
+        }
+        indexedBytes = log.size();
+        Integer offset = index.get(sequence);
+        if (offset == null) {
+            return null;
+        }
+        ByteSource in = from(offset);
+        ByteSource outcome = in.readSlice(in.readInt());
+        return new Committed(outcome.readLong(), outcome.readRaw(outcome.remaining()));
+    }
+
+    void record(long sequence, long position, byte[] result, int offset, int length) {
         if (!isConfirmed(sequence)) {
-            outcomes.put(sequence, outcome);
-            bytes += outcome.result.length + OUTCOME_OVERHEAD;
+            log.writeLong(sequence)
+                    .writeInt(Long.BYTES + length)
+                    .writeLong(position)
+                    .writeRaw(result, offset, length);
+            highestSequence = Math.max(highestSequence, sequence);
+            count++;
         }
     }
 
@@ -58,49 +88,60 @@ public final class Session {
         if (below < confirmedBelow) {
             return;
         }
-        long from = confirmedBelow;
-        long[] earlierExceptions = unconfirmed;
+        confirmedSinceCompaction += Math.min(below - confirmedBelow, count) + unconfirmed.length;
         confirmedBelow = below;
         unconfirmed = except;
-        // Numbers that wrote nothing leave no outcome, so the newly confirmed span can be far longer than the map.
-        if (below - from > outcomes.capacity()) {
-            for (long sequence : List.copyOf(outcomes.keySet())) {
-                dropIfConfirmed(sequence);
-            }
-            return;
-        }
-        for (long sequence : earlierExceptions) {
-            dropIfConfirmed(sequence);
-        }
-        for (long sequence = from; sequence < below; sequence++) {
-            dropIfConfirmed(sequence);
+        if (2 * confirmedSinceCompaction >= count) {
+            compact();
         }
     }
 
-    private void dropIfConfirmed(long sequence) {
-        Committed dropped = isConfirmed(sequence) ? outcomes.remove(sequence) : null;
-        if (dropped != null) {
-            bytes -= dropped.result.length + OUTCOME_OVERHEAD;
+    private void compact() {
+        byte[] array = log.array();
+        int kept = 0;
+        count = 0;
+        for (ByteSource in = from(0); in.hasRemaining(); ) {
+            int start = in.position();
+            long sequence = in.readLong();
+            in.skip(in.readInt());
+            if (!isConfirmed(sequence)) {
+                System.arraycopy(array, start, array, kept, in.position() - start);
+                kept += in.position() - start;
+                count++;
+            }
         }
+        log.truncate(kept);
+        if (array.length > SHRINK_ABOVE_BYTES && array.length > 8L * kept) {
+            log = new ByteSink().writeRaw(array, 0, kept);
+        }
+        confirmedSinceCompaction = 0;
+        index = null;
+        indexedBytes = 0;
+    }
+
+    private ByteSource from(int offset) {
+        return new ByteSource(log.array(), offset, log.size() - offset);
     }
 
     void write(ByteSink out) {
-        out.writeVarLong(openedAt).writeString(principal).writeVarLong(confirmedBelow);
+        out.writeVarLong(openedAt)
+                .writeString(principal)
+                .writeVarLong(highestSequence)
+                .writeVarLong(confirmedBelow);
         out.writeList(Arrays.stream(unconfirmed).boxed().toList(), (sequence, to) -> to.writeVarLong(sequence));
-        out.writeVarLong(outcomes.size());
-        outcomes.forEachLong((sequence, outcome) ->
-                out.writeVarLong(sequence).writeVarLong(outcome.position).writeBytes(outcome.result));
+        out.writeVarLong(confirmedSinceCompaction).writeVarLong(count).writeBytes(log.array(), 0, log.size());
     }
 
     static Session read(ByteSource in) {
         Session session = new Session(in.readVarLong(), in.readString());
+        session.highestSequence = in.readVarLong();
         session.confirmedBelow = in.readVarLong();
         session.unconfirmed = in.readList(ByteSource::readVarLong).stream()
                 .mapToLong(Long::longValue)
                 .toArray();
-        for (int left = in.readVarInt(); left > 0; left--) {
-            session.record(in.readVarLong(), new Session.Committed(in.readVarLong(), in.readBytes()));
-        }
+        session.confirmedSinceCompaction = in.readVarLong();
+        session.count = in.readVarInt();
+        session.log.writeRaw(in.readBytes());
         return session;
     }
 }

@@ -4,7 +4,6 @@ import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.MalformedException;
 import io.twinlog.server.disk.DiskRows;
 import io.twinlog.server.state.MemoryState;
-import io.twinlog.server.state.Prefetcher;
 import io.twinlog.server.state.Writes;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,7 +18,6 @@ public final class Lookahead {
     private final MemoryState state;
     private final DiskRows diskRows;
     private final Frame frame = new Frame();
-    private final Prefetcher prefetcher = new Prefetcher();
     private final List<Plan> plans = new ArrayList<>();
     private final List<byte[]> arguments = new ArrayList<>();
 
@@ -44,7 +42,7 @@ public final class Lookahead {
     }
 
     public void finish() {
-        prefetcher.finish();
+        prefetch();
         for (int i = 0; i < plans.size(); i++) {
             try {
                 noteDependent(plans.get(i), arguments.get(i));
@@ -54,7 +52,12 @@ public final class Lookahead {
         }
         plans.clear();
         arguments.clear();
-        prefetcher.finish();
+        prefetch();
+    }
+
+    private void prefetch() {
+        state.tables().store().prefetch();
+        diskRows.prefetch();
     }
 
     private void noteDependent(Plan plan, byte[] encodedArguments) {
@@ -75,9 +78,9 @@ public final class Lookahead {
         for (KeyHints.Hint hint : hints) {
             ColumnValue.buildKey(hint.key(), frame);
             if (hint.table().onDisk()) {
-                diskRows.prefetch(prefetcher, hint.table().id(), frame.key.array(), frame.key.size());
+                diskRows.willNeed(hint.table().id(), frame.key.array(), frame.key.size());
             } else {
-                prefetcher.add(state.tables().table(hint.table().id()), frame.key.array(), 0, frame.key.size());
+                state.tables().table(hint.table().id()).willNeed(frame.key.array(), 0, frame.key.size());
             }
         }
     }

@@ -54,8 +54,11 @@ class MemoryTableTest {
                         case 0 -> cursor = checked.scan(START, null, cursor, 1 + random.nextInt(80));
                         case 1 -> scanRange(checked, shape, random);
                         case 2 -> store.maintain();
-                        case 3, 4 -> checked.table.prefetchSlot(key, 0, KeyShape.groupOf(key).length);
-                        case 5, 6 -> checked.table.prefetchRow(checked.table.prefetchSlot(key, 0, key.length));
+                        case 3, 4 -> checked.table.willNeed(key, 0, KeyShape.groupOf(key).length);
+                        case 5, 6 -> {
+                            checked.table.willNeed(key, 0, key.length);
+                            store.prefetch();
+                        }
                         default -> checked.get(shape.key(random.nextInt(KEYS)));
                     }
                     if (step < 2000) {
