@@ -2,6 +2,7 @@ package io.twinlog.faults.scenarios;
 
 import static io.twinlog.faults.stage.BrokenExpectation.expect;
 
+import io.twinlog.faults.stage.LogTail;
 import io.twinlog.faults.stage.Stage;
 import io.twinlog.launcher.NodeSpec;
 import java.io.IOException;
@@ -9,16 +10,20 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** The nodes' wall clocks leap by days, each its own way. Needs libfaketime. */
 final class ClockJumps {
     private static final List<String> OFFSETS = List.of("+3d", "-3d", "+400d", "-2h", "+0");
 
+    private static final Pattern DAY = Pattern.compile("(?m)^([0-9-]{10})T");
+
     private ClockJumps() {}
 
     static Scenario with(Path libfaketime) {
-        return Scenario.of("clock-jumps", "wall clocks leap back and forth", stage -> run(stage, libfaketime));
+        return Scenario.of(
+                "clock-jumps", "wall clocks leap, with a failover after each leap", stage -> run(stage, libfaketime));
     }
 
     private static void run(Stage stage, Path libfaketime) {
@@ -37,6 +42,7 @@ final class ClockJumps {
                     stage,
                     node.withPrefix(Stream.concat(node.prefix().stream(), faked).toList()));
         }
+        List<LogTail> logs = stage.seats().stream().map(stage::logFromNow).toList();
         for (int round = 0; round < OFFSETS.size(); round++) {
             stage.chronicle().fault("every clock jumps");
             for (int i = 0; i < usual.size(); i++) {
@@ -44,7 +50,11 @@ final class ClockJumps {
             }
             stage.pass(3);
             stage.expectCommits();
+            restartAs(stage, stage.nodes().spec(stage.lockManager().getFirst()));
         }
+        long days =
+                logs.stream().flatMap(log -> log.find(DAY).stream()).distinct().count();
+        expect(days >= 3, "the logs show no jump, so nothing was tested");
         usual.forEach(node -> restartAs(stage, node));
     }
 

@@ -10,6 +10,7 @@ import java.util.regex.Pattern;
 /** A joiner loses the node that it is copying from. */
 final class CopyFaults {
     private static final int TRIES = 3;
+    private static final long BEYOND_THE_DISK_LOG_BYTES = 128 << 20;
 
     static final List<Scenario> ALL = List.of(
             Scenario.of("memory-source-dies", "during a copy of the memory tables", CopyFaults::memory),
@@ -22,12 +23,12 @@ final class CopyFaults {
     }
 
     private static void disk(Stage stage) {
+        stage.floodDisk(BEYOND_THE_DISK_LOG_BYTES);
         killSource(stage, LogTail.DISK_COPY, true);
     }
 
     /** A small copy can finish before the kill lands. That is a miss, and is tried again. */
     private static void killSource(Stage stage, Pattern copyBegins, boolean wipe) {
-        expect(stage.minority() >= 2, "this needs five seats or more");
         for (int tries = 1; tries <= TRIES; tries++) {
             List<String> joiner = stage.followers(1);
             stage.nodes().kill(joiner);
@@ -37,8 +38,12 @@ final class CopyFaults {
             LogTail log = stage.logFromNow(joiner.getFirst());
             stage.nodes().start(joiner);
             stage.await(() -> !log.find(copyBegins).isEmpty(), joiner + " took no copy");
-            List<String> source = log.find(copyBegins).subList(0, 1);
-            stage.nodes().kill(source);
+            String source = log.find(copyBegins).getFirst();
+            stage.nodes()
+                    .kill(stage.seats().stream()
+                            .filter(seat -> source.equals(seat)
+                                    || source.equals(stage.nodes().spec(seat).seat()))
+                            .toList());
             boolean inTime = wipe || log.find(LogTail.MEMORY_COPIED).isEmpty();
             stage.awaitReady(joiner);
             if (inTime && (!wipe || log.find(copyBegins).size() > 1)) {

@@ -57,7 +57,7 @@ final class NetworkFaults {
         List<String> minority = stage.followers(stage.minority());
         List<String> leader = stage.lockManager();
         stage.links().cut(minority, stage.others(minority));
-        stage.flood(BEYOND_THE_WINDOW_BYTES);
+        stage.floodMemory(BEYOND_THE_WINDOW_BYTES);
         LogTail log = stage.logFromNow(minority.getFirst());
         stage.links().heal();
         stage.nodes().restart(leader);

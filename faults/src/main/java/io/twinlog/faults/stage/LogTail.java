@@ -10,7 +10,7 @@ import java.util.regex.Pattern;
 
 /** What a node logs from some moment on, which shows whether a scenario reached the path that it aims at. */
 public final class LogTail {
-    public static final Pattern MEMORY_COPY = Pattern.compile("Copying the memory tables from (\\w+)");
+    public static final Pattern MEMORY_COPY = Pattern.compile("Copying the memory tables from (\\S+)");
     public static final Pattern MEMORY_COPIED = Pattern.compile("Copied the memory tables in (\\d+ ms)");
     public static final Pattern DISK_COPY = Pattern.compile("Fetching the disk tables from (\\w+)");
     public static final Pattern STRANGER = Pattern.compile("rejoins as a stranger, because (.*)");

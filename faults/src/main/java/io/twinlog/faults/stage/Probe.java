@@ -9,6 +9,7 @@ import io.twinlog.protocol.ColumnType;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /** Small writes to tables of their own, which tell whether the cluster commits. */
@@ -54,14 +55,12 @@ final class Probe {
         return OptionalLong.empty();
     }
 
-    /** Passes this many bytes through the memory log, and leaves one row. */
-    void flood(long bytes, RandomGenerator random) {
-        Columns key = newKey();
+    void flood(String table, Supplier<Columns> keys, long bytes, RandomGenerator random) {
         byte[] filler = new byte[FLOOD_ROW_BYTES];
         for (long sent = 0; sent < bytes; sent += filler.length) {
             random.nextBytes(filler);
             Steps steps = new Steps();
-            steps.put(MEMORY, key.and("filler", filler)).quiet();
+            steps.put(table, keys.get().and("filler", filler)).quiet();
             client.run(steps);
         }
     }

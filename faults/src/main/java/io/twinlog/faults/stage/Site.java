@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 public final class Site implements AutoCloseable {
     private static final int SPARE_HOSTS = 2;
     private static final int SEAT_PORT = 7400;
+    /** With the usual one, a joiner in a run of minutes would replay the log and never need a checkpoint. */
+    private static final String SHORT_DISK_LOG = "--disk-log=32m";
 
     private final Path folder;
     private final List<String> names;
@@ -29,6 +31,7 @@ public final class Site implements AutoCloseable {
         network = PrivateNetwork.isInside() ? new PrivateNetwork(names) : null;
         for (NodeSpec spec : NodeSpec.onLoopback(names.size(), FreePorts.find(2 * names.size()))) {
             List<String> flags = new ArrayList<>(serverFlags);
+            flags.add(SHORT_DISK_LOG);
             flags.add("--disk-faults=" + Disks.faultFile(this.folder, spec.name()));
             specs.add(network == null ? spec.withFlags(flags) : onHost(spec, network, flags));
         }

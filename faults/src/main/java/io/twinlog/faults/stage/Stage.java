@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.twinlog.checker.history.History;
 import io.twinlog.checker.history.Seating;
+import io.twinlog.client.Columns;
 import io.twinlog.client.Twinlog;
 import io.twinlog.client.TwinlogException;
 import io.twinlog.faults.report.Chronicle;
@@ -23,7 +24,7 @@ import java.util.random.RandomGenerator;
 /** What a scenario acts through. The limits here are for telling stuck from slow; they are no speed targets. */
 public final class Stage implements AutoCloseable {
     private static final Duration COMMIT_LIMIT = Duration.ofSeconds(20);
-    private static final Duration READY_LIMIT = Duration.ofSeconds(120);
+    private static final Duration READY_LIMIT = Duration.ofMinutes(2);
 
     private final Site site;
     private final LocalCluster cluster;
@@ -161,8 +162,15 @@ public final class Stage implements AutoCloseable {
         expect(probe.write(Probe.BOTH, time).isEmpty(), "a mixed transaction committed with no majority to hold it");
     }
 
-    public void flood(long bytes) {
-        probe.flood(bytes, random);
+    /** Passes this many bytes through the memory log, and leaves one row. */
+    public void floodMemory(long bytes) {
+        Columns key = probe.newKey();
+        probe.flood(Probe.MEMORY, () -> key, bytes, random);
+    }
+
+    /** Adds this many bytes to the disk tables. */
+    public void floodDisk(long bytes) {
+        probe.flood(Probe.DISK, probe::newKey, bytes, random);
     }
 
     public void declareLost(List<String> silent) {
