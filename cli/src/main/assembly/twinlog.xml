@@ -27,6 +27,9 @@
         <include>LICENSE</include>
         <include>docs/**</include>
         <include>deploy/**</include>
+        <include>examples/http/**</include>
+        <include>examples/standalone/pom.xml</include>
+        <include>examples/standalone/src/**</include>
       </includes>
     </fileSet>
     <fileSet>
@@ -34,4 +37,32 @@
       <outputDirectory>conf</outputDirectory>
     </fileSet>
   </fileSets>
+  <!-- The client in the layout of a Maven repository. -->
+  <files>
+    <file>
+      <source>${project.basedir}/../pom.xml</source>
+      <outputDirectory>maven/io/twinlog/twinlog/${project.version}</outputDirectory>
+      <destName>twinlog-${project.version}.pom</destName>
+    </file>
+    <file>
+      <source>${project.basedir}/../protocol/pom.xml</source>
+      <outputDirectory>maven/io/twinlog/twinlog-protocol/${project.version}</outputDirectory>
+      <destName>twinlog-protocol-${project.version}.pom</destName>
+    </file>
+    <file>
+      <source>${project.basedir}/../protocol/target/twinlog-protocol-${project.version}.jar</source>
+      <outputDirectory>maven/io/twinlog/twinlog-protocol/${project.version}</outputDirectory>
+      <destName>twinlog-protocol-${project.version}.jar</destName>
+    </file>
+    <file>
+      <source>${project.basedir}/../client/pom.xml</source>
+      <outputDirectory>maven/io/twinlog/twinlog-client/${project.version}</outputDirectory>
+      <destName>twinlog-client-${project.version}.pom</destName>
+    </file>
+    <file>
+      <source>${project.basedir}/../client/target/twinlog-client-${project.version}.jar</source>
+      <outputDirectory>maven/io/twinlog/twinlog-client/${project.version}</outputDirectory>
+      <destName>twinlog-client-${project.version}.jar</destName>
+    </file>
+  </files>
 </assembly>

@@ -1,7 +1,7 @@
 package io.twinlog.bench;
 
+import io.twinlog.bench.load.Driver;
 import io.twinlog.bench.load.Figures;
-import io.twinlog.bench.load.LoadOptions;
 import io.twinlog.bench.measure.Recoveries;
 import io.twinlog.bench.measure.Trial;
 import io.twinlog.bench.wave.Wave;
@@ -12,7 +12,6 @@ import java.io.PrintStream;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Option;
 
 /** {@code twinlog demo}. */
 @Command(
@@ -22,54 +21,59 @@ import picocli.CommandLine.Option;
 public final class DemoCommand implements Callable<Integer> {
     private static final int NODES = 9;
     private static final int FULL_RATE = 60_000;
-    private static final int CORES_FOR_FULL_RATE = 24;
-    private static final int DEVICES_FOR_EACH_TX_PER_SECOND = 5;
+    private static final int LEAST_RATE = 100;
+    private static final int DEVICES_PER_CORE = 5000;
+    private static final int MOST_CORES = 40;
+    private static final int DISK_RATE_PER_CORE = 10;
+    private static final int IN_FLIGHT_PER_CORE = 256;
+
+    /** Leaves room for five nodes to start on the same machine, and for the wave to catch up afterwards. */
+    private static final double SHARE_OF_PEAK = 0.15;
+
     private static final Duration STEADY = Duration.ofSeconds(4);
 
     private final PrintStream out = System.out;
 
-    /** Ten processes share this machine, so a small one has less than its share of cores to spare. */
-    @Option(
-            names = "--rate",
-            paramLabel = "N",
-            description = "Transactions a second. Default on this machine: ${DEFAULT-VALUE}.")
-    int rate = 1000
-            * Math.clamp(
-                    Math.round(FULL_RATE
-                            / 1000.0
-                            * Math.pow((double) Runtime.getRuntime().availableProcessors() / CORES_FOR_FULL_RATE, 1.5)),
-                    1,
-                    FULL_RATE / 1000);
-
     @Override
     public Integer call() {
-        LoadOptions.require("--rate", rate, 100, 1_000_000);
-        RunOptions run = new RunOptions();
-        run.rate = rate;
+        int cores = Math.min(MOST_CORES, Runtime.getRuntime().availableProcessors());
         WaveOptions options = new WaveOptions();
-        options.devices = rate * DEVICES_FOR_EACH_TX_PER_SECOND;
-        options.users = Math.min(options.users, rate);
-        options.diskRate = Math.ceilDiv(options.diskRate * rate, FULL_RATE);
+        options.devices = cores * DEVICES_PER_CORE;
+        options.users = options.devices / 10;
+        options.diskRate = cores * DISK_RATE_PER_CORE;
+        options.inFlight = cores * IN_FLIGHT_PER_CORE;
+        options.deadlineMs = 120_000;
+        RunOptions run = new RunOptions();
+        run.warmupSeconds = 0;
 
         try (Scratch scratch = new Scratch(null)) {
             out.println("1. Starting nine nodes, each a process of its own, in " + scratch.folder());
             LocalCluster cluster = scratch.startCluster(NodeSpec.onLoopback(NODES));
-            out.printf("%n2. Nine brokers admit, release and subscribe devices, %,d times a second.%n", rate);
+            out.println("\n2. Nine brokers admit, release and subscribe devices.");
             out.println("   Users are in disk tables, and connections in memory tables.");
             try (Trial trial = new Trial(cluster, run, options, this::detail)) {
-                return show(cluster, trial);
+                run.rate = comfortableRate(trial.wave());
+                return show(cluster, trial, run.rate);
             }
         }
     }
 
-    private int show(LocalCluster cluster, Trial trial) {
+    private int comfortableRate(Wave wave) {
+        double peak = wave.driver().run(Driver.FLAT_OUT, STEADY, _ -> {}).committedPerSecond();
+        int rate = Math.clamp(Math.round(peak * SHARE_OF_PEAK / LEAST_RATE) * LEAST_RATE, LEAST_RATE, FULL_RATE);
+        detail("Flat out and still warming up, this machine commits %,.0f a second. The wave runs at %,d."
+                .formatted(peak, rate));
+        return rate;
+    }
+
+    private int show(LocalCluster cluster, Trial trial, int rate) {
         Wave wave = trial.wave();
         Figures steady = wave.driver().run(rate, STEADY, second -> detail("  " + second.summary()));
 
         out.printf("%n3. The lock manager dies, in epoch %d.%n", wave.epoch());
         Figures failover = Recoveries.killLockManager(trial);
         out.printf(
-                "=> Clients waited at most %.0f ms for %s to take over. The epoch is %d.%n",
+                "=> Commits paused for %.0f ms while %s took over. The epoch is %d.%n",
                 failover.maxGapMs(), cluster.awaitLockManager(), wave.epoch());
         detail("Starting the dead node again");
         cluster.start();

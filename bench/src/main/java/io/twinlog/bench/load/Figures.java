@@ -55,6 +55,9 @@ public record Figures(
     }
 
     public String summary() {
+        if (committed == 0 && failed == 0) {
+            return "%9d tx/s   no commit for %.0f ms   refused %,d".formatted(0, maxGapMs, refusals);
+        }
         return "%,9.0f tx/s   p50 %.2f  p99 %.2f  p99.9 %.2f ms   gap %.0f ms   refused %,d   failed %,d"
                 .formatted(committedPerSecond(), p50Ms, p99Ms, p999Ms, maxGapMs, refusals, failed);
     }
