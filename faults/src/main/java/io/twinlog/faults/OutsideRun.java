@@ -28,7 +28,10 @@ final class OutsideRun {
             while (chronicle.now() < end && !FaultLog.endsTheRun(read(faultLog))) {
                 Waiting.sleep(Duration.ofSeconds(1));
                 List<Figures> latest = chronicle.figuresSince(chronicle.now() - 2);
-                chronicle.say(latest.isEmpty() ? "" : latest.getLast().summary());
+                if (!latest.isEmpty()) {
+                    Figures second = latest.getLast();
+                    chronicle.say("%s   disk gap %.0f ms".formatted(second.summary(), second.besideMaxGapMs()));
+                }
             }
             load.finish();
             FaultLog.parse(read(faultLog), seats).copyTo(chronicle, history);

@@ -62,9 +62,9 @@ public final class Page {
                         .line("failed", ORANGE, series(run, Figures::failed))
                         .linear(end, faults)
                 + new Chart("Latency, ms")
-                        .line("p50", BLUE, series(run, Figures::p50Ms))
-                        .line("p99", ORANGE, series(run, Figures::p99Ms))
-                        .line("disk and mixed p99", PURPLE, series(run, Figures::besideP99Ms))
+                        .line("p50", BLUE, latencies(run, Figures::p50Ms))
+                        .line("p99", ORANGE, latencies(run, Figures::p99Ms))
+                        .line("disk and mixed p99", PURPLE, latencies(run, Figures::besideP99Ms))
                         .logarithmic(end, faults)
                 + new Chart("Longest time with no commit, ms")
                         .line("wave", BLUE, series(run, Figures::maxGapMs))
@@ -90,6 +90,11 @@ public final class Page {
         return run.seconds().stream()
                 .map(second -> new Point(second.time(), value.applyAsDouble(second.figures())))
                 .toList();
+    }
+
+    /** A second with no answer has no latency. */
+    private static List<Point> latencies(Chronicle run, ToDoubleFunction<Figures> value) {
+        return series(run, value).stream().filter(point -> point.value() > 0).toList();
     }
 
     private static List<Point> steps(List<Chronicle.Epoch> epochs, double end) {
