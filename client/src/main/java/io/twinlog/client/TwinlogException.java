@@ -34,7 +34,18 @@ public class TwinlogException extends RuntimeException {
     }
 
     static TwinlogException of(ErrorCode code, String message) {
-        return of(new Reply.Failed(0, 0, code, message));
+        TwinlogException error = of(new Reply.Failed(0, 0, code, message));
+        error.fillInStackTrace();
+        return error;
+    }
+
+    /**
+     * Does nothing while the exception is being made. A node's answer becomes one on the event thread, whose trace tells
+     * the caller nothing, and under overload taking it cost more than the rest of the call.
+     */
+    @Override
+    public final synchronized Throwable fillInStackTrace() {
+        return code == null ? this : super.fillInStackTrace();
     }
 
     /** Runs a check from the protocol, so that callers see one kind of exception wherever a request is refused. */

@@ -152,6 +152,10 @@ public final class LocalCluster implements AutoCloseable {
         return nodes.stream().map(NodeSpec::http).toList();
     }
 
+    public Path folder() {
+        return folder;
+    }
+
     public Path dataFolder(String name) {
         return process(node(name)).data();
     }

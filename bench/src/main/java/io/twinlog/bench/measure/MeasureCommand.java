@@ -103,6 +103,9 @@ public final class MeasureCommand implements Callable<Integer> {
         }
         try (Scratch scratch = new Scratch(parent)) {
             System.out.println("Starting " + nodes + " nodes in " + scratch.folder());
+            if (measurement == Measurement.SLOW_DISKS) {
+                serverFlags.add("--disk-faults=" + scratch.folder().resolve(Pressures.DISK_FAULTS_FILE));
+            }
             int exitCode = 1;
             try {
                 exitCode = measure(scratch.startCluster(specs.stream()

@@ -16,6 +16,7 @@ enum Measurement {
     IDLE("idlePercentOfCore", "--seconds 10", Pressures::idle),
     ONE_KEY("committedPerSecond", "--find-max --one-key", Measurement::claim),
     DISK("diskPerSecond", "--seconds 20 --disk-rate 20000 --change-skew 0", Measurement::wave),
+    SLOW_DISKS("p99Ms", "--seconds 15", Pressures::slowDisks),
     INTERACTIVE(
             "committedPerSecond",
             "--find-max --admissions interactive --release-share 0 --subscribe-share 0",

@@ -7,12 +7,17 @@ import io.twinlog.bench.load.Figures;
 import io.twinlog.bench.load.LoadOptions;
 import io.twinlog.bench.load.Workload;
 import io.twinlog.launcher.Waiting;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** More load than the cluster can take, and none at all. */
+/** More load than the cluster can take, slow disks, and no load at all. */
 final class Pressures {
+    static final String DISK_FAULTS_FILE = "disk-faults";
+
     private static final int OVERLOAD = 3;
     private static final int GREEDY_IN_FLIGHT = 60_000;
     private static final Duration IDLE_SETTLING = Duration.ofSeconds(10);
@@ -53,6 +58,20 @@ final class Pressures {
             claims.verify();
             wave.wrongAnswers().addAll(claims.wrongAnswers());
             return figures;
+        }
+    }
+
+    /** The wave runs twice: on healthy disks, and then with every write of every node slowed. */
+    static Figures slowDisks(Trial trial) {
+        trial.note(
+                "healthyP99Ms", trial.run.measure(trial.wave(), trial.progress).p99Ms());
+        try {
+            Files.writeString(trial.cluster.folder().resolve(DISK_FAULTS_FILE), "delay-ms=100");
+            Figures slowed = trial.run.measure(trial.wave(), trial.progress);
+            Files.delete(trial.cluster.folder().resolve(DISK_FAULTS_FILE));
+            return slowed;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 

@@ -71,8 +71,15 @@ public final class Trial implements AutoCloseable {
     Figures steady(Workload loaded) {
         double cpuBefore = Usage.cpuSeconds(cluster.handles());
         double ownBefore = Usage.cpuSeconds(List.of(ProcessHandle.current()));
+        ProcessHandle manager = cluster.handle(cluster.awaitLockManager()).orElseThrow();
+        Map<String, Long> managerBefore = Usage.threadTicks(manager);
+        Map<String, Long> driverBefore = Usage.threadTicks(ProcessHandle.current());
         Figures figures = run.measure(loaded, progress);
         if (!run.findMax) {
+            progress.accept(
+                    "Lock manager's threads: " + Usage.busiestThreads(manager, managerBefore, figures.seconds()));
+            progress.accept("Driver's threads: "
+                    + Usage.busiestThreads(ProcessHandle.current(), driverBefore, figures.seconds()));
             double hundredThousands = figures.committed() / 1e5;
             note("cpuSecondsPer100k", (Usage.cpuSeconds(cluster.handles()) - cpuBefore) / hundredThousands);
             note(
