@@ -14,6 +14,8 @@ public final class ByteSink {
     static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
     static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
 
+    private static final int KEPT_BYTES = 4 << 20;
+
     private byte[] array;
     private int size;
 
@@ -46,6 +48,14 @@ public final class ByteSink {
 
     public void truncate(int newSize) {
         size = newSize;
+    }
+
+    /** Empties a sink that is used again and again, and lets go of an array that one large use has left. */
+    public void clear() {
+        size = 0;
+        if (array.length > KEPT_BYTES) {
+            array = new byte[KEPT_BYTES / 64];
+        }
     }
 
     public ByteSink writeByte(int value) {

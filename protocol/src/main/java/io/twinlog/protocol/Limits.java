@@ -24,7 +24,7 @@ public final class Limits {
     public static final int READ_ROWS = 100_000;
 
     public static final int READ_BYTES = 32 << 20;
-    /** Arguments, rows found and computed values of one request, together. */
+    /** Arguments, rows found, and values computed or compared by one request, together. */
     public static final int WORKING_BYTES = 64 << 20;
 
     public static final int SCHEMA_BYTES = 2 << 20;
@@ -35,9 +35,13 @@ public final class Limits {
 
     public static final int SCAN_BYTES = 2 << 20;
     public static final int LOCKS_PER_TRANSACTION = 100_000;
+    /** A lock counts as 256 bytes and twice its key. */
+    public static final int LOCK_BYTES_PER_TRANSACTION = 32 << 20;
+
     public static final int PREPARED_PROGRAMS_PER_CONNECTION = 1024;
     public static final int PREPARED_STEPS_PER_CONNECTION = 100_000;
     public static final int WATCHES_PER_CONNECTION = 1024;
+    public static final int WATCHES_PER_NODE = 32_768;
     /** Calls that one client may have sent and not yet had answered. */
     public static final int CALLS_IN_FLIGHT = 65_536;
     /** An interactive transaction loses its locks when its client is silent this long, or after its lifetime. */

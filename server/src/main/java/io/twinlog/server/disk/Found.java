@@ -11,10 +11,12 @@ import java.util.List;
  * moment is that it had every commit through {@code oldest} and none after {@code newest}.
  */
 public record Found(Wanted wanted, Store.Page page, long oldest, long newest) {
+    private static final int ROW_OVERHEAD = 64;
+
     long bytes() {
         long bytes = 0;
         for (StoredRow row : page.rows()) {
-            bytes += row.key().length + row.value().length;
+            bytes += ROW_OVERHEAD + row.key().length + row.value().length;
         }
         return bytes;
     }

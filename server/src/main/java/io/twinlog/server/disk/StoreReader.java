@@ -16,6 +16,9 @@ public final class StoreReader implements DiskReader {
     private static final int READS_IN_FLIGHT = 16;
     private static final int KEYS_PER_READ = 32;
     private static final int MAX_QUEUED = 1 << 20;
+    private static final int BYTES_PER_GET = 512 << 10;
+    /** A fetch stops about here. Its request runs again with what has come, and asks for the rest. */
+    private static final int BYTES_PER_FETCH = 8 << 20;
 
     private static final class Fetch {
         final List<Found> found = new ArrayList<>();
@@ -59,7 +62,7 @@ public final class StoreReader implements DiskReader {
         while (state.isLoaded() && inFlight < READS_IN_FLIGHT && !queue.isEmpty()) {
             Item first = queue.removeFirst();
             byte[] to = first.wanted.to();
-            if (first.fetch.bytes > Limits.READ_BYTES) {
+            if (first.fetch.bytes > BYTES_PER_FETCH) {
                 finish(first, null);
             } else if (to == null) {
                 getRows(first);
@@ -80,9 +83,9 @@ public final class StoreReader implements DiskReader {
         }
         List<byte[]> keys = items.stream().map(item -> item.wanted.from()).toList();
         Read read = new Read(items);
-        store.get(keys, values -> {
+        store.getLeading(keys, BYTES_PER_GET, values -> {
             List<Store.Page> pages = new ArrayList<>(keys.size());
-            for (int i = 0; i < keys.size(); i++) {
+            for (int i = 0; i < values.size(); i++) {
                 byte[] value = values.get(i).orElse(null);
                 pages.add(
                         new Store.Page(value == null ? List.of() : List.of(new StoredRow(keys.get(i), value)), false));
@@ -114,7 +117,8 @@ public final class StoreReader implements DiskReader {
         void end(List<Store.Page> pages) {
             boolean sameContent = startedUnder == state.loads();
             inFlight -= sameContent ? 1 : 0;
-            for (int i = 0; i < items.size(); i++) {
+            items.subList(pages.size(), items.size()).reversed().forEach(queue::addFirst);
+            for (int i = 0; i < pages.size(); i++) {
                 Item item = items.get(i);
                 finish(item, sameContent ? new Found(item.wanted, pages.get(i), oldest, state.settledThrough()) : null);
             }

@@ -18,6 +18,7 @@ import io.twinlog.server.disk.StoreReader;
 import io.twinlog.server.disk.Wanted;
 import io.twinlog.server.manager.Context;
 import io.twinlog.server.manager.Counters;
+import io.twinlog.server.manager.Effort;
 import io.twinlog.server.manager.EngineSettings;
 import io.twinlog.server.manager.Link;
 import io.twinlog.server.manager.LockManager;
@@ -60,6 +61,7 @@ public final class Engine implements MemoryMachine, AutoCloseable {
     private Context context;
     private LocalReads reads;
     private @Nullable LockManager manager;
+    private @Nullable Link linkInTurn;
     private long appliedIndex;
     private boolean copying;
     private long schemaRevisionSent;
@@ -77,7 +79,15 @@ public final class Engine implements MemoryMachine, AutoCloseable {
         registrar = new Registrar(logs, disk);
         Fetcher fetcher = new Fetcher(clock, this::fetch, diskRows);
         context = new Context(
-                settings, clock, logs, new MemoryState(0, 0, diskRows), disk, diskRows, fetcher, new Counters());
+                settings,
+                clock,
+                logs,
+                new MemoryState(0, 0, diskRows),
+                disk,
+                diskRows,
+                fetcher,
+                new Effort(),
+                new Counters());
         reads = new LocalReads(context, barrier, watches);
     }
 
@@ -89,6 +99,10 @@ public final class Engine implements MemoryMachine, AutoCloseable {
     public void onRequests(ClientConnection connection, List<Request> requests) {
         stopManagerIfDeposed();
         Link link = links.of(connection);
+        if (link != linkInTurn) {
+            linkInTurn = link;
+            context.effort().beginTurn();
+        }
         long now = clock.nowNanos();
         if (manager != null) {
             manager.heardFrom(link);
@@ -129,9 +143,9 @@ public final class Engine implements MemoryMachine, AutoCloseable {
         }
     }
 
-    private static void prepare(Link link, Request.Prepare prepare) {
+    private void prepare(Link link, Request.Prepare prepare) {
         try {
-            link.prepare(prepare.id(), prepare.program());
+            links.prepare(link, prepare);
         } catch (Failure tooMany) {
             link.reject(tooMany);
         }
@@ -153,11 +167,14 @@ public final class Engine implements MemoryMachine, AutoCloseable {
     public long poll() {
         stopManagerIfDeposed();
         long now = clock.nowNanos();
+        linkInTurn = null;
+        context.effort().beginTurn();
         if (manager == null) {
             followOrRegister();
         }
         long wait = Math.min(context.fetcher().poll(now), reads.poll(now));
         if (manager != null) {
+            context.effort().beginTurn();
             wait = Math.min(wait, manager.poll(now));
         }
         storeReader.poll();
@@ -215,7 +232,7 @@ public final class Engine implements MemoryMachine, AutoCloseable {
             manager.onCommitted(index, this::onCommitted);
             return;
         }
-        undo.truncate(0);
+        undo.clear();
         if (context.memory().apply(entry, undo) && !copying) {
             onCommitted(index, entry, undo.array(), undo.size());
         }

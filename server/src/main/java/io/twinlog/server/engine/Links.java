@@ -1,5 +1,6 @@
 package io.twinlog.server.engine;
 
+import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Request;
 import io.twinlog.protocol.Schema;
@@ -15,11 +16,17 @@ import org.jspecify.annotations.Nullable;
 
 /** The open client connections, and what all of them are told unasked. */
 final class Links {
+    /** Past this in all, only a connection that has prepared little may prepare more. */
+    private static final long PREPARED_BYTES = 48 << 20;
+
+    private static final long SMALL_PREPARED_BYTES = 128 << 10;
+
     private final Map<ClientConnection, Link> links = new LinkedHashMap<>();
     /** Those that have asked to attach here. With the request while it waits for this node's registration. */
     private final Map<Link, Optional<Request.Attach>> attaching = new LinkedHashMap<>();
 
     private boolean waitingAttach;
+    private long preparedBytes;
 
     int count() {
         return links.size();
@@ -33,7 +40,21 @@ final class Links {
     Link remove(ClientConnection connection) {
         Link link = links.remove(connection);
         attaching.remove(link);
+        preparedBytes -= link == null ? 0 : link.preparedBytes();
         return link;
+    }
+
+    /** Throws a {@link Failure} if the connection or the node has too much prepared. */
+    void prepare(Link link, Request.Prepare prepare) {
+        preparedBytes -= link.preparedBytes();
+        try {
+            link.prepare(prepare.id(), prepare.program());
+        } finally {
+            preparedBytes += link.preparedBytes();
+        }
+        if (preparedBytes > PREPARED_BYTES && link.preparedBytes() > SMALL_PREPARED_BYTES) {
+            throw ErrorCode.OVERLOADED.failure("this node holds too many large prepared programs");
+        }
     }
 
     void noteAttach(Link link, Request.@Nullable Attach waiting) {

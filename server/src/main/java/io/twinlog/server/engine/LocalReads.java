@@ -16,6 +16,9 @@ import io.twinlog.server.transactions.Frame;
 import io.twinlog.server.transactions.Operation;
 import io.twinlog.server.transactions.Workspace;
 import io.twinlog.server.watches.Watches;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -35,12 +38,17 @@ final class LocalReads {
 
     private static final long EXPIRY_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
     private static final int MAX_WAITING = 100_000;
+    private static final long DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
     private static final class Read {
         final Link link;
         final Request.Call request;
         final long deadlineNanos;
-        boolean confirmed;
+        /** Null for a watch. */
+        @Nullable
+        Operation operation;
+
+        long chargedBytes;
 
         @Nullable
         Fetched fetched;
@@ -49,7 +57,6 @@ final class LocalReads {
             this.link = link;
             this.request = request;
             this.deadlineNanos = deadlineNanos;
-            this.confirmed = request.command() instanceof Command.Read read && read.stale();
         }
     }
 
@@ -60,7 +67,15 @@ final class LocalReads {
     private final Frame frame = new Frame();
     private final ByteSink result = new ByteSink();
     private final Set<Read> waiting = new LinkedHashSet<>();
+    /** Those that could run, but for a pass that has done enough or results that have yet to leave. */
+    private final Deque<Read> delayed = new ArrayDeque<>();
+    /** Connections that have closed since the last expiry. */
+    private final Set<Link> gone = new HashSet<>();
+
     private @Nullable LockManager manager;
+    private long waitingBytes;
+    private long heldResultBytes;
+    private long nextRetryNanos;
     private long nextExpiryNanos;
 
     LocalReads(Context context, ReadBarrier barrier, Watches watches) {
@@ -80,6 +95,8 @@ final class LocalReads {
         List.copyOf(waiting)
                 .forEach(read -> refuse(read, ErrorCode.UNAVAILABLE.failure("this node's role has just changed")));
         barrier.clear();
+        delayed.clear();
+        heldResultBytes = 0;
     }
 
     /** @param whole whether this node's tables are fit to be read */
@@ -87,14 +104,41 @@ final class LocalReads {
         int timeoutMs = Math.min(request.timeoutMs(), manager == null ? PATIENCE_MS : Limits.CALL_TIMEOUT_MS);
         Read read = new Read(link, request, nowNanos + TimeUnit.MILLISECONDS.toNanos(timeoutMs));
         waiting.add(read);
-        if (!whole) {
-            refuse(read, ErrorCode.UNAVAILABLE.failure("this node is not caught up with a lock manager"));
-        } else if (waiting.size() > MAX_WAITING) {
-            refuse(read, ErrorCode.OVERLOADED.failure("too many reads are waiting on this node"));
-        } else if (manager == null && !read.confirmed) {
-            barrier.await(() -> run(read));
-        } else {
+        try {
+            if (!whole) {
+                throw ErrorCode.UNAVAILABLE.failure("this node is not caught up with a lock manager");
+            }
+            if (request.command() instanceof Command.Read command) {
+                read.operation = operation(read, command);
+            }
+            charge(read);
+        } catch (Failure failure) {
+            refuse(read, failure);
+            return;
+        }
+        if (manager != null || (request.command() instanceof Command.Read command && command.stale())) {
             run(read);
+        } else {
+            barrier.await(() -> run(read));
+        }
+    }
+
+    private Operation operation(Read read, Command.Read command) {
+        return read.link
+                .program(command.program())
+                .bind(command.arguments(), read.link.connection().principal(), frame);
+    }
+
+    /** Throws a {@link Failure} if there is no room for the read to wait. */
+    private void charge(Read read) {
+        waitingBytes -= read.chargedBytes;
+        boolean room = waiting.size() <= MAX_WAITING
+                && waitingBytes <= context.settings().pendingBytes();
+        read.chargedBytes = (read.operation == null ? 0 : read.operation.heapBytes())
+                + (read.fetched == null ? 0 : read.fetched.bytes());
+        waitingBytes += read.chargedBytes;
+        if (!room) {
+            throw ErrorCode.OVERLOADED.failure("too many reads are waiting on this node");
         }
     }
 
@@ -102,51 +146,62 @@ final class LocalReads {
         if (!waiting.contains(read)) {
             return;
         }
-        if (!(read.request.command() instanceof Command.Read command)) {
+        if (read.operation == null) {
             whenCommitted(() -> startWatch(read));
-            return;
-        }
-        Failure failure;
-        try {
-            failure = workspace.run(operation(read, command), read.fetched, result);
-        } catch (RuntimeException bug) {
-            LOG.error("A read failed unexpectedly", bug);
-            failure = ErrorCode.INTERNAL.failure("the read failed unexpectedly: " + bug);
-        }
-        if (!workspace.missed().isEmpty()) {
-            read.fetched = read.fetched != null ? read.fetched : new Fetched();
-            context.fetcher().fetch(workspace.missed(), read.fetched, () -> run(read));
-        } else if (failure != null) {
-            Failure seen = failure;
-            whenCommitted(() -> refuse(read, seen));
+        } else if (context.effort().isTurnOver()
+                || heldResultBytes > context.settings().pendingBytes()
+                || read.link.connection().congested()) {
+            delayed.add(read);
         } else {
-            MemoryState memory = context.memory();
-            Reply done =
-                    new Reply.Done(read.request.sequence(), memory.epoch(), memory.position(), result.toByteArray());
-            context.counters().countRead();
-            whenCommitted(() -> answer(read, done));
+            try {
+                execute(read, read.operation);
+            } catch (Failure failure) {
+                whenCommitted(() -> refuse(read, failure));
+            } catch (RuntimeException bug) {
+                LOG.error("A read failed unexpectedly", bug);
+                refuse(read, ErrorCode.INTERNAL.failure("the read failed unexpectedly: " + bug));
+            }
         }
     }
 
-    private Operation operation(Read read, Command.Read command) {
-        return (readOnly, out) -> {
-            LockManager.checkEpoch(read.request, context.memory().epoch());
-            read.link
-                    .program(command.program())
-                    .bind(command.arguments(), read.link.connection().principal(), frame)
-                    .run(readOnly, out);
-        };
+    private void execute(Read read, Operation operation) {
+        MemoryState memory = context.memory();
+        LockManager.checkEpoch(read.request, memory.epoch());
+        Failure failure = workspace.run(operation, read.fetched, result);
+        context.effort().countRun(workspace);
+        if (!workspace.missed().isEmpty()) {
+            Fetched fetched = read.fetched != null ? read.fetched : new Fetched();
+            read.fetched = fetched;
+            charge(read);
+            context.fetcher().fetch(workspace.missed(), fetched, () -> run(read));
+            return;
+        }
+        read.fetched = null;
+        if (failure != null) {
+            throw failure;
+        }
+        Reply.Done done =
+                new Reply.Done(read.request.sequence(), memory.epoch(), memory.position(), result.toByteArray());
+        context.counters().countRead();
+        heldResultBytes += done.result().length;
+        whenCommitted(() -> {
+            heldResultBytes -= done.result().length;
+            answer(read, done);
+        });
     }
 
     private void startWatch(Read read) {
         try {
-            if (waiting.contains(read) && read.request.command() instanceof Command.Watch watch) {
+            if (waiting.contains(read)
+                    && !gone.contains(read.link)
+                    && read.request.command() instanceof Command.Watch watch) {
+                LockManager.checkEpoch(read.request, context.memory().epoch());
                 watches.start(
                         read.link.connection(),
                         read.request.sequence(),
                         watch,
                         context.memory().committed().schema());
-                waiting.remove(read);
+                stopWaiting(read);
             }
         } catch (Failure failure) {
             refuse(read, failure);
@@ -170,29 +225,54 @@ final class LocalReads {
     }
 
     private void answer(Read read, Reply reply) {
-        if (waiting.remove(read)) {
+        if (stopWaiting(read)) {
             read.link.accept(reply);
         }
     }
 
+    /** A barrier or a disk that never answers keeps the read itself, so it lets go of all that is large. */
+    private boolean stopWaiting(Read read) {
+        waitingBytes -= read.chargedBytes;
+        read.chargedBytes = 0;
+        read.operation = null;
+        read.fetched = null;
+        return waiting.remove(read);
+    }
+
     void forget(Link link) {
-        waiting.removeIf(read -> read.link == link);
+        if (!waiting.isEmpty()) {
+            gone.add(link);
+        }
     }
 
     /** Returns the nanoseconds until it has more to do. */
     long poll(long nowNanos) {
         long wait = barrier.poll(nowNanos, context.memory().committed().position());
+        wait = Math.min(wait, runDelayed(nowNanos));
         if (waiting.isEmpty()) {
+            gone.clear();
             return wait;
         }
         if (nowNanos >= nextExpiryNanos) {
             nextExpiryNanos = nowNanos + EXPIRY_PERIOD_NANOS;
-            Failure late = ErrorCode.UNAVAILABLE.failure("this node could not reach a confirmed state in time");
+            Failure late =
+                    ErrorCode.UNAVAILABLE.failure("this node could not reach a confirmed state, or its disk, in time");
             waiting.stream()
-                    .filter(read -> nowNanos >= read.deadlineNanos)
+                    .filter(read -> nowNanos >= read.deadlineNanos || gone.contains(read.link))
                     .toList()
                     .forEach(read -> refuse(read, late));
+            gone.clear();
         }
         return Math.min(wait, nextExpiryNanos - nowNanos);
+    }
+
+    private long runDelayed(long nowNanos) {
+        if (nowNanos >= nextRetryNanos && !delayed.isEmpty()) {
+            for (int left = delayed.size(); left > 0 && !context.effort().isTurnOver(); left--) {
+                run(delayed.removeFirst());
+            }
+            nextRetryNanos = context.effort().isTurnOver() ? nowNanos : nowNanos + DELAY_NANOS;
+        }
+        return delayed.isEmpty() ? Long.MAX_VALUE : nextRetryNanos - nowNanos;
     }
 }

@@ -1,7 +1,9 @@
 package io.twinlog.server.locks;
 
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One transaction's locks, and those who wait for them. */
@@ -10,9 +12,10 @@ public final class LockOwner {
     private final long serial;
     private final Runnable onWound;
     final List<Lock> held = new ArrayList<>();
-    final List<Runnable> waitersWithoutLocks = new ArrayList<>();
-    final List<Runnable> waitersWithLocks = new ArrayList<>();
+    final Set<Runnable> waitersWithoutLocks = new LinkedHashSet<>();
+    final Set<Runnable> waitersWithLocks = new LinkedHashSet<>();
     int ranges;
+    long bytes;
     boolean committing;
 
     @Nullable
@@ -42,9 +45,11 @@ public final class LockOwner {
         committing = true;
     }
 
-    /** Runs the waiter once, when these locks go. It must not touch any lock there and then. */
-    public void whenReleased(Runnable waiter, boolean takesLocks) {
-        (takesLocks ? waitersWithLocks : waitersWithoutLocks).add(waiter);
+    /** Runs the waiter once, when these locks go. It must not touch any lock there and then. Returns its cancellation. */
+    public Runnable whenReleased(Runnable waiter, boolean takesLocks) {
+        Set<Runnable> waiters = takesLocks ? waitersWithLocks : waitersWithoutLocks;
+        waiters.add(waiter);
+        return () -> waiters.remove(waiter);
     }
 
     public int waiterCount() {

@@ -1,5 +1,6 @@
 package io.twinlog.server.locks;
 
+import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Limits;
 import java.util.Arrays;
@@ -16,12 +17,26 @@ import org.jspecify.annotations.Nullable;
 public final class LockTable {
     /** Ranges that are not prefixes are searched one by one, so they have a lower limit. */
     private static final int RANGES_PER_TRANSACTION = 1_000;
+    /** Each newcomer looks at the whole line, and one this long takes seconds to get through anyway. */
+    private static final int WAITERS_AHEAD = 4_096;
+    /** Past the first of these only small transactions get more locks, and past the second none does. */
+    private static final long BYTES_FOR_LARGE_OWNERS = 64 << 20;
+
+    private static final long BYTES = 96 << 20;
+    private static final int SMALL_OWNER_BYTES = 16 << 10;
 
     private final Int2ObjectHashMap<TableLocks> tables = new Int2ObjectHashMap<>();
     private int count;
+    private long bytes;
+    private long searched;
 
     public int count() {
         return count;
+    }
+
+    /** How many locks all searches so far have had to look at. */
+    public long searched() {
+        return searched;
     }
 
     /** Returns null if the lock is granted; otherwise the owner to wait for before trying again. */
@@ -35,9 +50,9 @@ public final class LockTable {
                 return null;
             }
         }
-        Failure.checkLimit(owner.held.size() + 1L, Limits.LOCKS_PER_TRANSACTION, "locks in a transaction");
-        Failure.checkLimit(owner.ranges + (span.isPrefix() ? 0L : 1L), RANGES_PER_TRANSACTION, "ranges locked");
+        checkRoom(owner, span);
         LockOwner blocker = null;
+        int waitersAhead = 0;
         for (Lock lock : overlapping) {
             LockOwner other = lock.owner();
             if (other == owner || !(exclusive || lock.exclusive())) {
@@ -46,21 +61,37 @@ public final class LockTable {
             if (other.committing || other.isOlderThan(owner)) {
                 // Behind the youngest, so that the waiters for a hot row form a chain and each release wakes one.
                 blocker = blocker == null || blocker.isOlderThan(other) ? other : blocker;
+                waitersAhead += lock.granted() ? 0 : 1;
             } else if (lock.granted() && !other.held.isEmpty()) {
                 release(other);
                 other.wounded();
             }
         }
+        if (waitersAhead >= WAITERS_AHEAD) {
+            throw ErrorCode.OVERLOADED.failure(waitersAhead + " transactions already wait for the same lock");
+        }
         Lock lock = new Lock(owner, tableId, span, exclusive, blocker == null);
         tables.computeIfAbsent(tableId, (int _) -> new TableLocks()).add(lock);
         count++;
+        bytes += span.lockBytes();
         if (blocker == null) {
             owner.held.add(lock);
+            owner.bytes += span.lockBytes();
             owner.ranges += span.isPrefix() ? 0 : 1;
         } else {
             owner.wanted = lock;
         }
         return blocker;
+    }
+
+    private void checkRoom(LockOwner owner, Span span) {
+        Failure.checkLimit(owner.held.size() + 1L, Limits.LOCKS_PER_TRANSACTION, "locks in a transaction");
+        Failure.checkLimit(
+                owner.bytes + span.lockBytes(), Limits.LOCK_BYTES_PER_TRANSACTION, "bytes of locks in a transaction");
+        Failure.checkLimit(owner.ranges + (span.isPrefix() ? 0L : 1L), RANGES_PER_TRANSACTION, "ranges locked");
+        if (bytes > (owner.bytes > SMALL_OWNER_BYTES ? BYTES_FOR_LARGE_OWNERS : BYTES)) {
+            throw ErrorCode.OVERLOADED.failure("too many locks are held");
+        }
     }
 
     /** For a write that takes no locks because it happens in one step: who holds any lock on this row, if anyone. */
@@ -90,6 +121,7 @@ public final class LockTable {
         owner.held.forEach(this::remove);
         owner.held.clear();
         owner.ranges = 0;
+        owner.bytes = 0;
         owner.waitersWithoutLocks.forEach(Runnable::run);
         owner.waitersWithoutLocks.clear();
         owner.waitersWithLocks.forEach(Runnable::run);
@@ -106,13 +138,19 @@ public final class LockTable {
 
     private List<Lock> overlapping(int tableId, Span span) {
         TableLocks locks = tables.get(tableId);
-        return locks == null ? List.of() : locks.overlapping(span);
+        if (locks == null) {
+            return List.of();
+        }
+        List<Lock> found = locks.overlapping(span);
+        searched += found.size() + (long) locks.rangeCount();
+        return found;
     }
 
     private void remove(Lock lock) {
         TableLocks locks = Objects.requireNonNull(tables.get(lock.tableId()));
         locks.remove(lock);
         count--;
+        bytes -= lock.span().lockBytes();
         if (locks.isEmpty()) {
             tables.remove(lock.tableId());
         }

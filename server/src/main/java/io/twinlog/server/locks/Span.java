@@ -22,6 +22,11 @@ public record Span(byte[] from, byte @Nullable [] to, boolean isPrefix) {
         return isPrefix ? prefix(from) : new Span(from, to, false);
     }
 
+    /** What a lock on it takes of the heap. */
+    long lockBytes() {
+        return 256L + 2L * from.length + (isPrefix || to == null ? 0 : to.length);
+    }
+
     boolean overlaps(Span other) {
         return startsBeforeEndOf(other) && other.startsBeforeEndOf(this);
     }

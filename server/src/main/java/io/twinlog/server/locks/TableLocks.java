@@ -32,6 +32,10 @@ final class TableLocks {
         }
     }
 
+    int rangeCount() {
+        return ranges.size();
+    }
+
     boolean isEmpty() {
         return prefixes.isEmpty() && ranges.isEmpty();
     }

@@ -7,6 +7,7 @@ import io.twinlog.protocol.Version;
 import io.twinlog.server.state.MemoryEntry;
 import io.twinlog.server.state.Outcomes;
 import io.twinlog.server.state.Session;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -18,6 +19,7 @@ import org.slf4j.LoggerFactory;
 final class Clients {
     private static final Logger LOG = LoggerFactory.getLogger(Clients.class);
     private static final int MAX_SESSIONS = 100_000;
+    private static final int CONFIRM_EXCEPTIONS = 4_096;
     private static final long SWEEP_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
     /** A client with no more than this unconfirmed is served even when others have filled the budget. */
     private static final int SMALL_BACKLOG_BYTES = 16 << 10;
@@ -117,6 +119,25 @@ final class Clients {
         return session.unconfirmedBytes() <= SMALL_BACKLOG_BYTES
                 || (session.unconfirmedBytes() <= budget
                         && context.memory().outcomes().unconfirmedBytes() <= 2 * budget);
+    }
+
+    /** Asked at the commit, when the size is known. Large results stop well before small ones, and cannot crowd them out. */
+    static boolean hasRoomForResult(Context context, int bytes) {
+        return context.memory().outcomes().unconfirmedBytes()
+                <= (bytes <= SMALL_BACKLOG_BYTES ? 4 : 1) * context.settings().pendingBytes();
+    }
+
+    /** Every node keeps the exceptions, so a confirmation with too many is taken only as far as they fit. */
+    void confirm(Client client, Request.Confirm confirm) {
+        long below = confirm.below();
+        long[] except = confirm.except();
+        if (except.length > CONFIRM_EXCEPTIONS) {
+            long[] sorted = Arrays.stream(except).sorted().toArray();
+            below = Math.min(below, sorted[CONFIRM_EXCEPTIONS]);
+            except = Arrays.copyOf(sorted, CONFIRM_EXCEPTIONS);
+        }
+        MemoryEntry.confirm(sequencer.entry(), client.id, below, except);
+        sequencer.proposeIfLarge();
     }
 
     /** Returns the nanoseconds until it has more to do. */

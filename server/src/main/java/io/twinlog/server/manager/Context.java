@@ -16,9 +16,10 @@ public record Context(
         DiskState disk,
         DiskRows diskRows,
         Fetcher fetcher,
+        Effort effort,
         Counters counters) {
 
     public Context with(MemoryState newMemory) {
-        return new Context(settings, clock, logs, newMemory, disk, diskRows, fetcher, counters);
+        return new Context(settings, clock, logs, newMemory, disk, diskRows, fetcher, effort, counters);
     }
 }

@@ -90,13 +90,17 @@ final class DiskCommits {
                 call.caller());
         unanswered.put(id, pending);
         unpublished++;
-        unpublishedBytes += pending.commit.writes().length;
+        unpublishedBytes += bytesOf(pending.commit);
         reservedBytes += pending.growthBytes;
         if (sequencer.isAllCommitted()) {
             toPropose.add(pending);
         } else {
             sequencer.afterCommit(() -> toPropose.add(pending));
         }
+    }
+
+    private static long bytesOf(DiskCommand.Commit commit) {
+        return (long) commit.writes().length + commit.result().length;
     }
 
     /** If the call is on its way, sends its answer to this caller instead. */
@@ -128,7 +132,7 @@ final class DiskCommits {
             if (pending != null) {
                 locks.release(pending.locks);
                 unpublished--;
-                unpublishedBytes -= commit.writes().length;
+                unpublishedBytes -= bytesOf(commit);
                 reservedBytes -= pending.growthBytes;
                 sequencer.afterCommit(() -> answer(pending, position));
             }

@@ -8,11 +8,12 @@ import io.twinlog.server.transactions.Lease;
 import io.twinlog.server.transactions.LeaseOperations;
 import io.twinlog.server.transactions.Operation;
 import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -27,14 +28,24 @@ final class LeaseKeeper {
     /** A round of the memory log that takes longer suggests that renewals could not get through either. */
     private static final long SLOW_ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
 
+    /** A network that is always slow delays the end of a lease, but does not prevent it. */
+    private static final int MOST_GRACES = 5;
+
+    private static final int CLOSED_PER_TICK = 500;
+
+    /** @param atNanos in {@link #runningNanos} */
+    private record Deadline(long atNanos, long number, int graces) {}
+
     private final Context context;
     private final Sequencer sequencer;
     private final Scheduler scheduler;
     private final LeaseSweeper sweeper;
-    /** By lease number, in {@link #runningNanos}. */
-    private final Map<Long, Long> deadlines = new LinkedHashMap<>();
+    /** Of every open lease, by its number. */
+    private final Map<Long, Deadline> deadlines = new HashMap<>();
+    /** The same, but for those of the leases that are being closed. */
+    private final NavigableSet<Deadline> upcoming =
+            new TreeSet<>(Comparator.comparingLong(Deadline::atNanos).thenComparingLong(Deadline::number));
 
-    private final Set<Long> closing = new HashSet<>();
     private final List<Long> toClose = new ArrayList<>();
     private long runningNanos;
     private long lastTickNanos;
@@ -78,17 +89,35 @@ final class LeaseKeeper {
 
     /** Zero if the lease is closed or overdue. */
     long remainingMs(long number) {
-        return TimeUnit.NANOSECONDS.toMillis(Math.max(0, deadlines.getOrDefault(number, 0L) - runningNanos));
+        return TimeUnit.NANOSECONDS.toMillis(remainingNanos(number));
+    }
+
+    private long remainingNanos(long number) {
+        Deadline deadline = deadlines.get(number);
+        return deadline == null ? 0 : Math.max(0, deadline.atNanos - runningNanos);
     }
 
     private void extend(long number, int ttlMs, long graceNanos) {
         // The next tick also counts the time before now, up to its cap.
-        deadlines.merge(
-                number, runningNanos + 2 * TICK_NANOS + TimeUnit.MILLISECONDS.toNanos(ttlMs) + graceNanos, Math::max);
+        postpone(number, 2 * TICK_NANOS + TimeUnit.MILLISECONDS.toNanos(ttlMs) + graceNanos, 0);
+    }
+
+    private void postpone(long number, long nanos, int graces) {
+        Deadline later = new Deadline(runningNanos + Math.max(nanos, remainingNanos(number)), number, graces);
+        forget(number);
+        deadlines.put(number, later);
+        upcoming.add(later);
+    }
+
+    private void forget(long number) {
+        Deadline deadline = deadlines.remove(number);
+        if (deadline != null) {
+            upcoming.remove(deadline);
+        }
     }
 
     private void closed(long number) {
-        deadlines.remove(number);
+        forget(number);
         sweeper.add(number);
     }
 
@@ -101,11 +130,12 @@ final class LeaseKeeper {
         if (nowNanos - lastTickNanos >= TICK_NANOS) {
             runningNanos += Math.min(nowNanos - lastTickNanos, 2 * TICK_NANOS);
             lastTickNanos = nowNanos;
-            deadlines.forEach((number, deadline) -> {
-                if (deadline <= runningNanos && closing.add(number)) {
-                    sequencer.afterCommit(() -> confirmed(number, nowNanos));
-                }
-            });
+            for (int due = 0;
+                    due < CLOSED_PER_TICK && !upcoming.isEmpty() && upcoming.getFirst().atNanos <= runningNanos;
+                    due++) {
+                Deadline passed = upcoming.removeFirst();
+                sequencer.afterCommit(() -> confirmed(passed, nowNanos));
+            }
         }
         toClose.forEach(this::close);
         toClose.clear();
@@ -113,12 +143,14 @@ final class LeaseKeeper {
         return deadlines.isEmpty() ? Long.MAX_VALUE : lastTickNanos + TICK_NANOS - nowNanos;
     }
 
-    private void confirmed(long number, long askedNanos) {
-        if (context.clock().nowNanos() - askedNanos > SLOW_ROUND_NANOS) {
-            deadlines.computeIfPresent(number, (_, deadline) -> Math.max(deadline, runningNanos + GRACE_NANOS));
-            closing.remove(number);
+    private void confirmed(Deadline passed, long askedNanos) {
+        if (!passed.equals(deadlines.get(passed.number))) {
+            return;
+        }
+        if (context.clock().nowNanos() - askedNanos > SLOW_ROUND_NANOS && passed.graces < MOST_GRACES) {
+            postpone(passed.number, GRACE_NANOS, passed.graces + 1);
         } else {
-            toClose.add(number);
+            toClose.add(passed.number);
         }
     }
 
@@ -126,15 +158,17 @@ final class LeaseKeeper {
         Operation close =
                 LeaseOperations.close(new LeaseId(new Version(context.memory().epoch(), number)), null);
         Operation unlessRenewed = (workspace, result) -> {
-            if (deadlines.getOrDefault(number, 0L) > runningNanos) {
+            if (remainingNanos(number) > 0) {
                 throw ErrorCode.CONFLICT.failure("the lease was renewed");
             }
             close.run(workspace, result);
         };
         scheduler.runOwn(unlessRenewed, failure -> {
-            closing.remove(number);
+            Deadline deadline = deadlines.get(number);
             if (failure.isEmpty()) {
                 closed(number);
+            } else if (deadline != null) {
+                upcoming.add(deadline);
             }
         });
     }

@@ -18,20 +18,29 @@ import org.jspecify.annotations.Nullable;
 final class LeaseSweeper {
     private static final int ROWS_PER_PASS = 8_192;
     private static final int KEYS_PER_DELETE = 256;
-    private static final int BYTES_PER_DELETE = 1 << 20;
+    private static final int BYTES_PER_DELETE = 256 << 10;
     private static final int DELETES_IN_FLIGHT = 64;
     private static final byte[] START = {};
+
+    /** One search through the tables. Its deletes may outlast it, so one that waits for a lock holds up no later round. */
+    private static final class Round {
+        final LongHashSet leases = new LongHashSet();
+        /** Its deletes on their way, and one more while it searches. */
+        int unfinished = 1;
+
+        boolean failed;
+    }
 
     private final Context context;
     private final Scheduler scheduler;
     private final List<Long> next = new ArrayList<>();
+    private final Deque<Long> emptied = new ArrayDeque<>();
     private final Deque<Table> tablesLeft = new ArrayDeque<>();
-    /** The leases of the search under way. It is replaced, never changed, since waiting deletes refer to it. */
-    private LongHashSet sought = new LongHashSet();
+    private @Nullable Round round;
 
     private byte @Nullable [] after;
     private int inFlight;
-    private boolean incomplete;
+
     private int rowsSeen;
     private long bytesFound;
 
@@ -45,39 +54,44 @@ final class LeaseSweeper {
     }
 
     boolean hasWork() {
-        if (!tablesLeft.isEmpty()) {
-            return inFlight < DELETES_IN_FLIGHT;
-        }
-        return !next.isEmpty() || (!sought.isEmpty() && inFlight == 0);
+        return !emptied.isEmpty() || (round == null ? !next.isEmpty() : inFlight < DELETES_IN_FLIGHT);
     }
 
     void poll() {
-        if (!hasWork()) {
-            return;
+        if (!emptied.isEmpty()) {
+            removeSome();
         }
-        if (!tablesLeft.isEmpty()) {
-            search(tablesLeft.getFirst());
-        } else if (inFlight == 0 && !incomplete && !sought.isEmpty()) {
-            List<Long> emptied = List.copyOf(sought);
-            sought = new LongHashSet();
-            for (int from = 0; from < emptied.size(); from += KEYS_PER_DELETE) {
-                List<Long> some = emptied.subList(from, Math.min(emptied.size(), from + KEYS_PER_DELETE));
-                scheduler.runOwn(LeaseOperations.remove(some), failure -> failure.ifPresent(_ -> next.addAll(some)));
-            }
-        } else {
-            // A delete that waits for a lock must not hold up other leases, so its own are searched for again.
-            next.addAll(sought);
-            sought = new LongHashSet();
-            sought.addAll(next);
+        if (round == null && !next.isEmpty()) {
+            round = new Round();
+            round.leases.addAll(next);
             next.clear();
-            incomplete = false;
             context.memory().schema().tables().stream()
                     .filter(table -> context.memory().tables().mayHaveLeasedRows(table.id()))
                     .forEach(tablesLeft::add);
         }
+        if (round != null && tablesLeft.isEmpty()) {
+            finishPart(round);
+            round = null;
+        } else if (round != null && inFlight < DELETES_IN_FLIGHT) {
+            search(round, tablesLeft.getFirst());
+        }
     }
 
-    private void search(Table table) {
+    private void finishPart(Round of) {
+        if (--of.unfinished == 0) {
+            (of.failed ? next : emptied).addAll(of.leases);
+        }
+    }
+
+    private void removeSome() {
+        List<Long> some = new ArrayList<>();
+        while (some.size() < KEYS_PER_DELETE && !emptied.isEmpty()) {
+            some.add(emptied.removeFirst());
+        }
+        scheduler.runOwn(LeaseOperations.remove(some), failure -> failure.ifPresent(_ -> emptied.addAll(some)));
+    }
+
+    private void search(Round sought, Table table) {
         var rows = context.memory().tables().find(table.id());
         List<byte[]> found = new ArrayList<>();
         byte[] from = after;
@@ -86,7 +100,8 @@ final class LeaseSweeper {
         bytesFound = 0;
         if (rows != null) {
             rows.scan(START, null, from, (row, keyLength, valueLength) -> {
-                if (row[keyLength] != 0 && sought.contains(new ByteSource(row, keyLength, valueLength).readVarLong())) {
+                if (row[keyLength] != 0
+                        && sought.leases.contains(new ByteSource(row, keyLength, valueLength).readVarLong())) {
                     found.add(Arrays.copyOf(row, keyLength));
                     bytesFound += keyLength + valueLength;
                 }
@@ -102,10 +117,11 @@ final class LeaseSweeper {
         }
         if (!found.isEmpty()) {
             inFlight++;
-            LongHashSet leases = sought;
-            scheduler.runOwn(LeaseOperations.deleteRows(table, found, leases::contains), failure -> {
+            sought.unfinished++;
+            scheduler.runOwn(LeaseOperations.deleteRows(table, found, sought.leases::contains), failure -> {
                 inFlight--;
-                incomplete |= failure.isPresent();
+                sought.failed |= failure.isPresent();
+                finishPart(sought);
             });
         }
     }

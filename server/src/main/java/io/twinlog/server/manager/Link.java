@@ -18,6 +18,7 @@ public final class Link implements Consumer<Reply> {
     private final ClientConnection connection;
     private final Int2ObjectHashMap<PreparedProgram> prepared = new Int2ObjectHashMap<>();
     private long preparedSteps;
+    private long preparedBytes;
     private long schemaRevisionSent;
     long lastSequence;
 
@@ -50,11 +51,17 @@ public final class Link implements Consumer<Reply> {
     }
 
     public void prepare(int id, Program program) {
-        PreparedProgram replaced = prepared.put(id, new PreparedProgram(program));
+        PreparedProgram added = new PreparedProgram(program, true);
+        PreparedProgram replaced = prepared.put(id, added);
+        preparedBytes += added.heapBytes() - (replaced == null ? 0 : replaced.heapBytes());
         preparedSteps += program.allSteps().size()
                 - (replaced == null ? 0 : replaced.program().allSteps().size());
         Failure.checkLimit(prepared.size(), Limits.PREPARED_PROGRAMS_PER_CONNECTION, "prepared programs");
         Failure.checkLimit(preparedSteps, Limits.PREPARED_STEPS_PER_CONNECTION, "steps in prepared programs");
+    }
+
+    public long preparedBytes() {
+        return preparedBytes;
     }
 
     /** Null unless the reference is to a prepared program. */
@@ -65,7 +72,7 @@ public final class Link implements Consumer<Reply> {
 
     public PreparedProgram program(Command.ProgramRef reference) {
         Program inline = reference.inline();
-        PreparedProgram program = inline != null ? new PreparedProgram(inline) : prepared(reference);
+        PreparedProgram program = inline != null ? new PreparedProgram(inline, false) : prepared(reference);
         if (program == null) {
             throw ErrorCode.BAD_REQUEST.failure("program " + reference.preparedId() + " was not prepared here");
         }

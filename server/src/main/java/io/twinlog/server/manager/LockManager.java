@@ -8,7 +8,6 @@ import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Request;
 import io.twinlog.server.locks.LockTable;
 import io.twinlog.server.state.CallId;
-import io.twinlog.server.state.MemoryEntry;
 import io.twinlog.server.state.Session;
 import io.twinlog.server.transactions.Frame;
 import io.twinlog.server.transactions.Lease;
@@ -85,7 +84,7 @@ public final class LockManager {
     public void confirm(Link link, Request.Confirm confirm) {
         Client client = link.client;
         if (client != null && client.session != null) {
-            MemoryEntry.confirm(sequencer.entry(), client.id, confirm.below(), confirm.except());
+            clients.confirm(client, confirm);
         }
     }
 
@@ -166,6 +165,9 @@ public final class LockManager {
         if (request.command() instanceof Command.Part part) {
             scheduler.runPart(
                     client, part, new Call(caller, client, request.sequence(), deadline, operation, part.ending()));
+        } else if (request.command() instanceof Command.RenewLease) {
+            scheduler.runAtOnce(
+                    new Call(caller, client, request.sequence(), deadline, operation, Command.Ending.COMMIT));
         } else {
             scheduler.runOneShot(
                     new Call(caller, client, request.sequence(), deadline, operation, Command.Ending.COMMIT));

@@ -37,8 +37,7 @@ final class Scheduler {
     private static final int BLOCKS_BEFORE_LOCKING = 8;
 
     private static final int MAX_WAITING = 100_000;
-    private static final int MAX_LOCKS = 1_000_000;
-    private static final int RERUNS_PER_PASS = 2_000;
+    private static final int EXPIRED_AT_ONCE = 2_000;
     private static final long OWN_WORK_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
     private final Context context;
@@ -51,6 +50,9 @@ final class Scheduler {
     private final Set<Transaction> waiting = new LinkedHashSet<>();
 
     private final Deque<Runnable> ready = new ArrayDeque<>();
+    /** Calls that came when their connection had had its turn. They get what the others leave of a pass. */
+    private final Deque<Runnable> deferred = new ArrayDeque<>();
+
     private long waitingBytes;
     private long serial;
 
@@ -67,10 +69,17 @@ final class Scheduler {
     }
 
     boolean hasReady() {
-        return !ready.isEmpty();
+        return !(ready.isEmpty() && deferred.isEmpty()) && !sequencer.isBacklogged();
     }
 
     void runOneShot(Call call) {
+        Transaction transaction = new Transaction();
+        transaction.call = call;
+        start(transaction, call);
+    }
+
+    /** For a call that is always short, and must not wait behind its client's others. */
+    void runAtOnce(Call call) {
         Transaction transaction = new Transaction();
         transaction.call = call;
         run(transaction, call);
@@ -81,7 +90,7 @@ final class Scheduler {
         Consumer<Reply> caller =
                 reply -> done.accept(reply instanceof Reply.Failed failed ? Optional.of(failed) : Optional.empty());
         long deadline = context.clock().nowNanos() + OWN_WORK_TIMEOUT_NANOS;
-        runOneShot(new Call(caller, null, 0, deadline, operation, Command.Ending.COMMIT));
+        runAtOnce(new Call(caller, null, 0, deadline, operation, Command.Ending.COMMIT));
     }
 
     void runPart(Client client, Command.Part part, Call call) {
@@ -107,8 +116,15 @@ final class Scheduler {
             return;
         }
         transaction.call = call;
-        transaction.fetched = null;
-        run(transaction, call);
+        start(transaction, call);
+    }
+
+    private void start(Transaction transaction, Call call) {
+        if (!context.effort().isTurnOver()) {
+            run(transaction, call);
+        } else if (park(transaction, "its turn")) {
+            deferred.add(rerun(transaction));
+        }
     }
 
     private void run(Transaction transaction, Call call) {
@@ -120,6 +136,7 @@ final class Scheduler {
             LOG.error("A transaction failed unexpectedly", bug);
             failure = ErrorCode.INTERNAL.failure("the request failed unexpectedly and was undone: " + bug);
         }
+        context.effort().countRun(workspace);
         LockOwner blocker = workspace.blocker();
         if (!workspace.missed().isEmpty()) {
             workspace.discard();
@@ -131,9 +148,10 @@ final class Scheduler {
                 takeLocks(transaction);
                 run(transaction, call);
             } else if (park(transaction, "a lock")) {
-                blocker.whenReleased(wakeUp(transaction), transaction.locking != null);
+                transaction.cancelWakeUp = blocker.whenReleased(wakeUp(transaction), transaction.locking != null);
             }
         } else {
+            transaction.fetched = null;
             failure = failure != null ? failure : refusalToCommit(call, workspace);
             if (failure != null) {
                 workspace.discard();
@@ -150,8 +168,9 @@ final class Scheduler {
         }
         long growth = workspace.growthBytes();
         long budget = context.settings().tableBytes();
-        if (growth > 0
-                && context.memory().tables().store().usedBytes() + diskCommits.reservedBytes() + growth > budget) {
+        // A direct run has written its rows already.
+        long toCome = diskCommits.reservedBytes() + (workspace instanceof LockingWorkspace ? growth : 0);
+        if (growth > 0 && context.memory().tables().store().usedBytes() + toCome > budget) {
             return ErrorCode.MEMORY_FULL.failure(
                     "the memory tables are at their limit of " + budget + " bytes; deletes still work");
         }
@@ -159,6 +178,9 @@ final class Scheduler {
                 && locking.commitsOnDisk()
                 && !diskCommits.hasRoomFor(result.size())) {
             return ErrorCode.OVERLOADED.failure("too many disk commits are waiting for the disks");
+        }
+        if (call.client() != null && workspace.hasWritten() && !Clients.hasRoomForResult(context, result.size())) {
+            return ErrorCode.OVERLOADED.failure("too many results wait for their clients to confirm them");
         }
         return null;
     }
@@ -213,7 +235,7 @@ final class Scheduler {
                     transaction,
                     ErrorCode.CONFLICT.failure("an older transaction needed one of this transaction's locks"));
         } else {
-            transaction.waitNumber++;
+            endWait(transaction);
             wakeUp(transaction).run();
         }
     }
@@ -232,13 +254,17 @@ final class Scheduler {
                 (transaction.call == null ? 0 : transaction.call.operation().heapBytes())
                         + (transaction.locking == null ? 0 : transaction.locking.privateBytes())
                         + (transaction.fetched == null ? 0 : transaction.fetched.bytes());
-        waiting.add(transaction);
+        if (waiting.add(transaction) && transaction.call != null) {
+            transaction.client = transaction.call.client();
+        }
+        if (transaction.client != null) {
+            transaction.client.waiting.add(transaction);
+        }
         waitingBytes += bytes - transaction.chargedBytes;
         transaction.chargedBytes = bytes;
         transaction.waitingFor = waitingFor;
-        transaction.waitNumber++;
+        endWait(transaction);
         boolean room = waiting.size() <= MAX_WAITING
-                && locks.count() <= MAX_LOCKS
                 && waitingBytes - bytes <= 2 * context.settings().pendingBytes();
         if (!room) {
             fail(transaction, ErrorCode.OVERLOADED.failure("too many transactions are waiting or holding locks"));
@@ -246,24 +272,40 @@ final class Scheduler {
         return room;
     }
 
+    /** No wake-up that was arranged until now has any effect. */
+    private static void endWait(Transaction transaction) {
+        transaction.waitNumber++;
+        if (transaction.cancelWakeUp != null) {
+            transaction.cancelWakeUp.run();
+            transaction.cancelWakeUp = null;
+        }
+    }
+
     private Runnable wakeUp(Transaction transaction) {
+        Runnable rerun = rerun(transaction);
+        return () -> ready.add(rerun);
+    }
+
+    private Runnable rerun(Transaction transaction) {
         int waitNumber = transaction.waitNumber;
-        return () -> ready.add(() -> {
+        return () -> {
             if (transaction.waitNumber == waitNumber && transaction.call != null) {
                 run(transaction, transaction.call);
             }
-        });
+        };
     }
 
     void runReady() {
-        for (int runs = 0; runs < RERUNS_PER_PASS && !ready.isEmpty(); runs++) {
-            ready.removeFirst().run();
+        while (hasReady() && !context.effort().isTurnOver()) {
+            (ready.isEmpty() ? deferred : ready).removeFirst().run();
         }
     }
 
     void expire(long nowNanos) {
-        for (Transaction transaction :
-                waiting.stream().filter(one -> nowNanos >= deadline(one)).toList()) {
+        for (Transaction transaction : waiting.stream()
+                .filter(one -> nowNanos >= deadline(one))
+                .limit(EXPIRED_AT_ONCE)
+                .toList()) {
             Call call = transaction.call;
             fail(
                     transaction,
@@ -281,10 +323,7 @@ final class Scheduler {
 
     /** Ends, unanswered, all of a client's transactions that could still be refused. It will send them again. */
     void abandon(Client client) {
-        waiting.stream()
-                .filter(one -> one.owner == client || (one.call != null && one.call.client() == client))
-                .toList()
-                .forEach(this::end);
+        List.copyOf(client.waiting).forEach(this::end);
     }
 
     /** Ends an interactive transaction, if it is still open, whose next part was refused. */
@@ -325,10 +364,15 @@ final class Scheduler {
     }
 
     private void forget(Transaction transaction) {
-        if (transaction.waitNumber++ > 0) {
+        if (transaction.waitNumber > 0) {
+            endWait(transaction);
             waiting.remove(transaction);
             waitingBytes -= transaction.chargedBytes;
             transaction.chargedBytes = 0;
+            transaction.fetched = null;
+            if (transaction.client != null) {
+                transaction.client.waiting.remove(transaction);
+            }
         }
         transaction.call = null;
         if (transaction.owner != null) {

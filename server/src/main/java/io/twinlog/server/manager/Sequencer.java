@@ -33,6 +33,7 @@ final class Sequencer {
         final List<Reply> replies = new ArrayList<>();
         final List<Runnable> actions = new ArrayList<>();
         long openedNanos;
+        long resultBytes;
     }
 
     /** An entry that was proposed, with the rows that it replaced and the state after it. */
@@ -47,6 +48,7 @@ final class Sequencer {
     private Batch open = new Batch();
     private int emptySize;
     private long proposedBytes;
+    private long heldBytes;
 
     Sequencer(Context context, long registration) {
         this.context = context;
@@ -65,7 +67,7 @@ final class Sequencer {
     }
 
     boolean isBacklogged() {
-        return proposedBytes > context.settings().pendingBytes();
+        return Math.max(proposedBytes, heldBytes) > context.settings().pendingBytes();
     }
 
     boolean isAllCommitted() {
@@ -76,6 +78,10 @@ final class Sequencer {
         noteOpened();
         open.callers.add(caller);
         open.replies.add(reply);
+        if (reply instanceof Reply.Done done) {
+            open.resultBytes += done.result().length;
+            heldBytes += done.result().length;
+        }
     }
 
     /** Runs the action when exactly the open entry is committed, or never. It must not propose. */
@@ -126,8 +132,8 @@ final class Sequencer {
     }
 
     private void beginEntry() {
-        entry.truncate(0);
-        undo.truncate(0);
+        entry.clear();
+        undo.clear();
         MemoryEntry.begin(entry, registration, memory.position());
         emptySize = entry.size();
     }
@@ -147,6 +153,7 @@ final class Sequencer {
     /** Answers come before actions, so that none for an earlier attach follows the answer to a later one. */
     void release(Proposed committed) {
         Batch batch = committed.batch;
+        heldBytes -= batch.resultBytes;
         for (int i = 0; i < batch.replies.size(); i++) {
             batch.callers.get(i).accept(batch.replies.get(i));
         }

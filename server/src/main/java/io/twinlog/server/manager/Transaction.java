@@ -28,6 +28,14 @@ final class Transaction {
     long lifetimeEndNanos;
     long idleEndNanos;
 
+    /** Whose it is, once it has waited; null for the store's own work. */
+    @Nullable
+    Client client;
+
+    /** Takes its wake-up back from the holder of the lock that it last waited for. */
+    @Nullable
+    Runnable cancelWakeUp;
+
     int timesBlocked;
     /** Changes whenever it stops waiting, so that a late wake-up is known for what it is. */
     int waitNumber;

@@ -17,6 +17,11 @@ public interface Store {
     /** Reads see every write that had finished when they were asked for. They may finish in any order. */
     void get(List<byte[]> keys, Consumer<List<Optional<byte[]>>> done);
 
+    /** Like {@link #get}, for values of unknown size: it may leave out the keys after the one that reaches the maximum. */
+    default void getLeading(List<byte[]> keys, int maxBytes, Consumer<List<Optional<byte[]>>> done) {
+        get(keys, done);
+    }
+
     /** Rows from {@code from} up to but not including {@code to}. Ends after the row that reaches either maximum. */
     void scan(byte[] from, byte[] to, int maxRows, int maxBytes, Consumer<Page> done);
 

@@ -3,7 +3,8 @@ package io.twinlog.server.state;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.Schema;
-import java.util.List;
+import java.util.HashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +26,7 @@ public final class MemoryCopy {
         ByteSource in = new ByteSource(cursor);
         int fromTable = first ? 0 : in.readVarInt();
         byte[] after = first ? null : in.readBytes();
-        List<TableRef> live = TableRef.allOf(state.schema());
+        Set<TableRef> live = new HashSet<>(TableRef.allOf(state.schema()));
         for (int id : state.tables().ids()) {
             boolean exists = id < Schema.FIRST_TABLE_ID || live.contains(new TableRef(id, false));
             if (id >= fromTable && exists && next == null) {

@@ -104,11 +104,13 @@ final class Database implements AutoCloseable {
     }
 
     /** Key by key, because RocksJava's {@code multiGetAsList} reports a failed checksum as an absent key. */
-    List<Optional<byte[]>> get(List<byte[]> keys) throws IOException {
+    List<Optional<byte[]>> get(List<byte[]> keys, long maxBytes) throws IOException {
         List<Optional<byte[]>> values = new ArrayList<>(keys.size());
         try {
-            for (byte[] key : keys) {
-                values.add(Optional.ofNullable(rocks.get(key)));
+            for (long bytes = 0; values.size() < keys.size() && bytes < maxBytes; ) {
+                byte[] value = rocks.get(keys.get(values.size()));
+                values.add(Optional.ofNullable(value));
+                bytes += value == null ? 0 : value.length;
             }
         } catch (RocksDBException e) {
             throw DamageException.from(e);

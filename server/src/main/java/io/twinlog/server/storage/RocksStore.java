@@ -124,7 +124,7 @@ public final class RocksStore implements Store, AutoCloseable {
         for (int start = 0; start == 0 || start < keys.size(); start += KEYS_PER_READER) {
             int first = start;
             List<byte[]> share = List.copyOf(keys.subList(first, Math.min(keys.size(), first + KEYS_PER_READER)));
-            read(database -> database.get(share), found -> {
+            read(database -> database.get(share, Long.MAX_VALUE), found -> {
                 Collections.copy(values.subList(first, first + found.size()), found);
                 missing[0] -= found.size();
                 if (missing[0] == 0) {
@@ -132,6 +132,11 @@ public final class RocksStore implements Store, AutoCloseable {
                 }
             });
         }
+    }
+
+    @Override
+    public void getLeading(List<byte[]> keys, int maxBytes, Consumer<List<Optional<byte[]>>> done) {
+        read(database -> database.get(keys, maxBytes), done);
     }
 
     @Override

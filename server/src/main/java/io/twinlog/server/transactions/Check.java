@@ -46,7 +46,10 @@ interface Check {
         }
         int aStart = Values.contentStart(array, a);
         int bStart = Values.contentStart(array, b);
-        return Arrays.compareUnsigned(array, aStart, Values.end(array, a), array, bStart, Values.end(array, b));
+        int aEnd = Values.end(array, a);
+        int bEnd = Values.end(array, b);
+        frame.examine(Math.min(aEnd - aStart, bEnd - bStart));
+        return Arrays.compareUnsigned(array, aStart, aEnd, array, bStart, bEnd);
     }
 
     private static boolean isNumber(int tag) {

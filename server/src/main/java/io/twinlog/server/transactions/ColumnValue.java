@@ -53,9 +53,16 @@ final class ColumnValue {
         frame.key.truncate(0);
         for (ColumnValue column : columns) {
             int offset = column.evaluate(frame);
-            Keys.append(frame.memory.array(), offset, frame.key);
+            byte[] memory = frame.memory.array();
+            // Before it is copied: one argument can fill every column.
+            checkKeyBytes(frame.key.size() + Values.end(memory, offset) - offset);
+            Keys.append(memory, offset, frame.key);
         }
-        Failure.checkLimit(frame.key.size(), Limits.KEY_BYTES, "bytes in a key");
+        checkKeyBytes(frame.key.size());
+    }
+
+    private static void checkKeyBytes(int bytes) {
+        Failure.checkLimit(bytes, Limits.KEY_BYTES, "bytes in a key");
     }
 
     static byte[] key(ColumnValue[] columns, Frame frame) {

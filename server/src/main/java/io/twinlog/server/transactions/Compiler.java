@@ -22,7 +22,6 @@ import org.jspecify.annotations.Nullable;
 /** Turns a program's names into tables and slots, and reports all that is wrong with it whatever its arguments. */
 final class Compiler {
     private static final ColumnValue[] NO_COLUMNS = {};
-    private static final int OPERAND_BYTES = 32;
 
     private final Schema schema;
     /** By step number, the table of each row step so far; null for other steps. */
@@ -32,8 +31,6 @@ final class Compiler {
     /** Steps from this number on cannot be referred to by what is being compiled. */
     private int visibleSteps;
 
-    private long heapBytes;
-
     private Compiler(Schema schema) {
         this.schema = schema;
     }
@@ -41,7 +38,7 @@ final class Compiler {
     static Plan compile(Program program, Schema schema) {
         Compiler compiler = new Compiler(schema);
         Action[] actions = compiler.actions(program.steps());
-        return new Plan(schema, actions, compiler.rowTables.size(), compiler.heapBytes, compiler.hints);
+        return new Plan(schema, actions, compiler.rowTables.size(), compiler.hints);
     }
 
     private Action[] actions(List<Step> steps) {
@@ -192,13 +189,9 @@ final class Compiler {
     }
 
     private Operand operand(Expression expression) {
-        heapBytes += OPERAND_BYTES;
+
         return switch (expression) {
-            case Expression.Literal literal -> {
-                byte[] encoded = Values.encode(List.of(literal.value()));
-                heapBytes += 2L * encoded.length;
-                yield new Operand.Literal(encoded);
-            }
+            case Expression.Literal literal -> new Operand.Literal(Values.encode(List.of(literal.value())));
             case Expression.Argument argument when argument.index() >= 0 -> new Operand.Argument(argument.index());
             case Expression.Argument _ -> throw ErrorCode.BAD_REQUEST.failure("an argument's number is negative");
             case Expression.ColumnOf column -> {

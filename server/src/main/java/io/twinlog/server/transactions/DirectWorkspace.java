@@ -42,6 +42,7 @@ public final class DirectWorkspace extends WritingWorkspace {
         if (table.onDisk()) {
             throw suspend(null);
         }
+        checkLockSearch();
         LockOwner holder = locks.holderOf(table.id(), key, keyLength);
         if (holder != null) {
             throw suspend(holder);

@@ -32,11 +32,13 @@ public final class Frame {
     private int[] rowValues = new int[16];
     private String principal = "";
     private long checkedLease;
+    private long examinedBytes;
 
     void begin(byte[] encodedArguments, int steps, String caller) {
         principal = caller;
         checkedLease = 0;
-        memory.truncate(0);
+        examinedBytes = 0;
+        memory.clear();
         memory.writeByte(Values.NULL).writeRaw(encodedArguments);
         argumentCount = 0;
         for (ByteSource in = new ByteSource(encodedArguments); in.hasRemaining(); Values.skip(in)) {
@@ -89,16 +91,24 @@ public final class Frame {
             for (int i = 0; i < slot; i++) {
                 at = Keys.columnEnd(array, at);
             }
+            examine(at - rowKeys[step]);
             int offset = memory.size();
             Keys.appendAsValue(array, at, memory);
             return checked(offset);
         }
-        int at = rowValues[step];
-        while (array[at++] < 0) {
-            // Past the lease number.
-        }
+        examine(2 * (slot - keyColumns));
+        int at = firstColumn(step);
         for (int i = keyColumns; i < slot; i++) {
             at = Values.end(array, at);
+        }
+        return at;
+    }
+
+    /** The offset of the first column outside the key of the row that a step found. The others follow it. */
+    int firstColumn(int step) {
+        int at = rowValues[step];
+        while (memory.array()[at++] < 0) {
+            // Past the lease number.
         }
         return at;
     }
@@ -138,8 +148,19 @@ public final class Frame {
     }
 
     int checked(int offset) {
-        Failure.checkLimit(memory.size(), Limits.WORKING_BYTES, "bytes of arguments, rows and values in a request");
+        examine(0);
         return offset;
+    }
+
+    /** Counts work that leaves nothing in memory, since a small program can ask for any amount of it. */
+    void examine(int bytes) {
+        examinedBytes += bytes;
+        Failure.checkLimit(
+                workingBytes(), Limits.WORKING_BYTES, "bytes of arguments, rows, and values computed or compared");
+    }
+
+    long workingBytes() {
+        return memory.size() + examinedBytes;
     }
 
     private ByteSource source(int offset) {

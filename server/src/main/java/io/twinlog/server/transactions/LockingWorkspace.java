@@ -68,6 +68,7 @@ public final class LockingWorkspace extends WritingWorkspace {
     }
 
     private void lock(TableRef table, Span span, boolean exclusive) {
+        checkLockSearch();
         LockOwner blocker = locks.acquire(owner, table.id(), span, exclusive);
         if (blocker != null) {
             throw suspend(blocker);
@@ -107,7 +108,7 @@ public final class LockingWorkspace extends WritingWorkspace {
         own = to == null ? own.tailMap(range.from(), true) : own.subMap(range.from(), true, to, false);
         boolean complete = range.inHashOrder()
                 ? scanInHashOrder(table, own, source(table, range, rows), notingEnd)
-                : RowChanges.scan(source(table, range, rows), own, Pending::value, notingEnd);
+                : RowChanges.scan(source(table, range, rows), own, this::read, notingEnd);
         if (complete || range.inHashOrder()) {
             lock(table, Span.range(range.from(), to), forWrite);
         } else if (!refused.isEmpty()) {
@@ -118,9 +119,15 @@ public final class LockingWorkspace extends WritingWorkspace {
         }
     }
 
+    private byte @Nullable [] read(Pending own) {
+        countRead(lengthOf(own.value));
+        return own.value;
+    }
+
     /** Only the table knows where a key falls in hash order, so the private rows are put in for the length of the scan. */
     private boolean scanInHashOrder(
             TableRef table, Map<byte[], Pending> own, RowChanges.Source source, Predicate<StoredRow> consumer) {
+        own.values().forEach(this::read);
         own.forEach((key, write) -> state.tables().overwrite(table.id(), key, write.value));
         try {
             return source.scan(consumer);

@@ -1,6 +1,8 @@
 package io.twinlog.server.transactions;
 
 import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Failure;
+import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Values;
 
@@ -90,6 +92,7 @@ sealed interface Operand {
             int bStart = Values.contentStart(array, b);
             int aLength = Values.end(array, a) - aStart;
             int bLength = Values.end(array, b) - bStart;
+            Failure.checkLimit((long) aLength + bLength, Limits.ROW_BYTES, "bytes in a joined value");
             int offset = frame.memory.size();
             frame.memory.writeByte(tag).writeVarLong((long) aLength + bLength);
             frame.memory.writeRaw(array, aStart, aLength).writeRaw(array, bStart, bLength);

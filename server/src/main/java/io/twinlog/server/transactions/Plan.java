@@ -9,15 +9,15 @@ final class Plan {
     private final Schema schema;
     private final Action[] actions;
     private final int steps;
-    private final long heapBytes;
+
     private final List<KeyHints.Hint> keys;
     private @Nullable KeyHints hints;
 
-    Plan(Schema schema, Action[] actions, int steps, long heapBytes, List<KeyHints.Hint> keys) {
+    Plan(Schema schema, Action[] actions, int steps, List<KeyHints.Hint> keys) {
         this.schema = schema;
         this.actions = actions;
         this.steps = steps;
-        this.heapBytes = heapBytes;
+
         this.keys = keys;
     }
 
@@ -31,10 +31,6 @@ final class Plan {
 
     int steps() {
         return steps;
-    }
-
-    long heapBytes() {
-        return heapBytes;
     }
 
     /** Worked out on demand, since a program that is sent once never needs them. */

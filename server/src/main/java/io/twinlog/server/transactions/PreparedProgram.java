@@ -1,6 +1,7 @@
 package io.twinlog.server.transactions;
 
 import io.twinlog.protocol.ByteSink;
+import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.program.Program;
 import io.twinlog.protocol.program.Step;
@@ -11,10 +12,21 @@ import org.jspecify.annotations.Nullable;
 /** A program with its plan, which is made again whenever the schema has changed. */
 public final class PreparedProgram {
     private final Program program;
+    private final boolean shared;
+    private final long heapBytes;
     private @Nullable Plan plan;
+    private @Nullable Failure problem;
+    private long problemRevision;
 
-    public PreparedProgram(Program program) {
+    /** @param shared whether its connection keeps it for many calls */
+    public PreparedProgram(Program program, boolean shared) {
         this.program = program;
+        this.shared = shared;
+        this.heapBytes = ProgramWeight.ofSteps(program.steps());
+    }
+
+    public long heapBytes() {
+        return heapBytes;
     }
 
     public Program program() {
@@ -32,23 +44,39 @@ public final class PreparedProgram {
         public void run(Workspace workspace, ByteSink result) {
             Plan plan = program.planFor(workspace.schema());
             frame.begin(arguments, plan.steps(), principal);
-            Action.runAll(plan.actions(), frame, workspace, result);
+            try {
+                Action.runAll(plan.actions(), frame, workspace, result);
+            } finally {
+                workspace.spendBytes(program.heapBytes / 4 + frame.workingBytes());
+            }
         }
 
         @Override
         public long heapBytes() {
-            return Operation.super.heapBytes()
-                    + arguments.length
-                    + (program.plan == null ? 0 : program.plan.heapBytes());
+            return Operation.super.heapBytes() + arguments.length + (program.shared ? 0 : program.heapBytes);
         }
     }
 
     @SuppressWarnings("ReferenceEquality") // A schema is never changed in place, and comparing two is slow.
     Plan planFor(Schema schema) {
         if (plan == null || plan.schema() != schema) {
-            plan = Compiler.compile(program, schema);
+            plan = compile(schema);
         }
         return plan;
+    }
+
+    /** A failure is kept too, or each small call could cost the compiling of a large program. */
+    private Plan compile(Schema schema) {
+        if (problem != null && problemRevision == schema.revision()) {
+            throw problem;
+        }
+        try {
+            return Compiler.compile(program, schema);
+        } catch (Failure failure) {
+            problem = failure;
+            problemRevision = schema.revision();
+            throw failure;
+        }
     }
 
     /** Whether it could commit with writes to memory tables alone, and so leave no trace in the disk log. */

@@ -49,7 +49,10 @@ record RowAction(
         }
         boolean existed = oldLength != Writes.NONE;
         int keyAt = existed ? frame.found(step, oldAt) : 0;
-        checkConditions(frame, existed);
+        // A run with a miss is thrown away, and is better used to find the next ones.
+        if (workspace.missed().isEmpty()) {
+            checkConditions(frame, existed);
+        }
         boolean updates = operation == Step.RowOperation.UPSERT || (operation == Step.RowOperation.UPDATE && existed);
         if (updates) {
             buildValue(frame, workspace);
@@ -74,10 +77,11 @@ record RowAction(
     private void buildValue(Frame frame, Workspace workspace) {
         frame.value.truncate(0);
         frame.value.writeVarLong(leaseNumber(frame, workspace));
-        for (int i = 0; i < columns.length; i++) {
-            ColumnValue given = columns[i];
-            int offset = given != null ? given.evaluate(frame) : frame.column(step, key.length + i, key.length);
+        int kept = frame.hasFound(step) ? frame.firstColumn(step) : Frame.NULL;
+        for (ColumnValue given : columns) {
+            int offset = given != null ? given.evaluate(frame) : kept;
             byte[] memory = frame.memory.array();
+            kept = kept == Frame.NULL ? kept : Values.end(memory, kept);
             frame.value.writeRaw(memory, offset, Values.end(memory, offset) - offset);
             Failure.checkLimit(frame.value.size(), Limits.ROW_BYTES, "bytes in a row");
         }

@@ -29,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  */
 public class Workspace {
     private static final byte[] UNREAD = {};
+    /** Copying this many bytes takes about as long as finding a row. */
+    static final int BYTES_PER_ROW_OF_WORK = 256;
 
     final MemoryState state;
     private final DiskRows diskRows;
@@ -36,6 +38,7 @@ public class Workspace {
     private @Nullable Fetched fetched;
     private int rowsRead;
     private long bytesRead;
+    private long otherBytes;
 
     public Workspace(MemoryState state, DiskRows diskRows) {
         this.state = state;
@@ -48,7 +51,8 @@ public class Workspace {
         missed.clear();
         rowsRead = 0;
         bytesRead = 0;
-        result.truncate(0);
+        otherBytes = 0;
+        result.clear();
         begin();
         try {
             if (fetchedSoFar != null) {
@@ -66,6 +70,15 @@ public class Workspace {
     }
 
     void begin() {}
+
+    /** About how long the last run took, counted in rows read. */
+    public long work() {
+        return rowsRead + (bytesRead + otherBytes) / BYTES_PER_ROW_OF_WORK;
+    }
+
+    final void spendBytes(long bytes) {
+        otherBytes += bytes;
+    }
 
     /** What the last run needed from the table store. */
     public final List<Wanted> missed() {

@@ -1,5 +1,6 @@
 package io.twinlog.server.transactions;
 
+import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Limits;
 import io.twinlog.server.disk.DiskRows;
@@ -15,7 +16,11 @@ public abstract sealed class WritingWorkspace extends Workspace permits DirectWo
     /** What a memory table spends on a row beside its key and value. */
     private static final int ROW_OVERHEAD = 16;
 
+    private static final int MAX_LOCKS_SEARCHED = 10_000_000;
+    private static final int LOCKS_PER_ROW_OF_WORK = 16;
+
     final LockTable locks;
+    private long searchedBefore;
     private boolean suspended;
     private @Nullable LockOwner blocker;
     int writeCount;
@@ -31,10 +36,31 @@ public abstract sealed class WritingWorkspace extends Workspace permits DirectWo
     void begin() {
         suspended = false;
         blocker = null;
+        searchedBefore = locks.searched();
+    }
+
+    @Override
+    public long work() {
+        return super.work()
+                + 4L * writeCount
+                + writeBytes / BYTES_PER_ROW_OF_WORK
+                + (locks.searched() - searchedBefore) / LOCKS_PER_ROW_OF_WORK;
+    }
+
+    /** Each row of a long run may have to be checked against thousands of ranges, or of holders of one lock. */
+    final void checkLockSearch() {
+        if (locks.searched() - searchedBefore > MAX_LOCKS_SEARCHED) {
+            throw ErrorCode.OVERLOADED.failure(
+                    "too many locks are held on this request's tables for a request this long");
+        }
     }
 
     /** Takes back what the last run wrote. */
     public abstract void discard();
+
+    public final boolean hasWritten() {
+        return writeCount > 0;
+    }
 
     public final boolean isSuspended() {
         return suspended;

@@ -8,8 +8,12 @@ import io.twinlog.server.state.SchemaChange;
 import io.twinlog.server.state.Writes;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
@@ -18,7 +22,18 @@ import org.agrona.collections.Int2ObjectHashMap;
 
 /** Watches by table and key prefix, so that an entry is read once however many are watching. */
 final class Audience {
-    private final Int2ObjectHashMap<NavigableMap<byte[], List<Watch>>> tables = new Int2ObjectHashMap<>();
+    /**
+     * What one entry holds for one watch. The list is shared, and does not change.
+     */
+    record News(Watch watch, List<Reply.Change> changes, boolean tableDropped) {}
+
+    /** The watches of one prefix. */
+    private static final class Group {
+        final Set<Watch> watches = new LinkedHashSet<>();
+        List<Reply.Change> changes = new ArrayList<>();
+    }
+
+    private final Int2ObjectHashMap<NavigableMap<byte[], Group>> tables = new Int2ObjectHashMap<>();
     private final Set<Watch> all = new LinkedHashSet<>();
 
     Set<Watch> all() {
@@ -28,7 +43,8 @@ final class Audience {
     void add(Watch watch) {
         all.add(watch);
         tables.computeIfAbsent(watch.table.id(), (int _) -> new TreeMap<>(Arrays::compareUnsigned))
-                .computeIfAbsent(watch.prefix, _ -> new ArrayList<>())
+                .computeIfAbsent(watch.prefix, _ -> new Group())
+                .watches
                 .add(watch);
     }
 
@@ -36,51 +52,61 @@ final class Audience {
         if (!all.remove(watch)) {
             return;
         }
-        NavigableMap<byte[], List<Watch>> prefixes = Objects.requireNonNull(tables.get(watch.table.id()));
-        prefixes.computeIfPresent(watch.prefix, (_, same) -> same.remove(watch) && same.isEmpty() ? null : same);
+        NavigableMap<byte[], Group> prefixes = Objects.requireNonNull(tables.get(watch.table.id()));
+        prefixes.computeIfPresent(
+                watch.prefix, (_, group) -> group.watches.remove(watch) && group.watches.isEmpty() ? null : group);
         if (prefixes.isEmpty()) {
             tables.remove(watch.table.id());
         }
     }
 
-    /** Offers the entry's changes to their watches, adds those to {@code touched}, and returns its last position. */
-    long offer(byte[] entry, ByteSource undo, Set<Watch> touched) {
-        MemoryEntry record = new MemoryEntry(entry);
-        while (record.next()) {
+    /** Returns at most one item for each watch. */
+    Collection<News> read(byte[] entry, ByteSource undo) {
+        List<Group> touched = new ArrayList<>();
+        Map<String, Long> drops = new HashMap<>();
+        for (MemoryEntry record = new MemoryEntry(entry); record.next(); ) {
             for (Writes writes = record.writes(); writes.next(); ) {
-                NavigableMap<byte[], List<Watch>> prefixes = tables.get(writes.tableId());
+                NavigableMap<byte[], Group> prefixes = tables.get(writes.tableId());
                 if (prefixes == null) {
                     writes.skipOldValue(undo);
                 } else {
-                    offer(
+                    collect(
                             new Reply.Change(record.position(), writes.key(), writes.oldValue(undo), writes.value()),
                             prefixes,
                             touched);
                 }
             }
             SchemaChange change = record.schemaChange();
-            if (change != null) {
-                noteDrop(change.droppedTable(), record.position(), touched);
+            if (change != null && !change.droppedTable().isEmpty()) {
+                drops.put(change.droppedTable(), record.position());
             }
         }
-        return record.position();
+        Map<Watch, News> news = new LinkedHashMap<>();
+        for (Group group : touched) {
+            group.watches.forEach(watch -> news.put(watch, new News(watch, group.changes, false)));
+            group.changes = new ArrayList<>();
+        }
+        if (!drops.isEmpty()) {
+            noteDrops(drops, news);
+        }
+        return news.values();
     }
 
-    private void noteDrop(String table, long position, Set<Watch> touched) {
+    /** A drop waits until the last write to its table is committed, so the two are never in one entry. */
+    private void noteDrops(Map<String, Long> drops, Map<Watch, News> news) {
         for (Watch watch : all) {
-            if (watch.table.name().equals(table) && position > watch.position) {
-                watch.tableDropped = true;
-                touched.add(watch);
+            if (drops.getOrDefault(watch.table.name(), 0L) > watch.position) {
+                news.put(watch, new News(watch, List.of(), true));
             }
         }
     }
 
-    private static void offer(Reply.Change change, NavigableMap<byte[], List<Watch>> prefixes, Set<Watch> touched) {
+    private static void collect(Reply.Change change, NavigableMap<byte[], Group> prefixes, List<Group> touched) {
         byte[] key = change.key();
         for (int end = 0; ; end = Keys.columnEnd(key, end)) {
-            for (Watch watch : prefixes.getOrDefault(Arrays.copyOf(key, end), List.of())) {
-                watch.offer(change);
-                touched.add(watch);
+            Group group = prefixes.get(Arrays.copyOf(key, end));
+            if (group != null && group.changes.add(change) && group.changes.size() == 1) {
+                touched.add(group);
             }
             if (end == key.length) {
                 return;

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The latest applied entries of the memory log, with the rows that they replaced. Records are numbered from one. */
 final class History implements AutoCloseable {
-    record Applied(byte[] entry, ByteSource undo) {}
+    record Applied(byte[] entry, long lastPosition, ByteSource undo) {}
 
     private final Logs logs;
     /** The entry itself stays in the log's window; a record holds its index there, its last position and its undo. */
@@ -41,8 +41,7 @@ final class History implements AutoCloseable {
         }
         ByteSource in = new ByteSource(record);
         byte[] entry = logs.memoryEntry(in.readLong());
-        in.readLong();
-        return entry == null ? null : new Applied(entry, in);
+        return entry == null ? null : new Applied(entry, in.readLong(), in);
     }
 
     /** The first record kept that reaches past this position, or {@link #next} if there is none. */

@@ -4,7 +4,6 @@ import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Table;
 import io.twinlog.protocol.Version;
 import io.twinlog.server.port.ClientConnection;
-import java.util.ArrayList;
 import java.util.List;
 
 /** One client's stream of one table's changes. */
@@ -14,14 +13,12 @@ final class Watch {
     final Table table;
     final byte[] prefix;
     private final long epoch;
-    private List<Reply.Change> unsent = new ArrayList<>();
+
     private long sentThrough;
     /** Every change up to this position has been taken. */
     long position;
     /** While it is catching up, the next record of the history. */
     long nextRecord;
-
-    boolean tableDropped;
 
     Watch(ClientConnection connection, long sequence, Table table, byte[] prefix, Version after) {
         this.connection = connection;
@@ -33,19 +30,24 @@ final class Watch {
         this.sentThrough = position;
     }
 
-    void offer(Reply.Change change) {
-        if (change.position() > position && !tableDropped) {
-            unsent.add(change);
-        }
+    /** Sends the changes of the next entry that has any. A watch that resumed inside it has some of them already. */
+    void send(List<Reply.Change> changes, long through) {
+        List<Reply.Change> fresh = changes.getFirst().position() > position
+                ? changes
+                : changes.stream()
+                        .filter(change -> change.position() > position)
+                        .toList();
+        position = through;
+        sentThrough = through;
+        connection.send(new Reply.Changes(sequence, table.id(), fresh, new Version(epoch, through)));
     }
 
-    /** Sends what it has taken, and with {@code evenIfEmpty} the mere news of how far it has looked. */
-    void sendThrough(long through, boolean evenIfEmpty) {
-        position = Math.max(position, through);
-        if (!unsent.isEmpty() || (evenIfEmpty && position > sentThrough)) {
-            connection.send(new Reply.Changes(sequence, table.id(), unsent, new Version(epoch, position)));
-            unsent = new ArrayList<>();
-            sentThrough = position;
+    /** Notes that there are no more changes up to here, and says so if the client is listening. */
+    void advance(long through) {
+        position = through;
+        if (through > sentThrough && !connection.congested()) {
+            sentThrough = through;
+            connection.send(new Reply.Changes(sequence, table.id(), List.of(), new Version(epoch, through)));
         }
     }
 }

@@ -15,14 +15,11 @@ import io.twinlog.protocol.Version;
 import io.twinlog.server.cluster.Logs;
 import io.twinlog.server.port.ClientConnection;
 import io.twinlog.server.state.MemoryEntry;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -38,11 +35,12 @@ public final class Watches implements AutoCloseable {
     private final Logs logs;
     private final History history;
     private final Audience live = new Audience();
-    private final Deque<Watch> behind = new ArrayDeque<>();
+    private final SequencedSet<Watch> behind = new LinkedHashSet<>();
     private final Map<ClientConnection, Map<Long, Watch>> byConnection = new LinkedHashMap<>();
-    private final Set<Watch> touched = new LinkedHashSet<>();
+
     private Version applied = Version.ZERO;
     private long nextProgressNanos;
+    private long nextCatchUpNanos;
     private long followingNanos;
 
     public Watches(Logs logs, long historyBytes) {
@@ -61,6 +59,9 @@ public final class Watches implements AutoCloseable {
         Version after = command.after() == null ? applied : command.after();
         if (after.compareTo(applied) > 0) {
             throw ErrorCode.BAD_REQUEST.failure("version " + after + " is in the future; the latest is " + applied);
+        }
+        if (count() >= Limits.WATCHES_PER_NODE) {
+            throw ErrorCode.OVERLOADED.failure("this node serves its limit of " + Limits.WATCHES_PER_NODE + " watches");
         }
         Map<Long, Watch> siblings = byConnection.computeIfAbsent(connection, _ -> new LinkedHashMap<>());
         Failure.checkLimit(siblings.size() + 1L, Limits.WATCHES_PER_CONNECTION, "watches on a connection");
@@ -122,30 +123,31 @@ public final class Watches implements AutoCloseable {
         if (lastPosition == applied.position()) {
             return;
         }
+        long before = applied.position();
         applied = new Version(applied.epoch(), lastPosition);
         history.add(logIndex, lastPosition, undo, undoLength);
         if (live.all().isEmpty()) {
             return;
         }
-        live.offer(entry, new ByteSource(undo, 0, undoLength), touched);
-        for (Watch watch : touched) {
-            if (deliver(watch, lastPosition) && watch.connection.congested()) {
+        for (Audience.News news : live.read(entry, new ByteSource(undo, 0, undoLength))) {
+            Watch watch = news.watch();
+            if (watch.connection.congested()) {
                 live.remove(watch);
-                watch.nextRecord = history.next();
+                watch.position = before;
+                watch.nextRecord = history.next() - 1;
                 behind.add(watch);
+            } else {
+                deliver(news, lastPosition);
             }
         }
-        touched.clear();
     }
 
-    /** Returns false if that ended the watch. */
-    private boolean deliver(Watch watch, long through) {
-        // A watch that resumed from "through" would not hear of the drop.
-        watch.sendThrough(watch.tableDropped ? watch.position : through, false);
-        if (watch.tableDropped) {
-            end(watch, Reply.WatchEnd.TABLE_DROPPED);
+    private void deliver(Audience.News news, long through) {
+        if (news.tableDropped()) {
+            end(news.watch(), Reply.WatchEnd.TABLE_DROPPED);
+        } else {
+            news.watch().send(news.changes(), through);
         }
-        return !watch.tableDropped;
     }
 
     /** Returns the nanoseconds until it has more to do. */
@@ -160,13 +162,16 @@ public final class Watches implements AutoCloseable {
         }
         if (nowNanos >= nextProgressNanos) {
             nextProgressNanos = nowNanos + PROGRESS_PERIOD_NANOS;
-            live.all().forEach(watch -> watch.sendThrough(applied.position(), !watch.connection.congested()));
+            live.all().forEach(watch -> watch.advance(applied.position()));
         }
-        long bytes = 0;
-        for (int turns = behind.size(); turns > 0 && bytes < CATCH_UP_BYTES_PER_PASS; turns--) {
-            bytes += catchUp(behind.removeFirst());
+        if (!behind.isEmpty() && nowNanos >= nextCatchUpNanos) {
+            long bytes = 0;
+            for (int turns = behind.size(); turns > 0 && bytes < CATCH_UP_BYTES_PER_PASS; turns--) {
+                bytes += catchUp(behind.removeFirst());
+            }
+            nextCatchUpNanos = bytes > 0 ? nowNanos : nowNanos + CONGESTED_RETRY_NANOS;
         }
-        return behind.isEmpty() ? nextProgressNanos - nowNanos : bytes > 0 ? 0 : CONGESTED_RETRY_NANOS;
+        return (behind.isEmpty() ? nextProgressNanos : nextCatchUpNanos) - nowNanos;
     }
 
     /** Returns the bytes of log that it read. */
@@ -185,11 +190,15 @@ public final class Watches implements AutoCloseable {
                 return bytes;
             }
             bytes += record.entry().length + 64L;
-            if (!deliver(watch, alone.offer(record.entry(), record.undo(), new HashSet<>()))) {
-                return bytes;
+            for (Audience.News news : alone.read(record.entry(), record.undo())) {
+                deliver(news, record.lastPosition());
+                if (news.tableDropped()) {
+                    return bytes;
+                }
             }
+            watch.position = record.lastPosition();
         }
-        watch.sendThrough(applied.position(), true);
+        watch.advance(applied.position());
         live.add(watch);
         return bytes;
     }

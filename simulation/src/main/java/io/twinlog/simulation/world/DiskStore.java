@@ -101,6 +101,17 @@ public final class DiskStore implements Store {
     }
 
     @Override
+    public void getLeading(List<byte[]> keys, int maxBytes, Consumer<List<Optional<byte[]>>> done) {
+        get(keys, values -> {
+            int taken = 0;
+            for (long bytes = 0; taken < values.size() && bytes < maxBytes; taken++) {
+                bytes += values.get(taken).map(value -> value.length).orElse(0);
+            }
+            done.accept(values.subList(0, taken));
+        });
+    }
+
+    @Override
     public void scan(byte[] from, byte[] to, int maxRows, int maxBytes, Consumer<Page> done) {
         read(() -> page(from, to, maxRows, maxBytes), done);
     }

@@ -1,0 +1,98 @@
+package io.twinlog.simulation.engine;
+
+import static io.twinlog.client.Columns.with;
+import static io.twinlog.client.Terms.value;
+import static io.twinlog.simulation.world.Time.MILLISECOND;
+import static io.twinlog.simulation.world.Time.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinlog.client.Result;
+import io.twinlog.client.Twinlog;
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.LeaseId;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class HungDiskTest extends EngineScenario {
+    @Test
+    void memoryTransactionsGoOnBehindAHungCommitOnTheSameConnection() {
+        await(increment(db, "user", DISK));
+        cluster.runFor(SECOND);
+        hangFlushes(FOR_EVER);
+        CompletableFuture<Result> mixed = increment(db, "user", DISK, MEMORY);
+        CompletableFuture<Result> conflicting = increment(db, "user", MEMORY);
+
+        for (int round = 1; round <= 100; round++) {
+            long start = cluster.world().now();
+            run(steps -> {
+                steps.get(DISK, id("user")).expect(with("count", 1));
+                steps.add(MEMORY, id("free"), "count", value(1));
+            });
+            assertThat(cluster.world().now() - start).isLessThan(5 * MILLISECOND);
+            cluster.runFor(50 * MILLISECOND);
+        }
+        assertThat(mixed).isNotDone();
+        assertThat(conflicting).isNotDone();
+        assertThat(count(MEMORY, "user")).isZero();
+
+        hangFlushes(0);
+        assertThat(await(conflicting).version()).isGreaterThan(await(mixed).version());
+        assertThat(List.of(count(DISK, "user"), count(MEMORY, "user"), count(MEMORY, "free")))
+                .containsExactly(2L, 2L, 100L);
+    }
+
+    @Test
+    void aNewClientWithALeaseAndAnInteractiveTransactionNeedsNoDisk() {
+        hangFlushes(FOR_EVER);
+        Twinlog newcomer = cluster.connect();
+
+        LeaseId lease = await(newcomer.leases().grantAsync(Duration.ofSeconds(5)));
+        OpenTransaction open = begin(newcomer);
+        open.tx().put(MEMORY, row("a", 1)).lease(lease);
+        await(open.commit());
+
+        assertThat(count(MEMORY, "a")).isOne();
+    }
+
+    @Test
+    void aCacheMissWaitsAloneAndIsRefusedAtItsDeadline() {
+        cluster.nodes().forEach(node -> node.tableDisk().hang(FOR_EVER, true));
+        CompletableFuture<Result> miss = db.withTimeout(Duration.ofSeconds(1)).runAsync(steps(steps -> {
+            steps.get(DISK, id("cold"));
+            steps.put(MEMORY, row("a", 100));
+        }));
+
+        await(increment(db, "a", MEMORY));
+        assertThat(miss).isNotDone();
+        assertFails(miss, ErrorCode.TIMED_OUT, "disk");
+
+        hangFlushes(0);
+        cluster.runFor(SECOND);
+        assertThat(count(MEMORY, "a")).isOne();
+    }
+
+    @Test
+    void largeResultsOfHungCommitsCountTowardsTheBacklog() {
+        run(steps -> steps.put(MEMORY, id("large").and("data", new byte[1 << 20])));
+        many(
+                60,
+                number -> count(DISK, numbered(number))
+                        + run(steps -> steps.get(DISK, id(numbered(number)))).epoch());
+        Twinlog client = connectWithoutRetries();
+        hangFlushes(FOR_EVER);
+
+        List<CompletableFuture<Result>> commits = many(60, number -> {
+            cluster.runFor(5 * MILLISECOND);
+            return client.runAsync(steps(steps -> {
+                steps.get(MEMORY, id("large"));
+                steps.put(DISK, id(numbered(number)));
+            }));
+        });
+
+        assertFails(commits.getLast(), ErrorCode.OVERLOADED, "disk");
+        assertThat(commits.getFirst()).isNotDone();
+        await(increment(client, "a", MEMORY));
+    }
+}

@@ -1,0 +1,241 @@
+package io.twinlog.simulation.engine;
+
+import static io.twinlog.client.Columns.with;
+import static io.twinlog.client.Terms.arg;
+import static io.twinlog.client.Terms.concat;
+import static io.twinlog.client.Terms.value;
+import static io.twinlog.simulation.world.Time.MILLISECOND;
+import static io.twinlog.simulation.world.Time.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinlog.client.Arguments;
+import io.twinlog.client.Prepared;
+import io.twinlog.client.Reads;
+import io.twinlog.client.Result;
+import io.twinlog.client.Scan;
+import io.twinlog.client.Steps;
+import io.twinlog.client.Terms;
+import io.twinlog.client.Twinlog;
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.program.Condition;
+import io.twinlog.simulation.SimulatedNode;
+import io.twinlog.simulation.world.Time;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Requests that are each within every limit, and together would fill the heap or keep the loop from its peers. */
+class OverloadTest extends EngineScenario {
+    private static final byte[] MEBIBYTE = new byte[1 << 20];
+
+    @ParameterizedTest
+    @ValueSource(strings = {"transaction", "read on the manager", "read on a follower"})
+    void aBurstOfLongScansIsSpreadOverManyPasses(String kind) {
+        load(10_000, (steps, number) -> steps.put(MEMORY, id(numbered(number))));
+        Prepared scan = steps(steps -> steps.scan(Scan.of(MEMORY).limit(10_000)).quiet())
+                .prepare();
+        SimulatedNode server = kind.endsWith("follower") ? follower() : manager();
+        await(on(server).reads().getAsync(MEMORY, id("a")));
+
+        CompletableFuture<Void> scans = allOf(many(
+                200,
+                _ -> kind.equals("transaction")
+                        ? db.runAsync(scan, Arguments.none())
+                        : on(server).reads().runAsync(scan, Arguments.none())));
+
+        assertThat(greatestRiseInAPass(server, status -> status.totals().reads(), scans::isDone))
+                .isBetween(1L, 15L);
+        await(scans);
+    }
+
+    @Test
+    void longTransactionsThatOneLockHeldUpAreSpreadOverManyPasses() {
+        load(10_000, (steps, number) -> steps.put(MEMORY, id(numbered(number))));
+        OpenTransaction holder = begin();
+        await(holder.tx().getAsync(MEMORY, id("a")));
+        CompletableFuture<Void> writes = allOf(many(
+                100,
+                _ -> db.runAsync(steps(steps -> {
+                    steps.scan(Scan.of(MEMORY).limit(10_000)).quiet();
+                    steps.add(MEMORY, id("a"), "count", value(1));
+                }))));
+        cluster.await("all wait", () -> status(manager()).waiting() == 101);
+
+        var _ = holder.commit();
+
+        assertThat(greatestRiseInAPass(manager(), status -> status.totals().memoryCommits(), writes::isDone))
+                .isBetween(1L, 15L);
+        assertThat(count(MEMORY, "a")).isEqualTo(100);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void resultsThatWaitForTheLogAreBounded(boolean asReads) {
+        run(steps -> steps.put(MEMORY, id("large").and("data", MEBIBYTE)));
+        Prepared get = steps(steps -> steps.get(MEMORY, id("large"))).prepare();
+        Twinlog client = connectWithoutRetries().onNode(manager().seat().address());
+        SimulatedNode manager = manager();
+        long before = status(manager).totals().reads();
+        cluster.nodesExcept(List.of(manager)).forEach(SimulatedNode::pause);
+
+        for (int i = 0; i < 80; i++) {
+            var _ = asReads ? client.reads().runAsync(get, Arguments.none()) : client.runAsync(get, Arguments.none());
+            cluster.runFor(MILLISECOND);
+        }
+
+        assertThat(status(manager).totals().reads() - before).isBetween(1L, 34L);
+    }
+
+    @Test
+    void aFollowerQueuesLittleForAClientThatIsNotReading() {
+        run(steps -> steps.put(MEMORY, id("large").and("data", MEBIBYTE)));
+        Reads reads = on(follower()).reads();
+        await(reads.getAsync(MEMORY, id("a")));
+        stallReplies(50 * MILLISECOND);
+
+        CompletableFuture<Void> gets = allOf(many(50, _ -> reads.getAsync(MEMORY, id("large"))));
+        cluster.runFor(40 * MILLISECOND);
+
+        assertThat(process().openSockets()).allMatch(socket -> socket.otherEnd().unsentBytes() < 3 * MEBIBYTE.length);
+        await(gets);
+    }
+
+    @Test
+    void clientsThatDieWithLargeResultsUnconfirmedNeitherFillTheHeapNorStopOthers() {
+        run(steps -> steps.put(MEMORY, id("large").and("data", MEBIBYTE)));
+        Steps large = steps(steps -> {
+            many(10, _ -> steps.get(MEMORY, id("large")));
+            steps.put(MEMORY, id("a"));
+        });
+
+        for (int i = 0; i < 12; i++) {
+            var _ = connectWithoutRetries().runAsync(large);
+            cluster.runFor(200 * Time.MICROSECOND);
+            cluster.clients().getLast().task().pause();
+            cluster.runFor(20 * MILLISECOND);
+        }
+
+        assertThat(follower().node().engine().memory().outcomes().unconfirmedBytes())
+                .isBetween(10L << 20, 2 * settings().pendingBytes());
+        await(increment(connectWithoutRetries(), "b", MEMORY));
+    }
+
+    @Test
+    void theLocksOfAllTransactionsTogetherAreBounded() {
+        Prepared gets = steps(steps -> many(
+                        1000,
+                        number -> steps.get(MEMORY, with("id", concat(arg(0), value(numbered(number)))))
+                                .quiet()))
+                .prepare();
+
+        CompletableFuture<Void> all = allOf(many(10, number -> {
+            cluster.runFor(10 * MILLISECOND);
+            return begin().tx().runAsync(gets, Arguments.of(number + "x".repeat(8000)));
+        }));
+
+        assertFails(all, ErrorCode.OVERLOADED, "locks");
+        cluster.runFor(3 * SECOND);
+        assertNothingIsLocked();
+    }
+
+    @Test
+    void theLineForOneRowIsBoundedAndAllInItCommit() {
+        Twinlog client = connectWithoutRetries().withTimeout(Duration.ofMinutes(1));
+        await(increment(client, "hot", DISK));
+
+        List<CompletableFuture<Result>> calls = many(5000, _ -> increment(client, "hot", DISK));
+
+        assertFails(allOf(calls), ErrorCode.OVERLOADED, "wait");
+        long committed =
+                calls.stream().filter(call -> !call.isCompletedExceptionally()).count();
+        assertThat(committed).isGreaterThan(1000);
+        assertThat(count(DISK, "hot")).isEqualTo(1 + committed);
+        assertNothingIsLocked();
+    }
+
+    @Test
+    void thousandsOfWaitersForOneMemoryRowAllCommit() {
+        OpenTransaction holder = begin();
+        await(holder.tx().getAsync(MEMORY, id("hot")));
+        CompletableFuture<Void> writes = allOf(many(10_000, _ -> increment(db, "hot", MEMORY)));
+        assertWaits(writes);
+
+        await(holder.commit());
+        await(writes);
+
+        assertThat(count(MEMORY, "hot")).isEqualTo(10_000);
+    }
+
+    @Test
+    void largePreparedProgramsOfAllConnectionsTogetherAreBounded() {
+        Condition[] checks = many(200_000, _ -> Terms.all()).toArray(Condition[]::new);
+        Prepared large = steps(steps -> steps.when(Terms.all(checks), () -> {})).prepare();
+        many(3, _ -> await(cluster.connect().runAsync(large, Arguments.none())));
+
+        assertFails(
+                cluster.connect().withTimeout(Duration.ofMillis(500)).runAsync(large, Arguments.none()),
+                ErrorCode.UNAVAILABLE,
+                "prepared programs");
+
+        await(db.runAsync(steps(steps -> steps.put(MEMORY, id("a"))).prepare(), Arguments.none()));
+        cluster.clients().get(1).task().kill();
+        await(cluster.connect().runAsync(large, Arguments.none()));
+    }
+
+    @Test
+    void coldRowsWithExpectationsAreFetchedTogether() {
+        load(1000, (steps, number) -> steps.put(DISK, row(numbered(number), number)));
+        reset();
+        run(steps -> steps.get(MEMORY, id("a")));
+        long start = cluster.world().now();
+
+        run(steps -> many(1000, number -> steps.get(DISK, id(numbered(number))).expect(with("count", number))));
+
+        assertThat(cluster.world().now() - start).isLessThan(20 * MILLISECOND);
+    }
+
+    @Test
+    void largeDiskRowsAreFetchedAFewAtATime() {
+        many(
+                24,
+                number -> run(
+                        steps -> steps.put(DISK, row(numbered(number), number).and("data", MEBIBYTE))));
+        reset();
+
+        Result result = run(steps -> many(
+                24,
+                number -> steps.get(DISK, id(numbered(number)))
+                        .expect(with("count", number))
+                        .quiet()));
+
+        assertThat(result.epoch()).isEqualTo(2);
+        assertThat(status(manager()).cacheMisses())
+                .as("some rows are asked for again")
+                .isGreaterThan(24);
+    }
+
+    @Test
+    void aRunThatHasToSearchThroughTooManyLocksIsRefused() {
+        Prepared ranges = steps(steps -> many(
+                        1000,
+                        number -> steps.scan(Scan.of(MEMORY)
+                                        .from(id(numbered(number)))
+                                        .to(id(numbered(number + 1))))
+                                .quiet()))
+                .prepare();
+        many(4, _ -> await(begin().tx().runAsync(ranges, Arguments.none())));
+
+        assertFails(
+                connectWithoutRetries()
+                        .runAsync(steps(steps -> many(
+                                5000,
+                                number -> steps.put(MEMORY, id("z" + number)).quiet()))),
+                ErrorCode.OVERLOADED,
+                "locks");
+
+        await(increment(db, "z", MEMORY));
+    }
+}

@@ -1,0 +1,205 @@
+package io.twinlog.simulation.engine;
+
+import static io.twinlog.client.TableBuilder.diskTable;
+import static io.twinlog.client.TableBuilder.memoryTable;
+import static io.twinlog.simulation.world.Time.MILLISECOND;
+import static io.twinlog.simulation.world.Time.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinlog.client.Result;
+import io.twinlog.client.Row;
+import io.twinlog.client.Scan;
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Index;
+import io.twinlog.protocol.IndexDefinition;
+import io.twinlog.protocol.Table;
+import io.twinlog.protocol.Value;
+import io.twinlog.protocol.Version;
+import io.twinlog.simulation.world.Time;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Tables and indexes that come and go while they are in use. */
+class SchemaTest extends EngineScenario {
+    private static final IndexDefinition BY_COUNT = new IndexDefinition("by_count", List.of("count"), false);
+    private static final IndexDefinition UNIQUE = new IndexDefinition("by_count", List.of("count"), true);
+
+    @ParameterizedTest
+    @ValueSource(strings = {MEMORY, DISK})
+    void aDropWaitsForOlderLocksAndTheNextTableOfThatNameIsEmpty(String table) {
+        OpenTransaction open = begin();
+        open.tx().put(table, row("a", 1));
+        await(open.tx().getAsync(table, id("a")));
+        cluster.runFor(2 * MILLISECOND);
+
+        CompletableFuture<Version> drop = db.tables().dropAsync(table);
+        assertWaits(drop);
+        assertThat(await(open.commit()).version()).isLessThan(await(drop));
+
+        assertFails(increment(db, "a", table), ErrorCode.NO_SUCH_TABLE, table);
+        create(counters(table.equals(DISK) ? diskTable(table) : memoryTable(table)));
+        assertThat(list(Scan.of(table))).isEmpty();
+        reset();
+        assertThat(list(Scan.of(table))).isEmpty();
+    }
+
+    @Test
+    void aDroppedDiskTableLeavesNothingInTheStore() {
+        cluster.runFor(3 * SECOND);
+        int before = manager().tableDisk().rows().size();
+        await(db.tables().createIndexAsync(DISK, BY_COUNT));
+        load(100, (steps, number) -> steps.put(DISK, row(numbered(number), number)));
+
+        await(db.tables().dropAsync(DISK));
+        cluster.runFor(3 * SECOND);
+
+        cluster.nodes().forEach(node -> assertThat(node.tableDisk().rows()).hasSize(before));
+    }
+
+    @Test
+    void changesInFlightTogetherAllTakeEffectWheneverTheManagerDies() {
+        Set<String> expected = new HashSet<>(Set.of(MEMORY, DISK));
+        for (int round = 0; round < 12; round++) {
+            List<CompletableFuture<?>> calls = new ArrayList<>();
+            for (int number = 0; number < 3; number++) {
+                String name = "t" + round + "_" + number;
+                expected.add(name);
+                calls.add(db.tables()
+                        .createAsync(counters(number == 0 ? diskTable(name) : memoryTable(name))
+                                .build())
+                        .thenCompose(_ -> increment(db, "a", name, MEMORY)));
+            }
+            if (expected.remove("t" + (round - 1) + "_1")) {
+                calls.add(db.tables().dropAsync("t" + (round - 1) + "_1"));
+            }
+            cluster.runFor(round * 700 * Time.MICROSECOND);
+            failOver();
+            await(allOf(calls));
+        }
+
+        assertThat(await(db.tables().schemaAsync()).tables())
+                .extracting(Table::name)
+                .hasSameElementsAs(expected);
+        assertThat(count(MEMORY, "a")).isEqualTo(36);
+        assertThat(expected.stream().filter(name -> name.startsWith("t")).map(name -> count(name, "a")))
+                .containsOnly(1L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {MEMORY, DISK, "unordered"})
+    void anIndexBuiltUnderWritesAndAFailoverHoldsExactlyTheRows(String table) {
+        create(counters(memoryTable("unordered").unordered()));
+        load(15_000, (steps, number) -> steps.put(table, row(numbered(number), number % 50)));
+        Random random = new Random(1);
+
+        await(db.tables().startIndexAsync(table, BY_COUNT));
+        assertFails(
+                db.runAsync(steps(steps -> steps.scan(Scan.of(table).index("by_count")))),
+                ErrorCode.INDEX_NOT_READY,
+                "by_count");
+        int rounds = 0;
+        for (; indexOf(table).state() == Index.State.BUILDING; rounds++) {
+            List<CompletableFuture<Result>> writes = many(
+                    20,
+                    _ -> db.runAsync(steps(steps -> {
+                        steps.delete(table, id(numbered(random.nextInt(15_000))));
+                        steps.put(table, row(numbered(random.nextInt(16_000)), random.nextInt(50)));
+                    })));
+            if (rounds == 5) {
+                manager().kill();
+            }
+            await(allOf(writes));
+        }
+
+        assertThat(rounds).as("rounds, of which the sixth has the failover").isGreaterThan(5);
+        Comparator<Row> order =
+                Comparator.<Row>comparingLong(row -> row.getLong("count")).thenComparing(row -> row.getString("id"));
+        assertThat(list(Scan.of(table).index("by_count")))
+                .isEqualTo(list(Scan.of(table)).stream().sorted(order).toList());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {MEMORY, DISK})
+    void aUniqueIndexOverDuplicatesFailsHarmlesslyAndCanBeBuiltAgain(String table) {
+        load(1000, (steps, number) -> steps.put(table, row(numbered(number), number % 999)));
+
+        assertFails(db.tables().createIndexAsync(table, UNIQUE), ErrorCode.UNIQUE_VIOLATION, "another row has 0");
+        run(steps -> steps.put(table, row("twin", 5)));
+        assertFails(
+                db.reads().scanAsync(Scan.of(table).index("by_count")), ErrorCode.NO_SUCH_INDEX, "could not be built");
+
+        run(steps ->
+                List.of("twin", numbered(999)).forEach(id -> steps.update(table, id(id).and("count", Value.NULL))));
+        await(db.tables().createIndexAsync(table, UNIQUE));
+        assertFails(
+                db.runAsync(steps(steps -> steps.put(table, row("twin", 5)))), ErrorCode.UNIQUE_VIOLATION, "by_count");
+
+        await(db.tables().dropIndexAsync(table, "by_count"));
+        run(steps -> steps.put(table, row("twin", 5)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {MEMORY, DISK})
+    void aUniqueValueThatATransactionHasTakenPrivatelyIsNotGivenTwice(String table) {
+        await(db.tables().createIndexAsync(table, UNIQUE));
+        OpenTransaction open = begin();
+        open.tx().put(table, row("first", 1));
+        await(open.tx().getAsync(table, id("first")));
+        cluster.runFor(2 * MILLISECOND);
+
+        CompletableFuture<Result> second = increment(db, "second", table);
+        assertWaits(second);
+        await(open.commit());
+
+        assertFails(second, ErrorCode.UNIQUE_VIOLATION);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {MEMORY, DISK})
+    void aRowTooLargeToIndexFailsTheBuildButCanBeDeletedDuringIt(String table) {
+        load(3000, (steps, number) -> steps.put(table, id(numbered(number))));
+        run(steps -> List.of("y", "z").forEach(id -> steps.put(table, id(id).and("data", new byte[1 << 20]))));
+        await(db.tables().startIndexAsync(table, new IndexDefinition("by_data", List.of("data"), false)));
+
+        run(steps -> steps.delete(table, id("z")));
+
+        cluster.await(
+                "the build ends",
+                () -> db.tables()
+                                .lastKnownSchema()
+                                .table(table)
+                                .indexes()
+                                .getFirst()
+                                .state()
+                        != Index.State.BUILDING);
+        assertThat(indexOf(table).problem()).contains("bytes in an index entry");
+    }
+
+    @Test
+    void indexesOutliveAResetAndABuildThatItInterruptsGoesOn() {
+        await(db.tables().createIndexAsync(MEMORY, UNIQUE));
+        await(increment(db, "old", MEMORY));
+        load(3000, (steps, number) -> steps.put(DISK, row(numbered(number), -number)));
+        await(db.tables().startIndexAsync(DISK, UNIQUE));
+
+        reset();
+
+        await(increment(db, "new", MEMORY));
+        assertFails(increment(db, "newer", MEMORY), ErrorCode.UNIQUE_VIOLATION);
+        await(db.tables().createIndexAsync(DISK, UNIQUE));
+        assertThat(ids(Scan.of(DISK).index("by_count")))
+                .isEqualTo(many(3000, EngineScenario::numbered).reversed());
+    }
+
+    private Index indexOf(String table) {
+        return await(db.tables().schemaAsync()).table(table).indexes().getFirst();
+    }
+}
