@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A connection that another node made. After its hello it moves to the loop, which reads it. */
 final class IncomingPeer extends FrameReader {
-    /** Whatever arrives is receipted within this time, so that the sender can tell a dead path from a quiet one. */
-    static final long RECEIPT_MILLIS = 300;
+    /** Whatever arrives this long after the last receipt gets one, so the sender can tell that the path works. */
+    static final long RECEIPT_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 
     private static final int BYTES_PER_READ = 256 << 10;
 
@@ -21,7 +21,7 @@ final class IncomingPeer extends FrameReader {
     private final Loop loop;
     private final Runnable onOpen;
     private @Nullable PeerHello hello;
-    private boolean receiptDue;
+    private long receiptSentAt;
 
     IncomingPeer(Channel channel, Peers peers, Loop loop, Runnable onOpen) {
         super(channel);
@@ -76,14 +76,13 @@ final class IncomingPeer extends FrameReader {
 
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
-        if (!receiptDue && onLoop()) {
-            receiptDue = true;
-            var _ = context.executor().schedule(this::sendReceipt, RECEIPT_MILLIS, TimeUnit.MILLISECONDS);
+        if (onLoop() && System.nanoTime() - receiptSentAt >= RECEIPT_GAP_NANOS) {
+            sendReceipt();
         }
     }
 
     private void sendReceipt() {
-        receiptDue = false;
+        receiptSentAt = System.nanoTime();
         if (channel.isWritable()) {
             var _ = channel.writeAndFlush(channel.alloc().ioBuffer(1).writeByte(PeerHello.VERSION));
         }

@@ -7,20 +7,25 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.util.concurrent.Future;
 import io.twinlog.protocol.MalformedException;
 import io.twinlog.server.security.Tls;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A connection that this node made. It gives up when what it sends gets no receipt: after a cut, TCP would wait out its
  * back-off, which can be minutes, while a new connection works as soon as the path does.
  */
 final class OutgoingPeer extends SimpleChannelInboundHandler<ByteBuf> {
-    private static final long SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(IncomingPeer.RECEIPT_MILLIS + 900);
+    /** What is sent this long after a receipt is sure to earn the next, even if the two clocks run apart. */
+    private static final long RECEIPT_DUE_NANOS = IncomingPeer.RECEIPT_GAP_NANOS * 9 / 8;
+
+    private static final long SILENCE_MILLIS = 1000;
     /** A first TLS handshake, between two JVMs that have just started, is slow. */
-    private static final long TLS_HELLO_NANOS = TimeUnit.SECONDS.toNanos(3);
+    private static final long TLS_HELLO_MILLIS = 3000;
 
     /** Called on the connection's thread. */
     interface Events {
@@ -37,9 +42,8 @@ final class OutgoingPeer extends SimpleChannelInboundHandler<ByteBuf> {
 
     private boolean greeted;
     private boolean abandoned;
-    private boolean awaitingReceipt;
-    private long receiptDeadline;
-    private boolean timerSet;
+    private long receiptAt;
+    private @Nullable Future<?> giveUp;
 
     /** @param home the thread that writes to it once it is open */
     OutgoingPeer(Channel channel, PeerHello hello, EventLoop home, Events events) {
@@ -52,20 +56,21 @@ final class OutgoingPeer extends SimpleChannelInboundHandler<ByteBuf> {
     @Override
     public void channelActive(ChannelHandlerContext context) {
         var _ = channel.writeAndFlush(Unpooled.wrappedBuffer(hello.encode()));
-        long limit = channel.pipeline().get(SslHandler.class) == null ? SILENCE_NANOS : TLS_HELLO_NANOS;
-        var _ = context.executor().schedule(this::abandonUnlessGreeted, limit, TimeUnit.NANOSECONDS);
+        awaitReceipt(channel.pipeline().get(SslHandler.class) == null ? SILENCE_MILLIS : TLS_HELLO_MILLIS);
     }
 
-    private void abandonUnlessGreeted() {
-        if (!greeted) {
-            abandon();
-        }
+    private void awaitReceipt(long millis) {
+        giveUp = channel.eventLoop().schedule(this::abandon, millis, TimeUnit.MILLISECONDS);
     }
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, ByteBuf receipts) {
-        awaitingReceipt = false;
-        if (greeted || !receipts.isReadable()) {
+        receiptAt = System.nanoTime();
+        if (giveUp != null) {
+            giveUp.cancel(false);
+            giveUp = null;
+        }
+        if (greeted) {
             return;
         }
         SslHandler tls = channel.pipeline().get(SslHandler.class);
@@ -94,26 +99,8 @@ final class OutgoingPeer extends SimpleChannelInboundHandler<ByteBuf> {
             var _ = channel.write(buffer);
         }
         channel.writeAndFlush(buffers.getLast()).addListener(_ -> unsentBytes.addAndGet(-messageBytes));
-        if (!awaitingReceipt) {
-            awaitingReceipt = true;
-            receiptDeadline = System.nanoTime() + SILENCE_NANOS;
-            setTimer();
-        }
-    }
-
-    private void setTimer() {
-        if (!timerSet) {
-            timerSet = true;
-            var _ = home.schedule(this::checkReceipt, receiptDeadline - System.nanoTime(), TimeUnit.NANOSECONDS);
-        }
-    }
-
-    private void checkReceipt() {
-        timerSet = false;
-        if (awaitingReceipt && System.nanoTime() - receiptDeadline >= 0) {
-            abandon();
-        } else if (awaitingReceipt) {
-            setTimer();
+        if (giveUp == null && System.nanoTime() - receiptAt >= RECEIPT_DUE_NANOS) {
+            awaitReceipt(SILENCE_MILLIS);
         }
     }
 

@@ -75,17 +75,23 @@ class PeersTest {
     @Test
     void aQuietConnectionIsKept() throws Exception {
         sender.sendUntilHeard(receiver.address(), receiver);
-        TimeUnit.SECONDS.sleep(2);
-        sender.sendUntilHeard(receiver.address(), receiver);
-        assertThat(sender.events).containsExactly("connected");
+        sender.events.clear();
+        for (int pauseMillis : new int[] {100, 420, 1500, 10, 1500}) {
+            sender.sendUntilHeard(receiver.address(), receiver);
+            TimeUnit.MILLISECONDS.sleep(pauseMillis);
+        }
+        assertThat(sender.events).isEmpty();
     }
 
     @Test
     void aSilentConnectionIsReplacedAndNotCalledClosed() throws Exception {
         try (ServerSocket silent = new ServerSocket(0, 10, InetAddress.getLoopbackAddress())) {
-            sender.send("127.0.0.1:" + silent.getLocalPort(), Lane.CONTROL, new byte[] {1});
+            String address = "127.0.0.1:" + silent.getLocalPort();
+            sender.send(address, Lane.CONTROL, new byte[] {1});
             try (Socket first = silent.accept()) {
                 first.getOutputStream().write(PeerHello.VERSION);
+                TimeUnit.SECONDS.sleep(1);
+                sender.send(address, Lane.CONTROL, new byte[] {1});
                 try (Socket second = silent.accept()) {
                     assertThat(second.getInputStream().read()).isEqualTo(0xFF);
                     assertThat(sender.events).containsOnly("connected");
