@@ -6,16 +6,12 @@ import io.twinlog.protocol.Storage;
 import io.twinlog.protocol.Table;
 import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Version;
-import java.util.Arrays;
 import java.util.Collection;
-import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
-import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,20 +27,20 @@ public final class Mirror implements AutoCloseable {
     private final Mailbox mailbox;
     private final CompletableFuture<Mirror> firstFilled;
 
-    private volatile NavigableMap<byte[], Row> rows = emptyRows();
+    private volatile RowMap rows;
     private volatile Version version = Version.ZERO;
     private volatile boolean following;
     private volatile boolean closed;
     private volatile @Nullable Watch watch;
     // The rest belongs to the mailbox.
     private Version watchedThrough = Version.ZERO;
-    private @Nullable Listing listing = new Listing();
+    private @Nullable Listing listing;
 
     /** A new copy, made of pages from different moments, and whole once the watch has passed the last of them. */
-    private static final class Listing {
-        final NavigableMap<byte[], Row> rows = emptyRows();
+    private final class Listing {
+        final RowMap rows = new RowMap(table);
         /** The watch has the last word on these keys, whatever a page says. */
-        final Set<byte[]> changed = new TreeSet<>(Arrays::compareUnsigned);
+        final Set<RowMap.Key> changed = new HashSet<>();
 
         Version newestPage = Version.ZERO;
         boolean listed;
@@ -53,6 +49,8 @@ public final class Mirror implements AutoCloseable {
     private Mirror(Calls calls, Table table, List<Value> prefix) {
         this.calls = calls;
         this.table = table;
+        this.rows = new RowMap(table);
+        this.listing = new Listing();
         this.mailbox = new Mailbox(calls.driver());
         this.firstFilled = calls.promise();
         if (prefix.size() > table.keyColumns()) {
@@ -87,11 +85,9 @@ public final class Mirror implements AutoCloseable {
         return Optional.ofNullable(rows.get(Keys.encode(key)));
     }
 
-    /** A live view of the rows whose leading key columns have these values, in key order. */
+    /** The rows whose leading key columns have these values, in no promised order. */
     public Collection<Row> withPrefix(List<Value> prefix) {
-        byte[] start = Keys.encode(prefix);
-        return Collections.unmodifiableCollection(
-                rows.subMap(start, Keys.endOfPrefix(start)).values());
+        return rows.withPrefix(Keys.encode(prefix));
     }
 
     public Collection<Row> rows() {
@@ -125,7 +121,7 @@ public final class Mirror implements AutoCloseable {
         } else if (event instanceof WatchEvent.Reset reset) {
             listAgain(reset.start());
             if (table.definition().storage() == Storage.MEMORY) {
-                rows = emptyRows();
+                rows = new RowMap(table);
                 version = reset.start();
             }
         } else if (event instanceof WatchEvent.Gap gap) {
@@ -136,15 +132,14 @@ public final class Mirror implements AutoCloseable {
     }
 
     private void apply(WatchEvent.Change change) {
-        NavigableMap<byte[], Row> target = listing == null ? rows : listing.rows;
-        byte[] key = change.row().stored().key();
+        RowMap target = listing == null ? rows : listing.rows;
         if (change.newRow() == null) {
-            target.remove(key);
+            target.remove(change.row());
         } else {
-            target.put(key, change.newRow());
+            target.put(change.row());
         }
         if (listing != null && !listing.listed) {
-            listing.changed.add(key);
+            listing.changed.add(RowMap.Key.of(change.row()));
         }
     }
 
@@ -178,16 +173,16 @@ public final class Mirror implements AutoCloseable {
             }
             return;
         }
+        if (page.more()) {
+            fetch(into, page.next(scan));
+        }
         for (Row row : page.rows()) {
-            if (!into.changed.contains(row.stored().key())) {
-                into.rows.put(row.stored().key(), row);
+            if (!into.changed.contains(RowMap.Key.of(row))) {
+                into.rows.put(row);
             }
         }
         into.newestPage = latest(into.newestPage, page.version());
         into.listed = !page.more();
-        if (page.more()) {
-            fetch(into, page.next(scan));
-        }
         publish();
     }
 
@@ -210,9 +205,5 @@ public final class Mirror implements AutoCloseable {
 
     private static Version latest(Version one, Version other) {
         return one.compareTo(other) >= 0 ? one : other;
-    }
-
-    private static NavigableMap<byte[], Row> emptyRows() {
-        return new ConcurrentSkipListMap<>(Arrays::compareUnsigned);
     }
 }

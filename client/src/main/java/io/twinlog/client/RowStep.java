@@ -15,6 +15,7 @@ public final class RowStep {
     private @Nullable Columns expected;
     private @Nullable Expression lease;
     private boolean quiet;
+    private boolean built;
 
     RowStep(int number, Step.RowOperation operation, String table, Columns values) {
         this.number = number;
@@ -25,12 +26,14 @@ public final class RowStep {
 
     /** Fails the transaction unless the row exists with these values. {@link Columns#NONE} asks only that it exists. */
     public RowStep expect(Columns columns) {
+        requireOpen();
         expected = expected == null ? columns : expected.and(columns);
         return this;
     }
 
     /** The written row goes when the lease ends. */
     public RowStep lease(Expression id) {
+        requireOpen();
         lease = id;
         return this;
     }
@@ -45,6 +48,7 @@ public final class RowStep {
 
     /** Leaves the row out of the result, which saves every node from keeping it until the answer has arrived. */
     public RowStep quiet() {
+        requireOpen();
         quiet = true;
         return this;
     }
@@ -66,7 +70,14 @@ public final class RowStep {
         return quiet;
     }
 
+    private void requireOpen() {
+        if (built) {
+            throw new IllegalStateException("this step is already prepared or sent, so an option would have no effect");
+        }
+    }
+
     Step toStep() {
+        built = true;
         return new Step.Row(
                 operation, table, values.values(), expected == null ? null : expected.values(), lease, quiet);
     }

@@ -42,6 +42,17 @@ class TransactionTest extends ScriptedTest {
     }
 
     @Test
+    void aConditionCannotBeAddedToAWriteThatHasLeft() {
+        CompletableFuture<Committed<RowStep>> outcome = cluster.connect().transactAsync(tx -> {
+            RowStep write = tx.put("memory", KEY);
+            return tx.getAsync("memory", KEY).thenApply(row -> write.expect(KEY));
+        });
+        cluster.nextCall().done(1);
+        cluster.nextCall().done(1);
+        assertThatThrownBy(() -> cluster.outcome(outcome)).hasMessageContaining("already prepared or sent");
+    }
+
+    @Test
     void aRetryKeepsItsAgeAndTakesANewId() {
         CompletableFuture<Committed<Integer>> outcome = readThenWrite("memory");
         Received first = cluster.nextCall();

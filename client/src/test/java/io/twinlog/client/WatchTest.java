@@ -140,7 +140,7 @@ class WatchTest extends ScriptedTest {
         Mirror mirror = cluster.outcome(opening);
         assertThat(mirror.rows())
                 .map(row -> row.getString("id") + row.getLong("n"))
-                .containsExactly("changed2", "kept1", "late1");
+                .containsExactlyInAnyOrder("changed2", "kept1", "late1");
         assertThat(mirror.version()).isEqualTo(new Version(1, 15));
 
         end(watch, Reply.WatchEnd.RESET, new Version(2, 0));

@@ -169,6 +169,13 @@ class ClientTest {
                 .isInstanceOf(TwinlogException.WrongEpoch.class);
         assertThatThrownBy(() -> db.put("feeds", with("group", 1).and("id", 1))).hasMessageContaining("group");
         assertThat(db.reads().scan(Scan.of("feeds")).rows()).hasSize(3);
+
+        db.run(next, Arguments.of("gg"));
+        try (var whole = db.mirror("feeds");
+                var part = db.mirrorAsync("feeds", List.of(Value.of("gg"))).join()) {
+            assertThat(whole.withPrefix(List.of(Value.of("g")))).hasSize(3);
+            assertThat(part.rows()).hasSize(1);
+        }
     }
 
     @Test

@@ -1,0 +1,69 @@
+package io.twinlog.client;
+
+import io.twinlog.protocol.Keys;
+import io.twinlog.protocol.Table;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import org.jspecify.annotations.Nullable;
+
+/** Rows by encoded key, for any number of threads. Only a key of several columns has prefixes, and pays for order. */
+final class RowMap {
+    /** Comparable, so that a hash map stays fast even if devices choose IDs that collide. */
+    record Key(byte[] bytes) implements Comparable<Key> {
+        static Key of(Row row) {
+            return new Key(row.stored().key());
+        }
+
+        @Override
+        public int compareTo(Key other) {
+            return Arrays.compareUnsigned(bytes, other.bytes);
+        }
+
+        @Override
+        public boolean equals(@Nullable Object other) {
+            return other instanceof Key key && Arrays.equals(bytes, key.bytes);
+        }
+
+        @Override
+        public int hashCode() {
+            return Arrays.hashCode(bytes);
+        }
+    }
+
+    private final Map<Key, Row> rows;
+
+    RowMap(Table table) {
+        rows = table.keyColumns() == 1 ? new ConcurrentHashMap<>() : new ConcurrentSkipListMap<>();
+    }
+
+    @Nullable
+    Row get(byte[] key) {
+        return rows.get(new Key(key));
+    }
+
+    void put(Row row) {
+        rows.put(Key.of(row), row);
+    }
+
+    void remove(Row row) {
+        rows.remove(Key.of(row));
+    }
+
+    Collection<Row> withPrefix(byte[] prefix) {
+        if (prefix.length == 0) {
+            return Collections.unmodifiableCollection(rows.values());
+        }
+        if (rows instanceof NavigableMap<Key, Row> ordered) {
+            return Collections.unmodifiableCollection(ordered.subMap(new Key(prefix), new Key(Keys.endOfPrefix(prefix)))
+                    .values());
+        }
+        Row row = get(prefix);
+        return row == null ? List.of() : List.of(row);
+    }
+}
