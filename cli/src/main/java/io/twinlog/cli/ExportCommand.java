@@ -92,7 +92,7 @@ final class ExportCommand extends ClientCommand {
                             .toList()));
             csv.flush();
         } else {
-            try (JsonGenerator json = Json.MAPPER.createGenerator(to).setRootValueSeparator(null)) {
+            try (JsonGenerator json = Json.generator(to).setRootValueSeparator(null)) {
                 forEachRow(db, table, row -> {
                     ValueJson.writeRow(table, row.stored().columns(), json);
                     json.writeRaw('\n');

@@ -40,8 +40,7 @@ final class ImportCommand extends ClientCommand {
         RowLoader loader = new RowLoader(tied, table, insert);
         try (InputStream in = open(file);
                 Progress _ = new Progress(() -> loader.loaded() + " rows imported")) {
-            RowSource rows =
-                    format.isCsv(file) ? new RowSource.Csv(in, format.csv(), table) : new RowSource.JsonLines(in);
+            RowSource rows = format.isCsv(file) ? new CsvRows(in, format.csv(), table) : new RowSource.JsonLines(in);
             while (loadNext(rows, table, loader)) {}
             loader.finish();
         }

@@ -5,7 +5,7 @@ import io.twinlog.protocol.LeaseId;
 import io.twinlog.server.admin.AdminActions;
 import io.twinlog.server.admin.Operator;
 import io.twinlog.server.engine.EngineStatus;
-import io.twinlog.server.json.Json;
+import io.twinlog.server.json.Records;
 import io.twinlog.server.json.ResultWriter;
 import java.time.Duration;
 import picocli.CommandLine.Command;
@@ -72,7 +72,7 @@ final class LeaseCommand {
                         lease.principal());
             }
             return report(
-                    Json.of(live),
+                    Records.json(live),
                     text.take() + TextTable.leftOut(live.total() - live.leases().size()));
         }
     }

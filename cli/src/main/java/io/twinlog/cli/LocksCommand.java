@@ -4,7 +4,7 @@ import io.twinlog.client.Twinlog;
 import io.twinlog.server.admin.AdminActions;
 import io.twinlog.server.admin.Operator;
 import io.twinlog.server.engine.EngineStatus;
-import io.twinlog.server.json.Json;
+import io.twinlog.server.json.Records;
 import picocli.CommandLine.Command;
 
 @Command(description = "List the locks that are held or waited for.")
@@ -23,7 +23,7 @@ final class LocksCommand extends ClientCommand {
                     (lock.range() ? "range from " : "") + lock.key());
         }
         return report(
-                Json.of(held),
+                Records.json(held),
                 text.take() + TextTable.leftOut(held.total() - held.locks().size()));
     }
 }

@@ -1,7 +1,5 @@
 package io.twinlog.cli;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.twinlog.client.Result;
@@ -57,7 +55,7 @@ abstract class RowCommand extends ClientCommand {
         if (stale) {
             request.put("read", "stale");
         }
-        return new Transactions(db).run(request.toString().getBytes(UTF_8)).join();
+        return new Transactions(db).runOnce(Input.root(request)).join();
     }
 
     private void setColumns(String field, List<String> arguments, Table table) {

@@ -8,6 +8,7 @@ import io.twinlog.server.admin.NodeStatus;
 import io.twinlog.server.admin.Operator;
 import io.twinlog.server.cluster.Seat;
 import io.twinlog.server.json.Json;
+import io.twinlog.server.json.Records;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,7 +31,7 @@ final class SeatsCommand {
         int await(CompletableFuture<AdminActions.Ordered> order) {
             try (Progress _ = new Progress(() -> "waiting for the cluster; 'twinlog status' shows each seat")) {
                 AdminActions.Ordered done = order.join();
-                return report(Json.of(done), done.message());
+                return report(Records.json(done), done.message());
             }
         }
 
@@ -53,7 +54,7 @@ final class SeatsCommand {
                             "the seat " + seat.name() + " exists at another address; 'seats replace' moves it");
                 }
             }
-            return await(operator.changeSeats(Json.text(Json.of(Map.of("seats", seats.values())))));
+            return await(operator.changeSeats(Json.text(Records.json(Map.of("seats", seats.values())))));
         }
     }
 
@@ -107,7 +108,7 @@ final class SeatsCommand {
 
         @Override
         int run(Twinlog db) {
-            return await(new Operator(db).declareLost(Json.text(Json.of(Map.of("seats", names)))));
+            return await(new Operator(db).declareLost(Json.text(Records.json(Map.of("seats", names)))));
         }
     }
 }

@@ -5,6 +5,7 @@ import io.twinlog.server.admin.NodeStatus;
 import io.twinlog.server.admin.Operator;
 import io.twinlog.server.cluster.ClusterStatus;
 import io.twinlog.server.json.Json;
+import io.twinlog.server.json.Records;
 import picocli.CommandLine.Command;
 
 @Command(description = "Show the cluster as one node sees it. The exit code is 4 if that node is not ready.")
@@ -12,7 +13,7 @@ final class StatusCommand extends ClientCommand {
     @Override
     int run(Twinlog db) {
         NodeStatus status = new Operator(db).status().join();
-        report(Json.of(status), summary(status) + "\n\n" + seats(status));
+        report(Records.json(status), summary(status) + "\n\n" + seats(status));
         return status.ready() ? ExitCodes.OK : ExitCodes.REFUSED;
     }
 

@@ -25,7 +25,7 @@ final class TxCommand extends ClientCommand {
         if (options.json()) {
             print(answer);
         } else {
-            try (JsonGenerator pretty = Json.MAPPER.createGenerator(out).useDefaultPrettyPrinter()) {
+            try (JsonGenerator pretty = Json.generator(out).useDefaultPrettyPrinter()) {
                 answer.writeTo(pretty);
             }
             out.println();

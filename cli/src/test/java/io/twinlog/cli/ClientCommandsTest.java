@@ -192,6 +192,8 @@ class ClientCommandsTest {
             e.csv   | id,n~x,1~,2              | line 3: id: a column of the key needs a value        | 1
             f.csv   | id,n~x,1~"y,2            | line 3: bad quoting                                  | 1
             g.csv   | id,n~x,1~y,2~x,3~z,4     | line 4:                                              | 2
+            j.csv   | ID,N,~x,1,~  ~y,2,3      | line 4: cell 3 has a value, but no name              | 1
+            k.csv   | n, id~1, x               | line 1: the header names " id"                       | 0
             h.jsonl | {"id": "x"}~~{"id": 7}   | line 3: id: expected a string                        | 1
             i.jsonl | {"id": "x"}~{"id" "y"}   | line 2: bad JSON at column 7                         | 1
             """)

@@ -7,6 +7,7 @@ import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Limits;
 import io.twinlog.server.command.ClientOptions;
 import io.twinlog.server.json.Json;
+import io.twinlog.server.json.Records;
 import io.twinlog.server.runtime.BackupSource;
 import io.twinlog.server.storage.BackupFile;
 import java.io.IOException;
@@ -123,7 +124,7 @@ public final class BackupCommand implements Callable<Integer> {
                 .getOut()
                 .println(
                         client.json()
-                                ? Json.text(Json.of(new Summary(file.toString(), size, source.address())))
+                                ? Json.text(Records.json(new Summary(file.toString(), size, source.address())))
                                 : "Wrote " + size + " bytes from " + source.address() + " to " + file);
     }
 

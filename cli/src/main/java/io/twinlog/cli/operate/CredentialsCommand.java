@@ -7,6 +7,7 @@ import io.twinlog.client.Steps;
 import io.twinlog.client.Twinlog;
 import io.twinlog.server.command.ClientOptions;
 import io.twinlog.server.json.Json;
+import io.twinlog.server.json.Records;
 import io.twinlog.server.security.Credential;
 import io.twinlog.server.security.CredentialReader;
 import io.twinlog.server.security.Rights;
@@ -80,7 +81,7 @@ public final class CredentialsCommand {
             db.reads().list(Scan.of(TABLE)).forEach(row -> rights.put(row.getString("name"), row.getString("rights")));
         }
         if (client.json()) {
-            out().println(Json.text(Json.of(rights)));
+            out().println(Json.text(Records.json(rights)));
         } else {
             rights.forEach((name, granted) -> out().printf("%-24s %s%n", name, granted));
         }
@@ -124,7 +125,7 @@ public final class CredentialsCommand {
     }
 
     private void printToken(ClientOptions client, String token) {
-        out().println(client.json() ? Json.text(Json.of(Map.of("token", token))) : token);
+        out().println(client.json() ? Json.text(Records.json(Map.of("token", token))) : token);
     }
 
     private PrintWriter out() {

@@ -11,6 +11,7 @@ import io.twinlog.server.cluster.Seat;
 import io.twinlog.server.engine.EngineStatus;
 import io.twinlog.server.json.Input;
 import io.twinlog.server.json.Json;
+import io.twinlog.server.json.Records;
 import io.twinlog.server.node.AdminHandler;
 import io.twinlog.server.node.Node;
 import io.twinlog.server.port.ClientConnection;
@@ -59,20 +60,20 @@ public final class AdminActions implements AdminHandler {
         Consumer<Json.Output> answer = result -> send(connection, sequence, result);
         Consumer<OrderResult> ordered = result -> {
             if (result.done()) {
-                answer.accept(Json.of(new Ordered(epoch(), result.message())));
+                answer.accept(Records.json(new Ordered(epoch(), result.message())));
             } else {
                 connection.send(new Reply.Failed(sequence, epoch(), ErrorCode.UNAVAILABLE, result.message()));
             }
         };
         switch (command.action()) {
-            case STATUS -> answer.accept(Json.of(NodeStatus.of(node)));
+            case STATUS -> answer.accept(Records.json(NodeStatus.of(node)));
             case LOCKS ->
-                answer.accept(Json.of(new Locks(
+                answer.accept(Records.json(new Locks(
                         epoch(),
                         asLockManager().locks(),
                         node.engine().inspect().locks(LISTED))));
             case LEASES ->
-                answer.accept(Json.of(new Leases(
+                answer.accept(Records.json(new Leases(
                         epoch(),
                         asLockManager().leases(),
                         node.engine().inspect().leases(LISTED))));

@@ -1,12 +1,11 @@
 package io.twinlog.server.admin;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
 import io.twinlog.client.Twinlog;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.server.admin.AdminActions.Leases;
 import io.twinlog.server.admin.AdminActions.Locks;
 import io.twinlog.server.admin.AdminActions.Ordered;
-import io.twinlog.server.json.Json;
+import io.twinlog.server.json.Records;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
@@ -58,12 +57,6 @@ public final class Operator {
     }
 
     private static <T> CompletableFuture<T> ask(Twinlog client, String action, String argument, Class<T> type) {
-        return client.adminAsync(action, argument).thenApplyAsync(json -> {
-            try {
-                return Json.MAPPER.readValue(json, type);
-            } catch (JsonProcessingException e) {
-                throw ErrorCode.INCOMPATIBLE.failure("the node's answer is not understood: " + e.getOriginalMessage());
-            }
-        });
+        return client.adminAsync(action, argument).thenApplyAsync(json -> Records.read(json, type));
     }
 }

@@ -6,7 +6,7 @@ import io.twinlog.protocol.ErrorCode;
 import io.twinlog.server.admin.Metrics;
 import io.twinlog.server.admin.NodeStatus;
 import io.twinlog.server.admin.Operator;
-import io.twinlog.server.json.Json;
+import io.twinlog.server.json.Records;
 import io.twinlog.server.json.ResultWriter;
 import io.twinlog.server.runtime.NodeHandle;
 import java.io.IOException;
@@ -80,6 +80,6 @@ final class OperatorRoutes {
     }
 
     private static <T> CompletableFuture<Answer> json(CompletableFuture<T> coming) {
-        return coming.thenApplyAsync(value -> Answer.json(Json.of(value)));
+        return coming.thenApplyAsync(value -> Answer.json(Records.json(value)));
     }
 }

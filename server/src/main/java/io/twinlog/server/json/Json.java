@@ -7,19 +7,15 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonLocation;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.core.StreamWriteFeature;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
-import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.MapperFeature;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.ObjectReader;
-import com.fasterxml.jackson.databind.cfg.EnumFeature;
-import com.fasterxml.jackson.databind.json.JsonMapper;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Limits;
@@ -27,6 +23,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.Locale;
 
 /** Strict, bounded parsing, and the writing of whole documents. */
@@ -47,15 +44,6 @@ public final class Json {
                     .build())
             .build();
 
-    /** For the store's own records, to which a newer node may add fields. Callers' JSON goes through {@link #parse}. */
-    public static final ObjectMapper MAPPER = JsonMapper.builder(FACTORY)
-            .enable(EnumFeature.WRITE_ENUMS_TO_LOWERCASE)
-            .enable(MapperFeature.ACCEPT_CASE_INSENSITIVE_ENUMS)
-            .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
-            .build();
-
-    private static final ObjectReader TREES = MAPPER.readerFor(JsonNode.class);
-
     /** Something that can write itself as one JSON value. */
     @FunctionalInterface
     public interface Output {
@@ -71,15 +59,13 @@ public final class Json {
     /** Throws a {@link Failure} that names the place, unless the bytes are exactly one JSON value. */
     public static Input parse(byte[] utf8) {
         Failure.checkLimit(utf8.length, Limits.REQUEST_BYTES, "bytes of JSON");
-        // Jackson would take overlong forms, and so two spellings of one key.
-        if (!ByteBufUtil.isText(Unpooled.wrappedBuffer(utf8), UTF_8)) {
-            throw ErrorCode.BAD_REQUEST.failure("the JSON is not valid UTF-8");
-        }
         try (JsonParser parser = FACTORY.createParser(utf8)) {
+            // Jackson would take overlong forms, and so two spellings of one key.
+            var _ = UTF_8.newDecoder().decode(ByteBuffer.wrap(utf8));
             if (parser.nextToken() == null) {
                 throw ErrorCode.BAD_REQUEST.failure("expected JSON, found nothing");
             }
-            JsonNode root = TREES.readValue(parser);
+            JsonNode root = readTree(parser);
             if (parser.nextToken() != null) {
                 throw malformed(parser.currentTokenLocation(), "more follows the end of the value");
             }
@@ -93,9 +79,46 @@ public final class Json {
         }
     }
 
+    /** An ObjectMapper would do this too, but loading one takes longer than the rest of a short command. */
+    private static JsonNode readTree(JsonParser parser) throws IOException {
+        JsonNodeFactory nodes = JsonNodeFactory.instance;
+        return switch (parser.currentToken()) {
+            case START_OBJECT -> {
+                ObjectNode object = nodes.objectNode();
+                for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+                    parser.nextToken();
+                    object.set(name, readTree(parser));
+                }
+                yield object;
+            }
+            case START_ARRAY -> {
+                ArrayNode array = nodes.arrayNode();
+                while (parser.nextToken() != JsonToken.END_ARRAY) {
+                    array.add(readTree(parser));
+                }
+                yield array;
+            }
+            case VALUE_STRING -> nodes.textNode(parser.getText());
+            case VALUE_NUMBER_INT ->
+                switch (parser.getNumberType()) {
+                    case INT -> nodes.numberNode(parser.getIntValue());
+                    case LONG -> nodes.numberNode(parser.getLongValue());
+                    default -> nodes.numberNode(parser.getBigIntegerValue());
+                };
+            case VALUE_NUMBER_FLOAT -> nodes.numberNode(parser.getDoubleValue());
+            case VALUE_TRUE, VALUE_FALSE -> nodes.booleanNode(parser.getBooleanValue());
+            default -> nodes.nullNode();
+        };
+    }
+
+    /** Closing it leaves the stream open. */
+    public static JsonGenerator generator(OutputStream to) throws IOException {
+        return FACTORY.createGenerator(to);
+    }
+
     /** Writes the value and a line end. */
     public static void writeLine(Output value, OutputStream to) {
-        try (JsonGenerator out = FACTORY.createGenerator(to)) {
+        try (JsonGenerator out = generator(to)) {
             value.writeTo(out);
             out.writeRaw('\n');
         } catch (IOException e) {
@@ -108,11 +131,6 @@ public final class Json {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         writeLine(value, bytes);
         return bytes.toString(UTF_8).stripTrailing();
-    }
-
-    /** A record, or a tree, with the names of its own fields. */
-    public static <T> Output of(T value) {
-        return out -> MAPPER.writeValue(out, value);
     }
 
     /** An object whose fields the argument writes. */

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +41,8 @@ public final class Transactions {
         }
     }
 
+    private record Source(Supplier<Input> request, boolean worthPreparing) {}
+
     private final Twinlog client;
     private final Map<Program, Prepared> prepared = new ConcurrentHashMap<>();
 
@@ -49,12 +52,17 @@ public final class Transactions {
 
     /** Fails, at once or later, with a {@link Failure} or a {@link TwinlogException}. */
     public CompletableFuture<Answered> run(byte[] json) {
-        return attempt(json, client.tables().lastKnownSchema(), 0);
+        // Each attempt parses again, because the text is many times smaller to keep than its tree.
+        Source source = new Source(() -> Json.parse(json), json.length <= PREPARED_JSON_BYTES);
+        return attempt(source, client.tables().lastKnownSchema(), 0);
     }
 
-    /** Each attempt parses again, because the text is many times smaller to keep than its tree. */
-    private CompletableFuture<Answered> attempt(byte[] json, Schema schema, int schemaReads) {
-        Input request = Json.parse(json).allowOnly(FIELDS);
+    public CompletableFuture<Answered> runOnce(Input request) {
+        return attempt(new Source(() -> request, false), client.tables().lastKnownSchema(), 0);
+    }
+
+    private CompletableFuture<Answered> attempt(Source source, Schema schema, int schemaReads) {
+        Input request = source.request().get().allowOnly(FIELDS);
         Input timeoutMs = request.optional("timeoutMs");
         Twinlog timed = timeoutMs == null
                 ? client
@@ -70,9 +78,9 @@ public final class Transactions {
             if (schemaReads > 0 || !ProgramReader.dependsOnSchema(failure.code())) {
                 throw failure;
             }
-            return timed.tables().schemaAsync().thenCompose(current -> attempt(json, current, 1));
+            return timed.tables().schemaAsync().thenCompose(current -> attempt(source, current, 1));
         }
-        Prepared program = prepare(parsed.program(), json.length);
+        Prepared program = source.worthPreparing() ? prepare(parsed.program()) : Prepared.once(parsed.program());
         return send(tied, read, program, Arguments.of(parsed.arguments()))
                 .thenApply(result -> new Answered(program.program(), result))
                 .exceptionallyCompose(error -> {
@@ -86,7 +94,7 @@ public final class Transactions {
                         } else if (schemaReads == SCHEMA_READS) {
                             throw ErrorCode.CONFLICT.failure("the tables kept changing during this transaction");
                         }
-                        return attempt(json, current, schemaReads + 1);
+                        return attempt(source, current, schemaReads + 1);
                     });
                 });
     }
@@ -100,10 +108,7 @@ public final class Transactions {
         };
     }
 
-    private Prepared prepare(Program program, int jsonBytes) {
-        if (jsonBytes > PREPARED_JSON_BYTES) {
-            return Prepared.once(program);
-        }
+    private Prepared prepare(Program program) {
         Prepared known = prepared.get(program);
         if (known != null) {
             return known;
