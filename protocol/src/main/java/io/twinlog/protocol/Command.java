@@ -9,11 +9,18 @@ public sealed interface Command {
     /** Commands that any node answers, on a connection that need not be attached. */
     sealed interface Local extends Command {}
 
+    /** A transaction, or a part of one, that the lock manager runs. */
+    sealed interface WithProgram extends Command {
+        ProgramRef program();
+
+        byte[] arguments();
+    }
+
     /** A program sent whole, or the id of one that this connection has prepared. */
     record ProgramRef(int preparedId, @Nullable Program inline) {}
 
     /** A one-shot transaction. The arguments are encoded by {@link Values}; the result by {@link Results}. */
-    record Run(ProgramRef program, byte[] arguments) implements Command {}
+    record Run(ProgramRef program, byte[] arguments) implements WithProgram {}
 
     /**
      * One round trip of an interactive transaction, which has at most one at a time. Any failure ends the transaction.
@@ -24,7 +31,7 @@ public sealed interface Command {
      * @param first this part begins the transaction
      */
     record Part(long transactionId, long age, boolean first, Ending ending, ProgramRef program, byte[] arguments)
-            implements Command {}
+            implements WithProgram {}
 
     enum Ending {
         CONTINUE,

@@ -9,7 +9,6 @@ import io.twinlog.protocol.Request;
 import io.twinlog.server.locks.LockTable;
 import io.twinlog.server.state.CallId;
 import io.twinlog.server.state.Session;
-import io.twinlog.server.transactions.Frame;
 import io.twinlog.server.transactions.Lease;
 import io.twinlog.server.transactions.LeaseOperations;
 import io.twinlog.server.transactions.Lookahead;
@@ -34,7 +33,6 @@ public final class LockManager {
     private final Context context;
     private final long registration;
     private final LockTable locks = new LockTable();
-    private final Frame frame = new Frame();
     private final Lookahead lookahead;
     private final Sequencer sequencer;
     private final DiskCommits diskCommits;
@@ -90,11 +88,12 @@ public final class LockManager {
 
     /** Warms the processor's cache for these requests, which are about to be run. */
     public void lookAhead(Link link, List<Request> requests) {
-        for (Request request : requests) {
-            if (request instanceof Request.Call call && call.command() instanceof Command.Run run) {
-                PreparedProgram program = link.prepared(run.program());
+        lookahead.begin(requests);
+        for (int i = 0; i < requests.size(); i++) {
+            if (requests.get(i) instanceof Request.Call call && call.command() instanceof Command.WithProgram command) {
+                PreparedProgram program = link.prepared(command.program());
                 if (program != null) {
-                    lookahead.add(program, run.arguments());
+                    lookahead.add(program, command.arguments());
                 }
             }
         }
@@ -142,8 +141,9 @@ public final class LockManager {
         String principal = link.connection().principal();
         Consumer<Reply> caller = link;
         Operation operation = switch (request.command()) {
-            case Command.Run run -> link.program(run.program()).bind(run.arguments(), principal, frame);
-            case Command.Part part -> link.program(part.program()).bind(part.arguments(), principal, frame);
+            case Command.WithProgram command ->
+                link.program(command.program())
+                        .bind(command.arguments(), principal, lookahead.frameFor(command.arguments()));
             case Command.CreateTable create -> SchemaChanges.createTable(create.definition());
             case Command.DropTable drop -> SchemaChanges.dropTable(drop.table());
             case Command.CreateIndex create -> SchemaChanges.createIndex(create.table(), create.definition());

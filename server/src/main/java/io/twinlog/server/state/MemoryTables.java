@@ -8,24 +8,28 @@ import io.twinlog.protocol.Table;
 import io.twinlog.server.memory.MemoryStore;
 import io.twinlog.server.memory.MemoryTable;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import org.agrona.collections.Int2ObjectHashMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The memory tables of one epoch, by id. Every write leaves the old row in an undo sink: a length, then the bytes. */
 public final class MemoryTables {
     private final MemoryStore store;
-    private final Int2ObjectHashMap<MemoryTable> tables = new Int2ObjectHashMap<>();
     private final BitSet withLeasedRows = new BitSet();
     private final ByteSink discarded = new ByteSink();
+    /** By id. Looked up a dozen times in every transaction. */
+    private @Nullable MemoryTable[] tables = new MemoryTable[Schema.FIRST_TABLE_ID];
+
+    private long leaseWrites;
 
     MemoryTables(long hashSeed) {
         store = new MemoryStore(hashSeed);
-        tables.put(TableRef.LEASES.id(), store.createOrdered());
+        add(TableRef.LEASES.id(), store.createOrdered());
     }
 
     public MemoryStore store() {
@@ -33,12 +37,12 @@ public final class MemoryTables {
     }
 
     public MemoryTable table(int id) {
-        return Objects.requireNonNull(tables.get(id));
+        return Objects.requireNonNull(tables[id]);
     }
 
     /** Null if it is not a memory table, or not yet or no longer there. */
     public @Nullable MemoryTable find(int id) {
-        return tables.get(id);
+        return id < tables.length ? tables[id] : null;
     }
 
     /** False only if no row of the table has a lease, which spares it the search when a lease ends. */
@@ -46,15 +50,21 @@ public final class MemoryTables {
         return withLeasedRows.get(id);
     }
 
+    /** Changes whenever any lease does. */
+    public long leaseWrites() {
+        return leaseWrites;
+    }
+
     /** Puts, or deletes if the length is {@link Writes#NONE}. Returns the length of the old row, or the same. */
     public int write(
             int id, byte[] key, int keyOffset, int keyLength, byte[] value, int offset, int length, ByteSink undo) {
         int lengthAt = undo.reserve(Integer.BYTES);
+        leaseWrites += id == TableRef.LEASES.id() ? 1 : 0;
         int oldLength;
         if (length == Writes.NONE) {
             oldLength = table(id).remove(key, keyOffset, keyLength, undo);
         } else {
-            if (value[offset] != 0) {
+            if (value[offset] != 0 && !withLeasedRows.get(id)) {
                 withLeasedRows.set(id);
             }
             oldLength = table(id).put(key, keyOffset, keyLength, value, offset, length, undo);
@@ -88,8 +98,8 @@ public final class MemoryTables {
 
     void createMissing(Schema schema) {
         for (Table table : schema.tables()) {
-            if (!table.definition().ordered() && !tables.containsKey(table.id())) {
-                tables.put(
+            if (!table.definition().ordered() && find(table.id()) == null) {
+                add(
                         table.id(),
                         table.keyColumns() == 1
                                 ? store.createHashed()
@@ -97,8 +107,8 @@ public final class MemoryTables {
             }
         }
         for (TableRef table : TableRef.allOf(schema)) {
-            if (!table.onDisk() && !tables.containsKey(table.id())) {
-                tables.put(table.id(), store.createOrdered());
+            if (!table.onDisk() && find(table.id()) == null) {
+                add(table.id(), store.createOrdered());
             }
         }
     }
@@ -108,12 +118,23 @@ public final class MemoryTables {
         Set<TableRef> kept = new HashSet<>(TableRef.allOf(schema));
         for (int id : ids()) {
             if (id >= Schema.FIRST_TABLE_ID && id < belowId && !kept.contains(new TableRef(id, false))) {
-                store.drop(Objects.requireNonNull(tables.remove(id)));
+                store.drop(table(id));
+                tables[id] = null;
             }
         }
     }
 
     List<Integer> ids() {
-        return tables.keySet().stream().sorted().toList();
+        return IntStream.range(0, tables.length)
+                .filter(id -> tables[id] != null)
+                .boxed()
+                .toList();
+    }
+
+    private void add(int id, MemoryTable table) {
+        if (id >= tables.length) {
+            tables = Arrays.copyOf(tables, 2 * id);
+        }
+        tables[id] = table;
     }
 }

@@ -10,7 +10,12 @@ interface Action {
 
     static void runAll(Action[] actions, Frame frame, Workspace workspace, ByteSink result) {
         for (Action action : actions) {
-            action.run(frame, workspace, result);
+            // Most are row steps, and this spares them a call that the compiler cannot see through.
+            if (action instanceof RowAction row) {
+                row.run(frame, workspace, result);
+            } else {
+                action.run(frame, workspace, result);
+            }
             Failure.checkLimit(result.size(), Limits.RESULT_BYTES, "bytes of results");
         }
     }

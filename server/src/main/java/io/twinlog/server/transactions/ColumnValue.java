@@ -1,8 +1,5 @@
 package io.twinlog.server.transactions;
 
-import io.twinlog.protocol.Failure;
-import io.twinlog.protocol.Keys;
-import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.Table;
 import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Values;
@@ -30,7 +27,8 @@ final class ColumnValue {
 
     /** Returns the offset of a value of the column's type, or of a null where the column allows one. */
     int evaluate(Frame frame) {
-        int offset = operand.evaluate(frame);
+        // Most operands are arguments, and this spares them a call that the compiler cannot see through.
+        int offset = operand instanceof Operand.Argument argument ? argument.evaluate(frame) : operand.evaluate(frame);
         int found = frame.tag(offset);
         if (found == tag) {
             return offset;
@@ -41,32 +39,18 @@ final class ColumnValue {
 
     private void checkType(int found) {
         boolean fits = found == tag
-                || (found == Values.NULL && slot >= table.keyColumns())
+                || (found == Values.NULL && allowsNull())
                 || (found == Values.INT64 && tag == Values.DOUBLE);
         if (!fits) {
             throw table.wrongType(slot, found);
         }
     }
 
-    /** Leaves the key, or the start of one, in the frame's key sink. */
-    static void buildKey(ColumnValue[] columns, Frame frame) {
-        frame.key.truncate(0);
-        for (ColumnValue column : columns) {
-            int offset = column.evaluate(frame);
-            byte[] memory = frame.memory.array();
-            // Before it is copied: one argument can fill every column.
-            checkKeyBytes(frame.key.size() + Values.end(memory, offset) - offset);
-            Keys.append(memory, offset, frame.key);
-        }
-        checkKeyBytes(frame.key.size());
+    boolean isSameAs(ColumnValue other) {
+        return tag == other.tag && allowsNull() == other.allowsNull() && operand.equals(other.operand);
     }
 
-    private static void checkKeyBytes(int bytes) {
-        Failure.checkLimit(bytes, Limits.KEY_BYTES, "bytes in a key");
-    }
-
-    static byte[] key(ColumnValue[] columns, Frame frame) {
-        buildKey(columns, frame);
-        return frame.key.toByteArray();
+    private boolean allowsNull() {
+        return slot >= table.keyColumns();
     }
 }

@@ -14,6 +14,7 @@ import io.twinlog.protocol.program.Program;
 import io.twinlog.protocol.program.Step;
 import io.twinlog.server.state.TableRef;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,13 +22,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns a program's names into tables and slots, and reports all that is wrong with it whatever its arguments. */
 final class Compiler {
-    private static final ColumnValue[] NO_COLUMNS = {};
+    private static final Key NO_COLUMNS = new Key(new ColumnValue[0], Key.NO_MEMO);
 
     private final Schema schema;
     /** By step number, the table of each row step so far; null for other steps. */
     private final List<@Nullable Table> rowTables = new ArrayList<>();
 
     private final List<KeyHints.Hint> hints = new ArrayList<>();
+    private final List<Key> memoized = new ArrayList<>();
     /** Steps from this number on cannot be referred to by what is being compiled. */
     private int visibleSteps;
 
@@ -85,10 +87,9 @@ final class Compiler {
         TableRef rows = TableRef.of(table);
         rowTables.set(number, table);
         step.values().keySet().forEach(table::slotOf);
-        ColumnValue[] key = new ColumnValue[table.keyColumns()];
-        for (int slot = 0; slot < key.length; slot++) {
-            key[slot] = required(table, table.columnAt(slot).name(), step.values(), "the key");
-        }
+        ColumnValue[] keyColumns = new ColumnValue[table.keyColumns()];
+        Arrays.setAll(keyColumns, slot -> required(table, table.columnAt(slot).name(), step.values(), "the key"));
+        Key key = key(keyColumns);
         hints.add(new KeyHints.Hint(number, rows, key));
         Step.RowOperation operation = step.operation();
         boolean setsColumns = step.writes() && operation != Step.RowOperation.DELETE;
@@ -98,13 +99,13 @@ final class Compiler {
         Operand lease = step.lease() == null ? null : operand(step.lease());
         ColumnValue[] expect = step.expect() == null ? null : columnValues(table, step.expect());
         visibleSteps += operation == Step.RowOperation.UPDATE || operation == Step.RowOperation.UPSERT ? 1 : 0;
-        @Nullable ColumnValue[] columns = new ColumnValue[table.slotCount() - key.length];
+        @Nullable ColumnValue[] columns = new ColumnValue[table.slotCount() - key.length()];
         step.values().forEach((name, expression) -> {
             int slot = table.slotOf(name);
-            if (slot >= key.length && !setsColumns) {
+            if (slot >= key.length() && !setsColumns) {
                 throw bad(number, "column " + name + " is not part of the key of table " + table.name());
-            } else if (slot >= key.length) {
-                columns[slot - key.length] = new ColumnValue(table, slot, operand(expression));
+            } else if (slot >= key.length()) {
+                columns[slot - key.length()] = new ColumnValue(table, slot, operand(expression));
             }
         });
         return new RowAction(number, operation, table, rows, key, columns, expect, lease, step.quiet());
@@ -121,8 +122,8 @@ final class Compiler {
             checkReady(table, index);
             order.addAll(0, index.definition().columns());
         }
-        ColumnValue[] after = leading(table, order, step.after(), Map.of());
-        if (after.length > 0 && after.length < order.size()) {
+        Key after = leading(table, order, step.after(), Map.of());
+        if (after.length() > 0 && after.length() < order.size()) {
             throw bad(number, "to continue a scan, give all of the columns " + String.join(", ", order));
         }
         Bounds bounds = new Bounds(
@@ -146,8 +147,8 @@ final class Compiler {
 
     private Action deletePrefix(int number, Step.DeletePrefix step) {
         Table table = schema.table(step.table());
-        ColumnValue[] prefix = leading(table, table.definition().key(), step.prefix(), Map.of());
-        if (prefix.length > 0) {
+        Key prefix = leading(table, table.definition().key(), step.prefix(), Map.of());
+        if (prefix.length() > 0) {
             hints.add(new KeyHints.Hint(number, TableRef.of(table), prefix));
         }
         Bounds bounds = new Bounds(table, table.definition().ordered(), prefix, NO_COLUMNS, NO_COLUMNS, NO_COLUMNS);
@@ -155,7 +156,7 @@ final class Compiler {
     }
 
     /** The given columns, which with those of the prefix must be the first of this order. */
-    private ColumnValue[] leading(
+    private Key leading(
             Table table, List<String> order, Map<String, Expression> given, Map<String, Expression> prefix) {
         if (given.isEmpty()) {
             return NO_COLUMNS;
@@ -171,7 +172,25 @@ final class Compiler {
                         + ", with none left out");
             }
         }
-        return used.stream().map(name -> required(table, name, all, "a bound")).toArray(ColumnValue[]::new);
+        return key(
+                used.stream().map(name -> required(table, name, all, "a bound")).toArray(ColumnValue[]::new));
+    }
+
+    private Key key(ColumnValue[] columns) {
+        for (Key earlier : memoized) {
+            if (earlier.isSameAs(columns)) {
+                return new Key(columns, earlier.memo());
+            }
+        }
+        boolean memoize = memoized.size() < Frame.MEMOS;
+        for (ColumnValue column : columns) {
+            memoize &= column.operand.isKnownEarly();
+        }
+        Key key = new Key(columns, memoize ? memoized.size() : Key.NO_MEMO);
+        if (memoize) {
+            memoized.add(key);
+        }
+        return key;
     }
 
     private ColumnValue required(Table table, String name, Map<String, Expression> values, String what) {

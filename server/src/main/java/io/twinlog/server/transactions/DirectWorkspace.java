@@ -2,6 +2,7 @@ package io.twinlog.server.transactions;
 
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
+import io.twinlog.protocol.Version;
 import io.twinlog.server.disk.DiskRows;
 import io.twinlog.server.locks.LockOwner;
 import io.twinlog.server.locks.LockTable;
@@ -22,6 +23,10 @@ public final class DirectWorkspace extends WritingWorkspace {
     private int entryStart;
     private int writesStart;
     private int undoStart;
+    // The last lease that passed its check. A client's transactions come in runs that all name the same one.
+    private Version checkedLease = Version.ZERO;
+    private String checkedPrincipal = "";
+    private long checkedAtLeaseWrites = -1;
 
     public DirectWorkspace(MemoryState state, DiskRows diskRows, LockTable locks, ByteSink entry, ByteSink undo) {
         super(state, diskRows, locks);
@@ -63,6 +68,19 @@ public final class DirectWorkspace extends WritingWorkspace {
         Writes.appendMemory(entry, table.id(), key, keyLength, value, valueLength);
         countWrite(table, keyLength, valueLength, oldLength);
         return oldLength;
+    }
+
+    @Override
+    void checkLease(Version granted, String principal) {
+        long leaseWrites = state.tables().leaseWrites();
+        if (leaseWrites != checkedAtLeaseWrites
+                || !granted.equals(checkedLease)
+                || !principal.equals(checkedPrincipal)) {
+            super.checkLease(granted, principal);
+            checkedLease = granted;
+            checkedPrincipal = principal;
+            checkedAtLeaseWrites = leaseWrites;
+        }
     }
 
     @Override

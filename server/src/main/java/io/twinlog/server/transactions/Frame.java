@@ -12,6 +12,8 @@ import io.twinlog.protocol.Version;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The working memory of a running program, reused from run to run. Arguments, found rows and computed values all lie
@@ -23,36 +25,89 @@ public final class Frame {
 
     private static final int NOT_FOUND = -1;
 
-    final ByteSink memory = new ByteSink(4096);
-    final ByteSink key = new ByteSink(256);
-    final ByteSink value = new ByteSink(1024);
+    /** Keys of one program that can be remembered. */
+    static final int MEMOS = 8;
+
+    private static final int SHRINK_ABOVE_BYTES = 64 << 10;
+
+    ByteSink memory = new ByteSink(1024);
+    ByteSink value = new ByteSink(256);
+    /** The key of the current step. */
+    ByteSink key;
+
+    private final ByteSink[] keys = new ByteSink[MEMOS + 1];
+    private int rememberedKeys;
+    private @Nullable Plan plan;
+    private byte @Nullable [] encodedArguments;
     private int[] arguments = new int[16];
     private int argumentCount;
     private int[] rowKeys = new int[16];
     private int[] rowValues = new int[16];
     private String principal = "";
-    private long checkedLease;
     private long examinedBytes;
 
-    void begin(byte[] encodedArguments, int steps, String caller) {
+    public Frame() {
+        Arrays.setAll(keys, _ -> new ByteSink());
+        key = keys[0];
+    }
+
+    /** Starts a run. What follows from the plan and arguments alone is kept if they are those of the last run. */
+    void begin(Plan toRun, byte[] encoded, String caller) {
+        if (toRun != plan || !hasRead(encoded)) {
+            plan = null;
+            readArguments(encoded);
+            plan = toRun;
+        }
         principal = caller;
-        checkedLease = 0;
         examinedBytes = 0;
-        memory.clear();
-        memory.writeByte(Values.NULL).writeRaw(encodedArguments);
+        memory.truncate(1 + encoded.length);
+        if (toRun.steps() > rowKeys.length) {
+            rowKeys = new int[toRun.steps()];
+            rowValues = new int[toRun.steps()];
+        }
+        Arrays.fill(rowValues, 0, toRun.steps(), NOT_FOUND);
+    }
+
+    private void readArguments(byte[] encoded) {
+        if (memory.array().length + value.array().length > SHRINK_ABOVE_BYTES) {
+            memory = new ByteSink(1024);
+            value = new ByteSink(256);
+            Arrays.setAll(keys, _ -> new ByteSink());
+        }
+        encodedArguments = encoded;
+        rememberedKeys = 0;
+        memory.truncate(0);
+        memory.writeByte(Values.NULL).writeRaw(encoded);
         argumentCount = 0;
-        for (ByteSource in = new ByteSource(encodedArguments); in.hasRemaining(); Values.skip(in)) {
+        for (ByteSource in = new ByteSource(encoded); in.hasRemaining(); Values.skip(in)) {
             if (argumentCount == arguments.length) {
                 Failure.checkLimit(argumentCount + 1L, Limits.ARGUMENTS, "arguments");
                 arguments = Arrays.copyOf(arguments, argumentCount * 2);
             }
             arguments[argumentCount++] = 1 + in.position();
         }
-        if (steps > rowKeys.length) {
-            rowKeys = new int[steps];
-            rowValues = new int[steps];
+    }
+
+    boolean hasRead(byte[] encoded) {
+        return encoded == encodedArguments;
+    }
+
+    Plan plan() {
+        return Objects.requireNonNull(plan);
+    }
+
+    /** Makes the key with this memo the current one. Returns false, and leaves it empty, if it has yet to be built. */
+    boolean recallKey(int memo) {
+        key = keys[memo + 1];
+        boolean built = memo != Key.NO_MEMO && (rememberedKeys & (1 << memo)) != 0;
+        if (!built) {
+            key.truncate(0);
         }
-        Arrays.fill(rowValues, 0, steps, NOT_FOUND);
+        return built;
+    }
+
+    void rememberKey(int memo) {
+        rememberedKeys |= memo == Key.NO_MEMO ? 0 : 1 << memo;
     }
 
     int argument(int index) {
@@ -125,11 +180,8 @@ public final class Frame {
         int start = Values.contentStart(memory.array(), offset);
         Version granted =
                 Version.read(new ByteSource(memory.array(), start, Values.end(memory.array(), offset) - start));
-        if (checkedLease == 0 || granted.position() != checkedLease || granted.epoch() != workspace.state.epoch()) {
-            checkedLease =
-                    Lease.open(workspace, granted, false).ownedBy(principal).number();
-        }
-        return checkedLease;
+        workspace.checkLease(granted, principal);
+        return granted.position();
     }
 
     int tag(int offset) {

@@ -21,9 +21,9 @@ record KeyHints(Hint[] early, Hint[] sources, Hint[] dependent) {
     private static final int MAX_HINTS = 16;
 
     /** The key of a row step, or the prefix of a step on many rows. */
-    record Hint(int step, TableRef table, ColumnValue[] key) {
+    record Hint(int step, TableRef table, Key key) {
         List<Operand> operands() {
-            return Arrays.stream(key).map(column -> column.operand).toList();
+            return Arrays.stream(key.columns()).map(column -> column.operand).toList();
         }
     }
 

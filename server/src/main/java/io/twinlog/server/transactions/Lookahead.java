@@ -1,7 +1,9 @@
 package io.twinlog.server.transactions;
 
+import io.twinlog.protocol.Command;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.MalformedException;
+import io.twinlog.protocol.Request;
 import io.twinlog.server.disk.DiskRows;
 import io.twinlog.server.state.MemoryState;
 import io.twinlog.server.state.Writes;
@@ -10,32 +12,58 @@ import java.util.List;
 
 /**
  * Brings the rows that a batch of programs will need into the processor's cache, all together, before any of them
- * runs. One at a time, each lookup would wait for main memory twice. It changes nothing, so it may guess wrong.
+ * runs. One at a time, each lookup would wait for main memory twice. It changes nothing, so it may guess wrong. Each
+ * program gets a frame of its own, in which its real run finds the arguments read and the first keys built.
  */
 public final class Lookahead {
     public static final int BATCH = 32;
 
+    private static final int MAX_ARGUMENT_BYTES = 4096;
+
     private final MemoryState state;
     private final DiskRows diskRows;
-    private final Frame frame = new Frame();
-    private final List<Plan> plans = new ArrayList<>();
-    private final List<byte[]> arguments = new ArrayList<>();
+    private final Frame spare = new Frame();
+    private final List<Frame> frames = new ArrayList<>();
+    private int staged;
+    private int taken;
+
+    /** Keeps the compiler from removing the loads. */
+    @SuppressWarnings("UnusedVariable")
+    private int checksum;
 
     public Lookahead(MemoryState state, DiskRows diskRows) {
         this.state = state;
         this.diskRows = diskRows;
     }
 
-    public void add(PreparedProgram program, byte[] encodedArguments) {
-        try {
-            Plan plan = program.planFor(state.schema());
-            frame.begin(encodedArguments, plan.steps(), "");
-            KeyHints hints = plan.hints();
-            note(hints.early());
-            if (hints.dependent().length > 0) {
-                plans.add(plan);
-                arguments.add(encodedArguments);
+    /** The requests themselves were made on another core, so they are fetched first, in a loop that does nothing else. */
+    public void begin(List<Request> requests) {
+        staged = 0;
+        taken = 0;
+        int sum = 0;
+        for (int i = 0; i < requests.size(); i++) {
+            if (requests.get(i) instanceof Request.Call call && call.command() instanceof Command.Run run) {
+                byte[] arguments = run.arguments();
+                int last = arguments.length - 1;
+                sum += run.program().preparedId()
+                        + (last < 0 ? 0 : arguments[last / 3] + arguments[last * 2 / 3] + arguments[last]);
             }
+        }
+        checksum += sum;
+    }
+
+    public void add(PreparedProgram program, byte[] arguments) {
+        if (arguments.length > MAX_ARGUMENT_BYTES) {
+            return;
+        }
+        if (staged == frames.size()) {
+            frames.add(new Frame());
+        }
+        Frame frame = frames.get(staged);
+        try {
+            frame.begin(program.planFor(state.schema()), arguments, "");
+            note(frame, frame.plan().hints().early());
+            staged++;
         } catch (Failure | MalformedException _) {
             // The real run reports it.
         }
@@ -43,16 +71,25 @@ public final class Lookahead {
 
     public void finish() {
         prefetch();
-        for (int i = 0; i < plans.size(); i++) {
+        for (int i = 0; i < staged; i++) {
             try {
-                noteDependent(plans.get(i), arguments.get(i));
+                noteDependent(frames.get(i));
             } catch (Failure _) {
                 // As above.
             }
         }
-        plans.clear();
-        arguments.clear();
         prefetch();
+    }
+
+    /** Any frame will do for any run; the one that these arguments were added with just has work done already. */
+    public Frame frameFor(byte[] arguments) {
+        for (int i = taken; i < staged; i++) {
+            if (frames.get(i).hasRead(arguments)) {
+                taken = i + 1;
+                return frames.get(i);
+            }
+        }
+        return spare;
     }
 
     private void prefetch() {
@@ -60,10 +97,10 @@ public final class Lookahead {
         diskRows.prefetch();
     }
 
-    private void noteDependent(Plan plan, byte[] encodedArguments) {
-        frame.begin(encodedArguments, plan.steps(), "");
-        for (KeyHints.Hint source : plan.hints().sources()) {
-            ColumnValue.buildKey(source.key(), frame);
+    private void noteDependent(Frame frame) {
+        KeyHints hints = frame.plan().hints();
+        for (KeyHints.Hint source : hints.sources()) {
+            source.key().build(frame);
             int valueAt = frame.memory.size();
             var rows = state.tables().table(source.table().id());
             if (rows.get(frame.key.array(), 0, frame.key.size(), frame.memory) == Writes.NONE) {
@@ -71,12 +108,12 @@ public final class Lookahead {
             }
             frame.found(source.step(), valueAt);
         }
-        note(plan.hints().dependent());
+        note(frame, hints.dependent());
     }
 
-    private void note(KeyHints.Hint[] hints) {
+    private void note(Frame frame, KeyHints.Hint[] hints) {
         for (KeyHints.Hint hint : hints) {
-            ColumnValue.buildKey(hint.key(), frame);
+            hint.key().build(frame);
             if (hint.table().onDisk()) {
                 diskRows.willNeed(hint.table().id(), frame.key.array(), frame.key.size());
             } else {

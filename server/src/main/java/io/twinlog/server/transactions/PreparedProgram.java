@@ -43,7 +43,7 @@ public final class PreparedProgram {
         @Override
         public void run(Workspace workspace, ByteSink result) {
             Plan plan = program.planFor(workspace.schema());
-            frame.begin(arguments, plan.steps(), principal);
+            frame.begin(plan, arguments, principal);
             try {
                 Action.runAll(plan.actions(), frame, workspace, result);
             } finally {

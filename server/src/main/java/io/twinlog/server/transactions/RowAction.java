@@ -25,7 +25,7 @@ record RowAction(
         Step.RowOperation operation,
         Table table,
         TableRef rows,
-        ColumnValue[] key,
+        Key key,
         @Nullable ColumnValue[] columns,
         ColumnValue @Nullable [] expect,
         @Nullable Operand lease,
@@ -34,7 +34,7 @@ record RowAction(
 
     @Override
     public void run(Frame frame, Workspace workspace, ByteSink result) {
-        ColumnValue.buildKey(key, frame);
+        key.build(frame);
         boolean replaces = operation == Step.RowOperation.PUT || operation == Step.RowOperation.INSERT;
         if (replaces) {
             buildValue(frame, workspace);
@@ -110,7 +110,7 @@ record RowAction(
             throw failure(ErrorCode.CONDITION_FAILED, frame, "does not exist");
         }
         for (ColumnValue expected : expect) {
-            if (Check.order(frame, frame.column(step, expected.slot, key.length), expected.evaluate(frame)) != 0) {
+            if (Check.order(frame, frame.column(step, expected.slot, key.length()), expected.evaluate(frame)) != 0) {
                 throw failure(ErrorCode.CONDITION_FAILED, frame, "has another value in column " + expected.name());
             }
         }

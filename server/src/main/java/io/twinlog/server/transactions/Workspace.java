@@ -7,6 +7,7 @@ import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.MalformedException;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.StoredRow;
+import io.twinlog.protocol.Version;
 import io.twinlog.server.disk.DiskRows;
 import io.twinlog.server.disk.Fetched;
 import io.twinlog.server.disk.RowChanges;
@@ -158,6 +159,11 @@ public class Workspace {
 
     /** A run that happens in one step needs no lock to keep a table still. */
     void lockTable(TableRef table, boolean exclusive) {}
+
+    /** Fails unless the lease is open and belongs to this caller. */
+    void checkLease(Version granted, String principal) {
+        Lease.open(this, granted, false).ownedBy(principal);
+    }
 
     /** For an operation that is about to change the schema. */
     LockingWorkspace withLocks() {
