@@ -81,6 +81,7 @@ class ClientTest {
         assertThat(ClaimExample.displacedOwner(cluster.seatAddresses().getLast()))
                 .isEqualTo("conn-8");
         assertQuoted("ClaimExample", "try (", "docs/clients.md");
+        assertQuoted("ClaimExample", "try (", "README.md");
     }
 
     @Test
