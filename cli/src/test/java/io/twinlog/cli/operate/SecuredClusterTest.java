@@ -8,6 +8,7 @@ import static io.twinlog.cli.operate.Fixtures.run;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.twinlog.client.Authority;
 import io.twinlog.client.Steps;
 import io.twinlog.client.Twinlog;
 import io.twinlog.client.TwinlogException;
@@ -17,7 +18,6 @@ import io.twinlog.launcher.Waiting;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.LeaseId;
 import io.twinlog.server.security.Certificates;
-import io.twinlog.server.security.Tls;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -59,7 +59,7 @@ class SecuredClusterTest {
         String seats =
                 nodes.stream().map(node -> node.name() + "=" + node.seat()).collect(Collectors.joining(","));
         String printed = run(new CertsCommand(), "--dir " + files.folder() + " --seats " + seats);
-        tls = Tls.trusting(files.authority());
+        tls = Authority.trusting(files.authority());
         http = HttpClient.newBuilder()
                 .sslContext(tls)
                 .proxy(HttpClient.Builder.NO_PROXY)

@@ -1,8 +1,8 @@
 package io.twinlog.server.command;
 
+import io.twinlog.client.Authority;
 import io.twinlog.client.Options;
 import io.twinlog.client.Twinlog;
-import io.twinlog.server.security.Tls;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -70,7 +70,7 @@ public final class ClientOptions {
             return Twinlog.options(addresses)
                     .token(token())
                     .timeout(timeout())
-                    .tls(certificateAuthority == null ? null : Tls.trusting(certificateAuthority));
+                    .tls(certificateAuthority == null ? null : Authority.trusting(certificateAuthority));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -149,8 +149,8 @@ public final class Server implements NodeHandle, AutoCloseable {
             parts.remove(http);
             http.close();
         }
-        Sockets.stop(ioThreads);
         loop.close();
+        Sockets.stop(ioThreads);
     }
 
     @Override

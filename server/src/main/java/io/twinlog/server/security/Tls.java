@@ -5,11 +5,10 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.ClientAuth;
-import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
-import io.netty.handler.ssl.SslProvider;
+import io.twinlog.client.Authority;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.cert.Certificate;
@@ -38,7 +37,7 @@ public final class Tls {
 
     /** All three files are PEM, the key in PKCS #8. */
     public Tls(Path certificate, Path key, Path authority) throws IOException {
-        clients = trusting(authority);
+        clients = Authority.trusting(authority);
         seat = build(SslContextBuilder.forServer(certificate.toFile(), key.toFile())
                 .trustManager(authority.toFile())
                 .clientAuth(ClientAuth.OPTIONAL));
@@ -76,12 +75,6 @@ public final class Tls {
             to.writeInbound(bytes);
         }
         return bytes != null;
-    }
-
-    /** For a Java client of the nodes whose certificates this authority signed. */
-    public static SSLContext trusting(Path authority) throws IOException {
-        SslContextBuilder builder = SslContextBuilder.forClient().sslProvider(SslProvider.JDK);
-        return ((JdkSslContext) builder.trustManager(authority.toFile()).build()).context();
     }
 
     public SSLContext forClients() {

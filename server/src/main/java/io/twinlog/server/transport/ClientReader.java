@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Decodes a client's frames and checks its rights, on its I/O thread. Its {@link Backlog} sets the pace. */
 final class ClientReader extends FrameReader {
-    /** A hello, and the few messages that a client sends without waiting for its answer. */
-    private static final int FIRST_FRAME_BYTES = 2 * Wire.BATCH_BYTES;
+    /** Room for a hello with the longest token. */
+    private static final int FIRST_FRAME_BYTES = 4 * Wire.TOKEN_BYTES;
     /** A frame holds its loan from its first byte, so it must not take for ever. */
     private static final long FRAME_SECONDS = 20;
 
@@ -59,7 +59,8 @@ final class ClientReader extends FrameReader {
             if (backlog.isFull()) {
                 return false;
             }
-            loan = memory.loanFor(frameLength, backlog.isEmpty());
+            // A stranger borrows nothing, or a few of them could use up the memory of all clients.
+            loan = client == null ? new Loan(null, frameLength) : memory.loanFor(frameLength, backlog.isEmpty());
             awaitingLoan = !loan.take(() -> channel.eventLoop().execute(this::onLoanGranted));
         }
         return !awaitingLoan;

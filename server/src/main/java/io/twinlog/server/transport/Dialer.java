@@ -2,6 +2,7 @@ package io.twinlog.server.transport;
 
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
@@ -11,6 +12,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.twinlog.server.security.Tls;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
+import java.util.Objects;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
@@ -51,9 +53,8 @@ final class Dialer implements AutoCloseable {
                 done.accept(Result.NO_ANSWER);
                 return;
             }
-            bootstrap(address, thread, handler)
-                    .connect(resolved)
-                    .addListener(attempt -> done.accept(resultOf(attempt.cause())));
+            ChannelFuture attempt = bootstrap(address, thread, handler).connect(resolved);
+            attempt.addListener(_ -> done.accept(resultOf(attempt)));
         });
     }
 
@@ -79,7 +80,14 @@ final class Dialer implements AutoCloseable {
     }
 
     /** Timeouts are {@link ConnectException}s too, and only the text tells them from a refusal. */
-    private static Result resultOf(@Nullable Throwable failure) {
+    private static Result resultOf(ChannelFuture attempt) {
+        Throwable failure = attempt.cause();
+        Channel channel = attempt.channel();
+        // TCP connects a socket to itself if nothing listens and the kernel happens to pick the very port.
+        if (failure == null && Objects.equals(channel.localAddress(), channel.remoteAddress())) {
+            Sockets.close(channel);
+            return Result.NO_ANSWER;
+        }
         if (failure == null) {
             return Result.ACCEPTED;
         }

@@ -3,6 +3,7 @@ package io.twinlog.server.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.twinlog.client.Authority;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Reply;
@@ -66,7 +67,7 @@ class SecuredPortTest {
     }
 
     private Socket encryptedSocket() throws IOException {
-        return Tls.trusting(ours.authority()).getSocketFactory().createSocket("127.0.0.1", node.port);
+        return Authority.trusting(ours.authority()).getSocketFactory().createSocket("127.0.0.1", node.port);
     }
 
     @Test
