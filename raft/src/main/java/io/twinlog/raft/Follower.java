@@ -15,12 +15,22 @@ final class Follower {
 
     private long acknowledged;
     private boolean replyDue;
+    private long doubtedUntil = Long.MIN_VALUE;
 
     Follower(Member leader, DurableState state, Host host) {
         this.leader = leader;
         this.state = state;
         this.log = state.log;
         this.host = host;
+    }
+
+    /** A dead leader's last messages may arrive after the news of its death, and must not buy it another silence. */
+    void doubtUntil(long time) {
+        doubtedUntil = time;
+    }
+
+    boolean believesAlive(long now) {
+        return now >= doubtedUntil;
     }
 
     void onAppend(Append append) {

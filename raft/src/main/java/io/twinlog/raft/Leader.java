@@ -171,7 +171,8 @@ final class Leader {
         }
         commitNoticeAt = commitUnsent ? Math.min(commitNoticeAt, now + tuning.commitNoticeNanos()) : NEVER;
         if (now >= heartbeatAt) {
-            heartbeatAt = now + tuning.heartbeatNanos();
+            // Whole periods of the clock, so that the groups of one node share their wake-ups.
+            heartbeatAt = now - Math.floorMod(now, tuning.heartbeatNanos()) + tuning.heartbeatNanos();
             feeds.values().forEach(Feed::heartbeat);
         }
         continueHandOver(now);

@@ -148,7 +148,9 @@ public final class Raft {
     public void seatDisconnected(String seat) {
         Member leader = leader();
         if (following != null && leader != null && leader.seat().equals(seat)) {
-            election.leaderGone(leader, host.nowNanos());
+            long now = host.nowNanos();
+            election.leaderGone(leader, now);
+            following.doubtUntil(now + tuning.heartbeatNanos());
         }
     }
 
@@ -320,9 +322,11 @@ public final class Raft {
         if (leading != null || (following != null && !following.leader.equals(leader))) {
             throw new IllegalStateException("two leaders in term " + term() + ": " + leader + " and another");
         }
-        election.heardFrom(leader, now);
         if (following == null) {
             following = new Follower(leader, state, host);
+        }
+        if (following.believesAlive(now)) {
+            election.heardFrom(leader, now);
         }
         return following;
     }

@@ -66,16 +66,7 @@ public final class ByteRing implements AutoCloseable {
 
     /** A copy of the record, or null if it was evicted or never there. */
     public byte @Nullable [] get(long index) {
-        int low = 0;
-        int high = count;
-        while (low < high) {
-            int middle = (low + high) >>> 1;
-            if (indexes[slot(middle)] < index) {
-                low = middle + 1;
-            } else {
-                high = middle;
-            }
-        }
+        int low = countBelow(index);
         if (low == count || indexes[slot(low)] != index) {
             return null;
         }
@@ -104,6 +95,12 @@ public final class ByteRing implements AutoCloseable {
         return count == 0 ? 0 : end - starts[head];
     }
 
+    /** The size of the records above an index. */
+    public long bytesAfter(long index) {
+        int skipped = countBelow(index + 1);
+        return skipped == count ? 0 : end - starts[slot(skipped)];
+    }
+
     /** Forgets every record and keeps the memory. Indexes may start again. */
     public void clear() {
         count = 0;
@@ -117,6 +114,20 @@ public final class ByteRing implements AutoCloseable {
         if (arena != null) {
             arena.close();
         }
+    }
+
+    private int countBelow(long index) {
+        int low = 0;
+        int high = count;
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            if (indexes[slot(middle)] < index) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
     }
 
     private void transfer(byte[] bytes, long start, boolean intoRing) {

@@ -47,7 +47,7 @@ final class CheckpointFetch {
     }
 
     boolean failed() {
-        return !complete && (refused || repeats > MAX_REPEATS || !source.heard());
+        return !complete && (refused || repeats > MAX_REPEATS || !source.inTouch());
     }
 
     long sourceTerm() {

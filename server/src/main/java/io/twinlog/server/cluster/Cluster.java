@@ -37,6 +37,8 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
     private final Participant participant;
     private final MemorySource source;
     private long warnAt;
+    private String explanation = "";
+    private long explainAgainAt;
 
     public Cluster(ClusterSettings settings, Ports ports, DiskMachine diskMachine, MemoryMachine memoryMachine) {
         this.context = new Context(settings, ports);
@@ -156,8 +158,12 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
 
     @Override
     public String whyUnavailable() {
-        String waitingFor = participant.waitingFor();
-        return waitingFor.isEmpty() ? "the lock manager is registering" : waitingFor;
+        // Every refused request asks, and there are most of them when the node can least afford it.
+        if (context.now() >= explainAgainAt) {
+            explainAgainAt = context.now() + context.pace.notice();
+            explanation = participant.waitingFor();
+        }
+        return explanation.isEmpty() ? "the lock manager is registering" : explanation;
     }
 
     @Override
@@ -216,7 +222,7 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
         PeerMessage message = envelope.message();
         if (envelope.clusterId() == 0 || context.clusterId() == 0) {
             return message instanceof Beacon
-                    || message instanceof Pull
+                    || (message instanceof Pull pull && pull.replica() && pull.revision() < 0)
                     || message instanceof News
                     || message instanceof Declined;
         }

@@ -9,9 +9,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** What every part of the cluster layer shares: who this node is, what it knows of its cluster, and how to reach others. */
 final class Context {
+    private static final Logger LOG = LoggerFactory.getLogger(Context.class);
     /** Nodes without a seat whose addresses are kept, for replies. */
     private static final int MAX_VISITORS = 256;
 
@@ -132,9 +135,13 @@ final class Context {
 
     private void setRoster(Roster next) {
         List<String> before = roster.allSeats().stream().map(this::addressOf).toList();
+        boolean seated = roster.revision() > 0 && roster.allSeats().contains(name());
         roster = next;
         rosterSince = now();
         indexAddresses();
+        if (seated && !roster.allSeats().contains(name())) {
+            LOG.info("{} has lost its seat, and can be stopped", name());
+        }
         List<String> after = roster.allSeats().stream().map(this::addressOf).toList();
         before.stream().filter(address -> !after.contains(address)).forEach(ports.network()::forget);
         requestReview();

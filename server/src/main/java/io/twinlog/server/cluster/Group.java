@@ -43,17 +43,13 @@ final class Group implements Host {
         this.raft = new Raft(self, ballot, log, storage, this, context.pace.tuning(context.settings.sizes()));
     }
 
-    void receive(String from, Consensus consensus, boolean fromDisconnected) {
+    void receive(String from, Consensus consensus) {
         if (consensus.epoch() != epoch || consensus.toId() != raft.self().id()) {
             return;
         }
         raft.receive(new Member(from, consensus.fromId()), consensus.message());
         if (consensus.message() instanceof Message.Append append) {
             leaderCommit = Math.max(leaderCommit, append.commit());
-        }
-        if (fromDisconnected) {
-            // The last words of a dead leader must not buy it another period of silence.
-            raft.seatDisconnected(from);
         }
         flushDue = true;
     }

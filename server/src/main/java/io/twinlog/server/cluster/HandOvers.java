@@ -5,6 +5,7 @@ import io.twinlog.raft.Progress;
 import io.twinlog.raft.Raft;
 import java.util.Comparator;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,8 +44,9 @@ final class HandOvers {
 
     void reviewDiskLeadership(DiskMember disk, Standing own) {
         long now = context.now();
-        boolean ledElsewhere = peers.present().stream()
-                .anyMatch(peer -> peer.inOurEpoch() && peer.standing().leadsMemory());
+        // Across a partition, we may know of the memory log's leader only from those who hear us both.
+        boolean ledElsewhere =
+                anyone(peer -> peer.standing().leadsMemory() || peer.report().memoryLed());
         apartSince = own.leadsDisk() && !own.leadsMemory() && ledElsewhere ? Math.min(apartSince, now) : Long.MAX_VALUE;
         String reason = own.leadsDisk() ? reasonToLeave(own) : null;
         if (reason == null || now < nextAttemptAt || disk.group.raft.isHandingOver()) {
@@ -70,8 +72,9 @@ final class HandOvers {
         if (!own.diskHealthy()) {
             return "its disk is stalled";
         }
-        if (apartSince != Long.MAX_VALUE
-                && (!own.up() || !own.memoryWhole() || context.now() - apartSince > 2 * context.pace.silence())) {
+        boolean hopeless = (!own.up() || !own.memoryWhole())
+                && anyone(peer -> peer.standing().leadsMemory());
+        if (hopeless || context.now() - apartSince > 2 * context.pace.silence()) {
             return "it cannot lead the memory log";
         }
         return null;
@@ -87,9 +90,14 @@ final class HandOvers {
                         .filter(progress -> progress.acknowledged() >= proof)
                         .isPresent())
                 .max(Comparator.comparing((Peer peer) -> peer.standing().leadsMemory())
+                        .thenComparing(peer -> peer.report().memoryLed())
                         .thenComparing(peer -> votes(disk.group, peer.disk())
                                 .map(Progress::acknowledged)
                                 .orElse(0L)));
+    }
+
+    private boolean anyone(Predicate<Peer> matches) {
+        return peers.present().stream().filter(Peer::inOurEpoch).anyMatch(matches);
     }
 
     private boolean fit(Peer peer) {

@@ -1,6 +1,7 @@
 package io.twinlog.server.cluster;
 
 import io.twinlog.server.cluster.PeerMessage.Declined;
+import io.twinlog.server.cluster.PeerMessage.Place;
 import io.twinlog.server.cluster.PeerMessage.Pull;
 import io.twinlog.server.cluster.PeerMessage.Pulled;
 import io.twinlog.server.port.Lane;
@@ -16,18 +17,15 @@ import org.slf4j.LoggerFactory;
  */
 final class MemoryFetch {
     private static final Logger LOG = LoggerFactory.getLogger(MemoryFetch.class);
-    private static final byte[] FIRST_PART = {};
 
     private final Context context;
     private final MemoryTables tables;
     private final Supplier<@Nullable String> chooseSource;
     private final long atLeast;
     private @Nullable String source;
-    /** Null when the tables are whole, and only entries are wanted. */
-    private byte @Nullable [] cursor;
-    /** New after every step forward, so that any answer to a repeated pull is as good as another. */
-    private long id;
-
+    private Place place;
+    private long stream;
+    private int taken;
     private long askAt;
     private boolean asked;
     private long sourceTerm;
@@ -35,17 +33,16 @@ final class MemoryFetch {
 
     /** @param atLeast the lowest index at which a copy is of use */
     MemoryFetch(
-            Context context, MemoryTables tables, Supplier<@Nullable String> chooseSource, boolean copy, long atLeast) {
+            Context context, MemoryTables tables, Supplier<@Nullable String> chooseSource, Place from, long atLeast) {
         this.context = context;
         this.tables = tables;
         this.chooseSource = chooseSource;
         this.atLeast = atLeast;
-        this.cursor = copy ? FIRST_PART : null;
-        this.id = context.newId();
+        this.place = from;
     }
 
     boolean copying() {
-        return cursor != null;
+        return place.cursor() != null;
     }
 
     long sourceTerm() {
@@ -57,46 +54,57 @@ final class MemoryFetch {
         return source;
     }
 
-    /** Returns whether this was the answer that it waited for. */
+    /** Returns whether it fitted. */
     boolean onPulled(Pulled pulled) {
-        if (pulled.id() != id) {
+        PeerMessage.Part part = pulled.part();
+        if (pulled.epoch() != tables.epoch()
+                || !pulled.from().sameAs(place)
+                || (part != null && part.position().index() < lowestUseful())) {
             return false;
         }
         sourceTerm = Math.max(sourceTerm, pulled.term());
         pulled.entries().forEach(tables::apply);
-        PeerMessage.Part part = pulled.part();
         if (part != null) {
             install(part);
         }
-        id = context.newId();
+        place = new Place(tables.applied(), part == null ? place.cursor() : part.next());
+        taken++;
         asked = false;
-        // A short pause lets entries gather, so that a busy source is not woken for each.
-        askAt = context.now() + (cursor == null && tables.applied() >= pulled.applied() ? context.pace.notice() : 0);
+        askAt = context.now();
+        if (!copying()) {
+            // A short pause lets entries gather, so that a busy source is not woken for each.
+            restart(tables.applied() >= pulled.applied() ? context.pace.notice() : 0);
+        }
         return true;
     }
 
     void onDeclined(Declined declined) {
-        if (declined.id() != id) {
+        if (declined.stream() != stream) {
             return;
         }
         if (declined.gone()) {
             LOG.debug("The entries that a fetch needs have left the source's window");
-            cursor = FIRST_PART;
-            id = context.newId();
+            place = Place.START_OF_COPY;
         } else {
             source = declined.askInstead();
         }
-        asked = false;
-        askAt = context.now() + (source == null ? context.pace.urgent() : 0);
+        restart(source == null ? context.pace.urgent() : 0);
     }
 
     /** Turns to another source if this one is at the address. */
     void abandon(String address) {
         if (address.equals(source)) {
-            source = null;
-            asked = false;
-            askAt = context.now() + context.pace.urgent();
+            changeSource();
         }
+    }
+
+    void changeSource() {
+        source = null;
+        restart(context.pace.urgent());
+    }
+
+    void askAgain() {
+        restart(0);
     }
 
     /** Asks if that is due, and returns when it next has work. */
@@ -107,43 +115,51 @@ final class MemoryFetch {
         }
         if (source == null || asked) {
             source = chooseSource.get();
+            restart(0);
         }
         asked = source != null;
         askAt = now + (asked ? context.pace.patience() : context.pace.urgent());
         if (source != null) {
+            long revision = context.charter() == null ? -1 : context.roster().revision();
             context.sendTo(
                     source,
                     Lane.CONTROL,
                     new Pull(
                             context.settings.self().address(),
-                            id,
+                            stream,
+                            taken,
                             context.settings.replica(),
-                            context.charter() == null ? -1 : context.roster().revision(),
+                            revision,
                             tables.epoch(),
-                            atFirstPart() ? -1 : tables.applied(),
-                            // The tables never go back, even for a new copy.
-                            Math.max(atLeast, tables.applied()),
-                            cursor));
+                            lowestUseful(),
+                            place));
         }
         return askAt;
     }
 
+    /** The tables never go back, even for a new copy. */
+    private long lowestUseful() {
+        return Math.max(atLeast, tables.applied());
+    }
+
+    private void restart(long pause) {
+        stream = context.newId();
+        taken = 0;
+        asked = false;
+        askAt = context.now() + pause;
+    }
+
     private void install(PeerMessage.Part part) {
-        boolean first = atFirstPart();
+        boolean first = place.after() < 0;
         if (first) {
             copyBegunAt = context.now();
             LOG.info("Copying the memory tables from {}", source);
         }
         tables.install(part, first);
-        cursor = part.next();
-        if (cursor == null) {
+        if (part.next() == null) {
             LOG.info(
                     "Copied the memory tables in {} ms",
                     Duration.ofNanos(context.now() - copyBegunAt).toMillis());
         }
-    }
-
-    private boolean atFirstPart() {
-        return cursor != null && cursor.length == 0;
     }
 }

@@ -6,6 +6,7 @@ import io.twinlog.raft.Entry;
 import io.twinlog.raft.Position;
 import io.twinlog.raft.Raft;
 import io.twinlog.raft.RaftLog;
+import io.twinlog.server.cluster.PeerMessage.Place;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -30,6 +31,11 @@ final class MemoryMember {
         RaftLog log = new RaftLog(Position.START, epoch.voters(), List.of());
         this.group = new Group(context, epoch.number(), context.process, Ballot.NONE, log, tables);
         this.up = epoch.voters().contains(context.process);
+        if (!up) {
+            // A copy is never much slower than replaying the window, and finding out whether that is possible takes
+            // time.
+            group.raft.awaitCopy();
+        }
     }
 
     /** True from when a committed, non-joint configuration is known to name this process, for good. */
@@ -72,7 +78,11 @@ final class MemoryMember {
     private long copy() {
         if (fetch == null) {
             fetch = new MemoryFetch(
-                    context, tables, this::chooseSource, true, group.raft.log().commitIndex());
+                    context,
+                    tables,
+                    this::chooseSource,
+                    Place.START_OF_COPY,
+                    group.raft.log().commitIndex());
         }
         if (fetch.copying()) {
             return fetch.poll();

@@ -110,6 +110,10 @@ final class MemoryTables implements Storage {
         return inForceAt(configurations, index);
     }
 
+    long bytesAfter(long index) {
+        return window.bytesAfter(index);
+    }
+
     /** Ends with the entry that reaches the size. */
     List<Entry> entriesAfter(long afterIndex, long upToIndex, long maxBytes) {
         List<Entry> entries = new ArrayList<>();

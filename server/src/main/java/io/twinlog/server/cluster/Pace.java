@@ -10,7 +10,7 @@ record Pace(long silence) {
 
     /** Between beacons, and between looks at the cluster, while all is well. */
     long calm() {
-        return silence * 5 / 4;
+        return 7 * heartbeat();
     }
 
     /** The same while there is no lock manager or a node is joining; also the pause before asking another source. */

@@ -86,11 +86,6 @@ final class Peer {
         return context.now() - foreignAt < context.pace.patience();
     }
 
-    /** Whether the connection broke so lately that its last messages may still be arriving on other lanes. */
-    boolean justDisconnected() {
-        return context.now() - disconnectedAt < context.pace.silence();
-    }
-
     boolean refusing() {
         return context.now() - refusedAt < context.pace.patience();
     }

@@ -13,6 +13,7 @@ import io.twinlog.server.cluster.PeerMessage.Declined;
 import io.twinlog.server.cluster.PeerMessage.EngineNote;
 import io.twinlog.server.cluster.PeerMessage.News;
 import io.twinlog.server.cluster.PeerMessage.OrderReply;
+import io.twinlog.server.cluster.PeerMessage.Place;
 import io.twinlog.server.cluster.PeerMessage.Pull;
 import io.twinlog.server.cluster.PeerMessage.Pulled;
 import io.twinlog.server.cluster.PeerMessage.WarmUp;
@@ -66,17 +67,17 @@ final class PeerCodec {
             case Pull m -> {
                 out.writeByte(PULL)
                         .writeString(m.fromAddress())
-                        .writeLong(m.id())
-                        .writeBoolean(m.replica());
-                out.writeLong(m.revision())
+                        .writeLong(m.stream())
+                        .writeVarLong(m.taken());
+                out.writeBoolean(m.replica())
+                        .writeLong(m.revision())
                         .writeVarLong(m.epoch())
-                        .writeLong(m.after())
                         .writeVarLong(m.atLeast());
-                out.writeOptionalBytes(m.cursor());
+                writePlace(m.place(), out);
             }
             case Pulled m -> writePulled(m, parts);
             case Declined m -> {
-                out.writeByte(DECLINED).writeLong(m.id()).writeBoolean(m.gone());
+                out.writeByte(DECLINED).writeLong(m.stream()).writeBoolean(m.gone());
                 Optionals.write(m.askInstead(), PeerCodec::writeString, out);
             }
             case News m -> {
@@ -147,12 +148,12 @@ final class PeerCodec {
                 new Pull(
                         readAddress(in),
                         in.readLong(),
+                        in.readVarInt(),
                         in.readBoolean(),
                         in.readLong(),
                         in.readVarLong(),
-                        in.readLong(),
                         in.readVarLong(),
-                        in.readOptionalBytes());
+                        readPlace(in));
             case PULLED -> readPulled(in);
             case DECLINED -> new Declined(in.readLong(), in.readBoolean(), Optionals.read(in, PeerCodec::readAddress));
             case NEWS -> new News(Charter.read(in), Roster.read(in));
@@ -171,7 +172,8 @@ final class PeerCodec {
     }
 
     private static void writePulled(Pulled pulled, PartsWriter parts) {
-        ByteSink out = parts.sink().writeByte(PULLED).writeLong(pulled.id());
+        ByteSink out = parts.sink().writeByte(PULLED).writeVarLong(pulled.epoch());
+        writePlace(pulled.from(), out);
         out.writeVarLong(pulled.term()).writeVarLong(pulled.applied()).writeString(pulled.lockManager());
         out.writeList(pulled.upstream(), PeerCodec::writeString);
         RaftCodec.writeEntries(pulled.entries(), parts);
@@ -188,7 +190,8 @@ final class PeerCodec {
 
     private static Pulled readPulled(ByteSource in) {
         return new Pulled(
-                in.readLong(),
+                in.readVarLong(),
+                readPlace(in),
                 in.readVarLong(),
                 in.readVarLong(),
                 in.readString(),
@@ -200,6 +203,14 @@ final class PeerCodec {
     private static PeerMessage.Part readPart(ByteSource in) {
         return new PeerMessage.Part(
                 RaftCodec.readPosition(in), RaftCodec.readConfiguration(in), readContent(in), in.readOptionalBytes());
+    }
+
+    private static void writePlace(Place place, ByteSink out) {
+        out.writeLong(place.after()).writeOptionalBytes(place.cursor());
+    }
+
+    private static Place readPlace(ByteSource in) {
+        return new Place(in.readLong(), in.readOptionalBytes());
     }
 
     private static byte[] readContent(ByteSource in) {

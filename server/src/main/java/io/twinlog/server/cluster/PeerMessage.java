@@ -4,6 +4,7 @@ import io.twinlog.raft.Configuration;
 import io.twinlog.raft.Entry;
 import io.twinlog.raft.Message;
 import io.twinlog.raft.Position;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -32,26 +33,46 @@ sealed interface PeerMessage {
     record EngineNote(String fromAddress, long epoch, byte[] content) implements PeerMessage {}
 
     /**
-     * Asks for applied entries of the memory log, and with a cursor also for the next part of a copy.
+     * A place in a fetch of the memory tables.
      *
+     * @param after the last entry applied, or -1 at the start of a copy
+     * @param cursor of the next part of a copy; null when only entries are wanted
+     */
+    record Place(long after, byte @Nullable [] cursor) {
+        static final Place START_OF_COPY = new Place(-1, new byte[0]);
+
+        boolean sameAs(Place other) {
+            return after == other.after && Arrays.equals(cursor, other.cursor);
+        }
+    }
+
+    /**
+     * Asks for what follows a place. A copy runs a few replies ahead of the asker, so a pull also acknowledges.
+     *
+     * @param stream new whenever the asker wants the source to go back to the given place
+     * @param taken how many replies of this stream the asker has taken
      * @param revision of the asker's roster, or -1 if it has none; a replica that is behind is sent {@link News}
-     * @param after the last entry that the asker has applied, or -1 at the start of a copy
      * @param atLeast how far the source must have applied
      */
     record Pull(
             String fromAddress,
-            long id,
+            long stream,
+            int taken,
             boolean replica,
             long revision,
             long epoch,
-            long after,
             long atLeast,
-            byte @Nullable [] cursor)
+            Place place)
             implements PeerMessage {}
 
-    /** @param upstream the nodes that the entries came through, from a voter to the sender */
+    /**
+     * What follows a place. It says where it fits, so it is as good from one source or stream as from another.
+     *
+     * @param upstream the nodes that the entries came through, from a voter to the sender
+     */
     record Pulled(
-            long id,
+            long epoch,
+            Place from,
             long term,
             long applied,
             String lockManager,
@@ -63,7 +84,7 @@ sealed interface PeerMessage {
     record Part(Position position, Configuration configuration, byte[] content, byte @Nullable [] next) {}
 
     /** @param gone whether the entries asked for have left the source's window */
-    record Declined(long id, boolean gone, @Nullable String askInstead) implements PeerMessage {}
+    record Declined(long stream, boolean gone, @Nullable String askInstead) implements PeerMessage {}
 
     record News(Charter charter, Roster roster) implements PeerMessage {}
 

@@ -63,8 +63,10 @@ final class Peers {
     /** A random node that is able to give a copy: a preferred one if there is any. Null if none is able. */
     @Nullable
     Peer chooseSource(Predicate<Peer> able, Predicate<Peer> preferred) {
-        List<Peer> all =
-                heard().stream().filter(Peer::inOurCluster).filter(able).toList();
+        List<Peer> all = heard().stream()
+                .filter(peer -> peer.inTouch() && peer.inOurCluster())
+                .filter(able)
+                .toList();
         List<Peer> best = all.stream().filter(preferred).toList();
         List<Peer> choices = best.isEmpty() ? all : best;
         return choices.isEmpty() ? null : choices.get(context.ports.random().nextInt(choices.size()));

@@ -5,16 +5,19 @@ import io.twinlog.server.cluster.ClusterStatus.Role;
 import io.twinlog.server.cluster.ClusterStatus.SeatStatus;
 import io.twinlog.server.cluster.PeerMessage.Declined;
 import io.twinlog.server.cluster.PeerMessage.News;
+import io.twinlog.server.cluster.PeerMessage.Place;
 import io.twinlog.server.cluster.PeerMessage.Pulled;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A node with no seat and no disk, which pulls the memory log from a follower or from another replica. */
 final class ReadReplica implements Participant {
+    private record Upstream(long applied, String lockManager, List<String> path) {}
+
     private final Context context;
     private final MemoryTables tables;
     private MemoryFetch fetch;
-    private @Nullable Pulled last;
+    private @Nullable Upstream last;
     private long pulledAt = Peer.NEVER;
 
     ReadReplica(Context context, MemoryTables tables) {
@@ -33,18 +36,10 @@ final class ReadReplica implements Participant {
         switch (message) {
             case News news -> onNews(news);
             case Declined declined -> fetch.onDeclined(declined);
-            case Pulled pulled
-            when pulled.upstream().contains(context.name()) -> fetch.onDeclined(new Declined(pulled.id(), false, null));
+            case Pulled pulled when pulled.upstream().contains(context.name()) -> fetch.changeSource();
             case Pulled pulled -> {
                 if (fetch.onPulled(pulled)) {
-                    last = new Pulled(
-                            0,
-                            pulled.term(),
-                            pulled.applied(),
-                            pulled.lockManager(),
-                            pulled.upstream(),
-                            List.of(),
-                            null);
+                    last = new Upstream(pulled.applied(), pulled.lockManager(), pulled.upstream());
                     pulledAt = context.now();
                 }
             }
@@ -129,7 +124,7 @@ final class ReadReplica implements Participant {
 
     @Override
     public List<String> upstream() {
-        return last == null ? List.of() : last.upstream();
+        return last == null ? List.of() : last.path();
     }
 
     private void onNews(News news) {
@@ -139,13 +134,13 @@ final class ReadReplica implements Participant {
             pulledAt = Peer.NEVER;
             tables.beginEpoch(context.roster().epoch());
             fetch = newFetch();
-        } else if (fetch.source() != null) {
-            fetch.abandon(fetch.source());
+        } else {
+            fetch.askAgain();
         }
     }
 
     private MemoryFetch newFetch() {
-        return new MemoryFetch(context, tables, this::anySeat, false, 0);
+        return new MemoryFetch(context, tables, this::anySeat, new Place(0, null), 0);
     }
 
     private String anySeat() {

@@ -86,7 +86,7 @@ final class SeatedNode implements Participant {
             case Consensus consensus -> {
                 Group group = consensus.epoch() == Group.DISK_EPOCH ? diskGroup() : memoryGroup();
                 if (group != null) {
-                    group.receive(from, consensus, peers.get(from).justDisconnected());
+                    group.receive(from, consensus);
                 }
             }
             case Beacon beacon -> {
@@ -267,10 +267,11 @@ final class SeatedNode implements Participant {
     private void followEpoch() {
         Epoch epoch = context.roster().epoch();
         if (epoch.number() > tables.epoch()) {
-            LOG.info(
-                    "Entering epoch {}, which began with empty memory tables because {}",
-                    epoch.number(),
-                    epoch.cause());
+            if (memory == null) {
+                LOG.info("{} joins epoch {}", context.name(), epoch.number());
+            } else {
+                LOG.warn("The memory tables are reset for epoch {}, because {}", epoch.number(), epoch.cause());
+            }
             memory = new MemoryMember(context, peers, tables, epoch);
             tables.beginEpoch(epoch);
         }

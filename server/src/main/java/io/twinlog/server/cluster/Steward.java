@@ -185,6 +185,7 @@ final class Steward {
             long number = Math.max(
                     roster.epoch().number() + 1,
                     Objects.requireNonNull(context.charter()).firstEpoch());
+            LOG.info("Proposing epoch {}, because {}", number, cause);
             Configuration voters = new Configuration(votersOf(roster.seats()), votersOf(roster.outgoing()));
             amend(
                     disk,

@@ -3,7 +3,9 @@ package io.twinlog.simulation.cluster;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.server.port.Lane;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
@@ -27,6 +29,28 @@ class FailoverTest {
         leader.task.resume();
         all.expectAgreement(all.nodes);
         assertThat(leader.epoch()).isEqualTo(1);
+    }
+
+    @Test
+    void leadersThatCannotHearEachOtherMeetOnABridge() {
+        leader.port.setBlocked(Lane.MEMORY_LOG, true);
+        all.await(
+                "another memory leader",
+                () -> memoryLeaderOf(followers.getLast())
+                        .filter(seat -> !seat.equals(leader.host.name()))
+                        .isPresent(),
+                2 * SECOND);
+        String rival = memoryLeaderOf(followers.getLast()).orElseThrow();
+        followers.stream()
+                .filter(node -> node.host.name().equals(rival))
+                .forEach(node -> all.network.cut(node.host, leader.host));
+        leader.port.setBlocked(Lane.MEMORY_LOG, false);
+        all.world.runFor(5 * SECOND);
+        assertThat(all.awaitCommits()).isLessThan(50);
+    }
+
+    private static Optional<String> memoryLeaderOf(ToyNode node) {
+        return Optional.ofNullable(node.cluster.status().memory().leader());
     }
 
     @Test
