@@ -47,7 +47,7 @@ final class Registry implements AutoCloseable {
         CompletableFuture<Result> admission = db.runAsync(Programs.ADMIT, arguments)
                 .thenApply(result -> {
                     device.admitted = true;
-                    if (term != during) {
+                    if (!during.equals(term)) {
                         throw new IllegalStateException("a new term began, and may have left this device out");
                     }
                     return result;
