@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The real clock and network. Each client has an event thread to itself until there are more clients than cores. */
 public final class SocketDriver implements Driver {
-    private static final int MOST_LOOPS = 2;
+    private static final int MOST_LOOPS = Math.min(16, Runtime.getRuntime().availableProcessors());
     private static final List<SharedLoop> LOOPS = new ArrayList<>();
     private static final ExecutorService HELPERS = Executors.newCachedThreadPool(task -> {
         Thread thread = new Thread(task, "twinlog-listener");
