@@ -74,7 +74,7 @@ final class NetworkFaults {
         for (String node : rest) {
             String waitingFor = stage.status(node).path("waitingFor").asText();
             expect(
-                    silent.stream().allMatch(waitingFor::contains) && waitingFor.contains("twinlog declare-lost"),
+                    silent.stream().allMatch(waitingFor::contains) && waitingFor.contains("twinlog seats lost"),
                     node + " does not name the silent seats and the command: " + waitingFor);
         }
     }
