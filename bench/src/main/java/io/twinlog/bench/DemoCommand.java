@@ -42,6 +42,7 @@ public final class DemoCommand implements Callable<Integer> {
         options.users = options.devices / 10;
         options.diskRate = cores * DISK_RATE_PER_CORE;
         options.inFlight = cores * IN_FLIGHT_PER_CORE;
+        options.peakInFlight = options.inFlight / 2;
         options.deadlineMs = 120_000;
         RunOptions run = new RunOptions();
         run.warmupSeconds = 0;

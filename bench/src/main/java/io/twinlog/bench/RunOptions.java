@@ -21,7 +21,7 @@ public final class RunOptions {
     @Option(names = "--find-max", description = "Find the highest rate with p99 within --p99-ms.")
     public boolean findMax;
 
-    @Option(names = "--peak", description = "Keep --in-flight calls open, whatever the latency.")
+    @Option(names = "--peak", description = "Keep --peak-in-flight calls open, whatever the latency.")
     public boolean peak;
 
     @Option(names = "--p99-ms", paramLabel = "MS", description = "Default: ${DEFAULT-VALUE}.")

@@ -21,14 +21,12 @@ public final class Driver implements AutoCloseable {
     private final GapMeter besideGaps = new GapMeter();
     private final Findings failures = new Findings();
     private final Duration deadline;
-    private final int laneWindow;
     private final List<Lane> lanes;
     private volatile boolean stopping;
 
     /** The lanes start on their backlog at once. */
     public Driver(List<? extends Traffic> traffic, LoadOptions options, Findings wrongAnswers) {
         deadline = Duration.ofMillis(options.deadlineMs);
-        laneWindow = options.inFlight / options.lanes();
         lanes = traffic.stream()
                 .map(share ->
                         new Lane(share, options, share.isBeside() ? besideGaps : mainGaps, failures, wrongAnswers))
@@ -104,11 +102,6 @@ public final class Driver implements AutoCloseable {
             }
         }
         return sum;
-    }
-
-    /** Lets this share of {@code --in-flight} be open at once. */
-    public void useWindow(double share) {
-        lanes.forEach(lane -> lane.setWindow((int) Math.ceil(laneWindow * Math.min(1, share))));
     }
 
     /** When the main stream last got an answer, by {@link System#nanoTime}. */

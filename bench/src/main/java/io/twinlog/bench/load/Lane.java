@@ -17,21 +17,22 @@ import org.jspecify.annotations.Nullable;
  * The methods that the {@link Driver} calls share a lock with each pass.
  */
 final class Lane {
-    /** Waking for each arrival would cost more than sending it. The wait counts as latency. */
-    private static final long PASS_NANOS = 100_000;
+    /**
+     * Waking a client's thread for each arrival would cost more than sending it. All lanes wake together, at multiples of
+     * this, so that their calls share that cost. The wait counts as latency.
+     */
+    private static final long PASS_NANOS = 250_000;
 
     private static final long IDLE_NANOS = 1_000_000;
     private static final int SENDS_PER_PASS = 512;
-
-    /** Enough to keep a store busy, and few enough to leave scheduled calls a short queue. */
-    private static final int BACKLOG_IN_FLIGHT = 4096;
 
     final Findings wrongAnswers;
 
     private final Traffic traffic;
     private final GapMeter gaps;
     private final Findings failures;
-    private int window;
+    private final int pacedWindow;
+    private final int flatOutWindow;
     private final int backlogWindow;
     private final long deadlineNanos;
     private final long retryPauseNanos;
@@ -41,6 +42,7 @@ final class Lane {
     private final Map<ErrorCode, String> refusals = new EnumMap<>(ErrorCode.class);
     private final Thread thread;
 
+    private int window;
     private long startNanos;
     private double intervalNanos;
     private long arrived;
@@ -56,11 +58,12 @@ final class Lane {
         this.traffic = traffic;
         this.gaps = gaps;
         this.failures = failures;
-        window = options.inFlight / options.lanes();
-        backlogWindow = Math.min(window, BACKLOG_IN_FLIGHT / options.lanes());
+        pacedWindow = options.inFlight / options.lanes();
+        flatOutWindow = options.peakInFlight / (options.oneKey ? 1 : options.lanes());
+        backlogWindow = options.peakInFlight / options.lanes();
         deadlineNanos = TimeUnit.MILLISECONDS.toNanos(options.deadlineMs);
         retryPauseNanos = TimeUnit.MILLISECONDS.toNanos(options.retryMs);
-        finished = new MpscArrayQueue<>(window + backlogWindow);
+        finished = new MpscArrayQueue<>(Math.max(pacedWindow, flatOutWindow) + backlogWindow);
         thread = Thread.ofPlatform().daemon().name("bench-lane").unstarted(this::loop);
     }
 
@@ -72,15 +75,11 @@ final class Lane {
         return traffic.isBeside();
     }
 
-    /** At most the window that the lane was made with. */
-    synchronized void setWindow(int calls) {
-        window = calls;
-    }
-
     synchronized void begin(double rate, long nowNanos, long lengthNanos) {
         double perSecond = traffic.arrivalsPerSecond(rate);
         startNanos = nowNanos;
         intervalNanos = 1e9 / perSecond;
+        window = intervalNanos == 0 ? flatOutWindow : pacedWindow;
         arrived = 0;
         arrivals = (long) (perSecond * lengthNanos / 1e9);
         tally.clear();
@@ -162,10 +161,10 @@ final class Lane {
         if (behind) {
             return 1;
         }
-        if (hasBacklog()) {
-            return PASS_NANOS;
-        }
-        return arrived < arrivals ? Math.clamp(nextNanos(now) - now, PASS_NANOS, IDLE_NANOS) : IDLE_NANOS;
+        long untilWork =
+                hasBacklog() ? 0 : arrived < arrivals ? Math.clamp(nextNanos(now) - now, 0, IDLE_NANOS) : IDLE_NANOS;
+        long nextPass = (Math.floorDiv(now + untilWork, PASS_NANOS) + 1) * PASS_NANOS;
+        return Math.max(1, nextPass - System.nanoTime());
     }
 
     private long nextNanos(long now) {

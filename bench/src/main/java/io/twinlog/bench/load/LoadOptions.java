@@ -64,6 +64,12 @@ public class LoadOptions {
     public int inFlight = 16_384;
 
     @Option(
+            names = "--peak-in-flight",
+            paramLabel = "N",
+            description = "Calls kept open when running flat out, and when loading. Default: ${DEFAULT-VALUE}.")
+    public int peakInFlight = 4096;
+
+    @Option(
             names = "--deadline-ms",
             paramLabel = "MS",
             description = "A call with no answer by then has failed. Default: ${DEFAULT-VALUE}.")
@@ -93,6 +99,7 @@ public class LoadOptions {
         require("--brokers", brokers, 1, 1000);
         require("--threads", threads, 1, 64);
         require("--in-flight", inFlight, threads, 2_000_000);
+        require("--peak-in-flight", peakInFlight, threads, 2_000_000);
         require("--deadline-ms", deadlineMs, 100, 600_000);
         require("--retry-ms", retryMs, 0, 10_000);
     }

@@ -24,13 +24,11 @@ final class Pressures {
 
     private Pressures() {}
 
-    /** Finds the peak with the usual window, then offers three times that with the whole of a large one. */
+    /** Finds the peak, then offers three times that. */
     static Figures overload(Trial trial) {
         Driver driver = trial.wave().driver();
-        driver.useWindow((double) new LoadOptions().inFlight / trial.options.inFlight);
         Figures peak = driver.run(
                 Driver.FLAT_OUT, trial.run.length(), second -> trial.progress.accept("peak       " + second.summary()));
-        driver.useWindow(1);
         Figures overloaded = driver.overload(
                 OVERLOAD * peak.committedPerSecond(),
                 trial.run.length(),
@@ -47,7 +45,7 @@ final class Pressures {
         greedy.brokers = 1;
         greedy.devices = Math.ceilDiv(trial.options.devices, 20);
         greedy.users = Math.ceilDiv(trial.options.users, 20);
-        greedy.inFlight = GREEDY_IN_FLIGHT;
+        greedy.peakInFlight = GREEDY_IN_FLIGHT;
         greedy.retryMs = 0;
         try (Claims claims = Claims.load(greedy, new TwinlogClaims(trial::client, greedy), trial.progress)) {
             CompletableFuture<Figures> flood = CompletableFuture.supplyAsync(
