@@ -69,7 +69,7 @@ final class Feed {
         while (!inFlight.isEmpty() && inFlight.getFirst().lastIndex() <= acknowledged) {
             inFlightBytes -= inFlight.removeFirst().bytes();
         }
-        if (copying ? reply.matched() >= oldestIndex() : reply.matched() > sentIndex) {
+        if (copying ? reply.matched() >= oldest().index() : reply.matched() > sentIndex) {
             copying = false;
             restartAfter(reply.matched());
         }
@@ -79,7 +79,7 @@ final class Feed {
         if (reply.attempt() != attempt || copying) {
             return;
         }
-        if (reply.previousIndex() <= oldestIndex()) {
+        if (reply.previousIndex() <= oldest().index()) {
             onCopying();
             heartbeat();
         } else {
@@ -94,7 +94,7 @@ final class Feed {
 
     void heartbeat() {
         if (copying) {
-            host.send(member, new FetchCopy(term, log.base()));
+            host.send(member, new FetchCopy(term, oldest()));
         } else {
             send(lastSent, List.of());
         }
@@ -112,7 +112,9 @@ final class Feed {
     void sendEntries() {
         while (!copying && !reading && sentIndex < log.lastIndex() && inFlightBytes < tuning.inFlightBytes()) {
             // Even a follower that seems too far behind is tried at the oldest entry: it may hold more than we know.
-            sentIndex = Math.max(sentIndex, oldestIndex());
+            if (sentIndex < log.baseIndex()) {
+                sentIndex = Math.max(sentIndex, oldest().index());
+            }
             if (sentIndex < log.baseIndex()) {
                 readArchive();
             } else {
@@ -156,8 +158,9 @@ final class Feed {
         lastSent = sentIndex >= log.baseIndex() ? log.positionAt(sentIndex) : Position.START;
     }
 
-    /** The lowest index that entries can be sent after. */
-    private long oldestIndex() {
-        return Math.min(log.baseIndex(), storage.archiveStart());
+    /** The oldest entry that others can be sent after. */
+    private Position oldest() {
+        Position archiveStart = storage.archiveStart();
+        return archiveStart.index() < log.baseIndex() ? archiveStart : log.base();
     }
 }

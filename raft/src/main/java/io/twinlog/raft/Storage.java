@@ -13,8 +13,8 @@ public interface Storage {
         }
 
         @Override
-        public long archiveStart() {
-            return Long.MAX_VALUE;
+        public Position archiveStart() {
+            return new Position(Long.MAX_VALUE, 0);
         }
 
         @Override
@@ -29,8 +29,8 @@ public interface Storage {
      */
     void write(Ballot ballot, List<Entry> entries, Runnable durable);
 
-    /** The lowest index that {@link #readArchive} can continue after. */
-    long archiveStart();
+    /** The oldest entry that {@link #readArchive} can continue after. */
+    Position archiveStart();
 
     /** Reads entries that were dropped from memory: at least one, or none if they have been deleted since. */
     void readArchive(long afterIndex, int maxBytes, Consumer<Archived> done);

@@ -77,10 +77,7 @@ class ScenarioTest {
     void aVoterBehindTheWindowStillVotesButDoesNotStand() {
         List<TestMember> behind = followers.subList(0, 2);
         behind.forEach(group::isolate);
-        for (int i = 0; i < 50; i++) {
-            group.propose(leader);
-        }
-        group.run(100 * MS);
+        proposeMany();
         leader.step(() -> leader.compact(true));
         group.heal();
         group.run(300 * MS);
@@ -106,6 +103,34 @@ class ScenarioTest {
         slow.resumeDisk();
         group.run(50 * MS);
         assertThat(group.sent).noneMatch(Message.Vote.class::isInstance);
+    }
+
+    @Test
+    void aCopyThatTheArchiveContinuesIsNotAskedForAgain() {
+        TestMember behind = followers.getFirst();
+        group.isolate(behind);
+        proposeMany();
+        leader.step(() -> leader.compact(true));
+        group.heal();
+        group.run(300 * MS);
+        assertThat(behind.raft.needsCopy()).isTrue();
+
+        group.cut(behind, leader);
+        behind.step(() -> behind.copyFrom(leader));
+        proposeMany();
+        leader.step(() -> leader.compact(false));
+        group.run(200 * MS);
+        group.heal();
+        group.run(300 * MS);
+        assertThat(behind.raft.needsCopy()).isFalse();
+        assertThat(behind.applied).isEqualTo(group.committed.size());
+    }
+
+    private void proposeMany() {
+        for (int i = 0; i < 50; i++) {
+            group.propose(leader);
+        }
+        group.run(100 * MS);
     }
 
     @Test

@@ -123,8 +123,8 @@ final class TestMember implements Host, Storage {
     }
 
     @Override
-    public long archiveStart() {
-        return diskBase.index();
+    public Position archiveStart() {
+        return diskBase;
     }
 
     @Override

@@ -85,8 +85,8 @@ final class DiskLog implements Storage {
     }
 
     @Override
-    public long archiveStart() {
-        return start.index();
+    public Position archiveStart() {
+        return start.position();
     }
 
     @Override

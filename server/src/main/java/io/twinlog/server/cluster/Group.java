@@ -21,6 +21,7 @@ import org.slf4j.LoggerFactory;
 final class Group implements Host {
     static final long DISK_EPOCH = 0;
 
+    private static final long UNKNOWN = -1;
     private static final Logger LOG = LoggerFactory.getLogger(Group.class);
 
     final Raft raft;
@@ -30,10 +31,12 @@ final class Group implements Host {
     private long deadline;
     private @Nullable Member announcedLeader;
     private long announcedTerm;
-    /** The highest commit index that a leader has told us, which may be far beyond our own log. */
-    private long leaderCommit;
+    /** The highest commit index that a leader has told us since any copy. It may be far beyond our own log. */
+    private long leaderCommit = UNKNOWN;
 
-    private long target = -1;
+    /** A commit index that we are on our way to. */
+    private long target = UNKNOWN;
+
     private long targetSetAt;
     private long caughtUpAsOf = Peer.NEVER;
 
@@ -48,7 +51,7 @@ final class Group implements Host {
             return;
         }
         raft.receive(new Member(from, consensus.fromId()), consensus.message());
-        if (consensus.message() instanceof Message.Append append) {
+        if (consensus.message() instanceof Message.Append append && append.term() == raft.term() && !raft.needsCopy()) {
             leaderCommit = Math.max(leaderCommit, append.commit());
         }
         flushDue = true;
@@ -83,12 +86,17 @@ final class Group implements Host {
     }
 
     void noteApplied(long applied) {
-        if (raft.leader() == null || raft.needsCopy()) {
+        if (raft.needsCopy()) {
+            leaderCommit = UNKNOWN;
+            target = UNKNOWN;
+            caughtUpAsOf = Peer.NEVER;
+        }
+        if (raft.leader() == null || (leaderCommit == UNKNOWN && !raft.isLeader())) {
             return;
         }
         long now = context.now();
         if (applied >= target) {
-            if (target >= 0) {
+            if (target != UNKNOWN) {
                 caughtUpAsOf = targetSetAt;
             }
             target = Math.max(leaderCommit, raft.log().commitIndex());
@@ -102,6 +110,11 @@ final class Group implements Host {
     /** Whether all is applied that was committed a short while ago. */
     boolean caughtUp() {
         return !raft.needsCopy() && context.now() - caughtUpAsOf < context.pace.patience();
+    }
+
+    /** Whether it has caught up at any time since it started or took a copy. */
+    boolean hasCaughtUp() {
+        return !raft.needsCopy() && caughtUpAsOf != Peer.NEVER;
     }
 
     boolean isVoter() {

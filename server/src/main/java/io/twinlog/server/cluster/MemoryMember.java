@@ -44,7 +44,7 @@ final class MemoryMember {
     }
 
     boolean following() {
-        return tables.whole() && !group.raft.needsCopy() && group.raft.leader() != null;
+        return tables.whole() && group.hasCaughtUp() && group.raft.leader() != null;
     }
 
     @Nullable
@@ -57,6 +57,7 @@ final class MemoryMember {
         group.flush();
         Raft raft = group.raft;
         if (raft.needsCopy()) {
+            group.noteApplied(tables.applied());
             return Math.min(copy(), group.deadline());
         }
         RaftLog log = raft.log();

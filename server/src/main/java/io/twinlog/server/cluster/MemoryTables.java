@@ -101,7 +101,7 @@ final class MemoryTables implements Storage {
         return window.get(index);
     }
 
-    /** For an index from {@link #archiveStart} to the last applied. */
+    /** For an index from {@link #windowStart} to the last applied. */
     Position positionAt(long index) {
         return new Position(index, inForceAt(terms, index));
     }
@@ -132,9 +132,14 @@ final class MemoryTables implements Storage {
         durable.run();
     }
 
-    @Override
-    public long archiveStart() {
+    /** The window holds every entry after this one. */
+    long windowStart() {
         return Math.max(firstApplied, window.evictedUpTo());
+    }
+
+    @Override
+    public Position archiveStart() {
+        return positionAt(windowStart());
     }
 
     @Override
@@ -162,8 +167,7 @@ final class MemoryTables implements Storage {
 
     private <T> void remember(TreeMap<Long, T> history, T value) {
         history.put(applied, value);
-        history.headMap(Objects.requireNonNull(history.floorKey(archiveStart())))
-                .clear();
+        history.headMap(Objects.requireNonNull(history.floorKey(windowStart()))).clear();
     }
 
     private static <T> T inForceAt(TreeMap<Long, T> history, long index) {

@@ -72,7 +72,7 @@ final class PullStream {
         if (generation != tables.generation()) {
             return decline(false);
         }
-        if (place.after() >= 0 && place.after() < tables.archiveStart()) {
+        if (place.after() >= 0 && place.after() < tables.windowStart()) {
             return decline(true);
         }
         byte[] cursor = place.cursor();
@@ -89,7 +89,7 @@ final class PullStream {
             }
         }
         if (part != null && part.index() <= tables.applied()) {
-            return part.index() < tables.archiveStart() ? decline(false) : replyWith(part);
+            return part.index() < tables.windowStart() ? decline(false) : replyWith(part);
         }
         if (context.now() < giveUpAt) {
             return giveUpAt;

@@ -19,6 +19,8 @@ final class ReadReplica implements Participant {
     private MemoryFetch fetch;
     private @Nullable Upstream last;
     private long pulledAt = Peer.NEVER;
+    /** Whether it has been level with its source since its tables were last dropped. */
+    private boolean caughtUp;
 
     ReadReplica(Context context, MemoryTables tables) {
         this.context = context;
@@ -41,6 +43,7 @@ final class ReadReplica implements Participant {
                 if (fetch.onPulled(pulled)) {
                     last = new Upstream(pulled.applied(), pulled.lockManager(), pulled.upstream());
                     pulledAt = context.now();
+                    caughtUp = !fetch.copying() && (caughtUp || tables.applied() >= pulled.applied());
                 }
             }
             default -> {}
@@ -62,7 +65,7 @@ final class ReadReplica implements Participant {
 
     @Override
     public boolean following() {
-        return tables.whole() && !fetch.copying() && context.now() - pulledAt < context.pace.patience();
+        return caughtUp && !fetch.copying() && context.now() - pulledAt < context.pace.patience();
     }
 
     @Override
@@ -131,7 +134,7 @@ final class ReadReplica implements Participant {
         context.join(news.charter());
         context.learn(news.roster());
         if (context.roster().epoch().number() > tables.epoch()) {
-            pulledAt = Peer.NEVER;
+            caughtUp = false;
             tables.beginEpoch(context.roster().epoch());
             fetch = newFetch();
         } else {
