@@ -10,6 +10,7 @@ import io.twinlog.client.Steps;
 import io.twinlog.client.TableBuilder;
 import io.twinlog.client.Terms;
 import io.twinlog.client.Twinlog;
+import io.twinlog.protocol.TableDefinition;
 import java.util.concurrent.CompletableFuture;
 
 /** Two tables of counters, one of each kind, for scripted scenarios. */
@@ -22,10 +23,13 @@ final class Scripts {
     static Twinlog connectAndCreateTables(SimulatedCluster cluster) {
         Twinlog db = cluster.connect();
         for (TableBuilder table : new TableBuilder[] {TableBuilder.memoryTable(MEMORY), TableBuilder.diskTable(DISK)}) {
-            cluster.await(db.tables()
-                    .createAsync(table.key("id", STRING).column("count", INT64).build()));
+            cluster.await(db.tables().createAsync(counters(table)));
         }
         return db;
+    }
+
+    static TableDefinition counters(TableBuilder table) {
+        return table.key("id", STRING).column("count", INT64).build();
     }
 
     /** Adds one to the counter in each of the tables, in one transaction. */

@@ -73,8 +73,9 @@ final class DiskFaults {
         }
     }
 
+    /** A damaged disk cannot show that it never had a cluster, and rightly stops one from being founded. */
     void corrupt(SimulatedNode node) {
-        if (operator.tryToDamage(node)) {
+        if (operator.founded() && operator.tryToDamage(node)) {
             Disk disk = dice.pick(node.disks());
             trace.note("* the {} disk of {} is corrupt", kind(node, disk), node);
             disk.corrupt();

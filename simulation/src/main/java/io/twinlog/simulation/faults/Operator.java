@@ -33,6 +33,7 @@ public final class Operator {
 
     private List<SimulatedNode> seated;
     private List<SimulatedNode> outgoing = List.of();
+    private boolean founded;
 
     public Operator(SimulatedCluster cluster, Dice dice) {
         this.cluster = cluster;
@@ -66,6 +67,15 @@ public final class Operator {
     /** A client that was cut off while the seats changed may know no present seat but one. */
     public boolean isDispensable(SimulatedNode node) {
         return node != anchor || seatings.size() == 1;
+    }
+
+    /** Whether every seat has been seen to know the cluster. */
+    public boolean founded() {
+        founded = founded
+                || seated.stream()
+                        .allMatch(
+                                node -> node.running() && node.node().cluster().clusterId() != 0);
+        return founded;
     }
 
     public boolean hasOpenDeclaration() {

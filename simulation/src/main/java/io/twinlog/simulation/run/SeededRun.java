@@ -153,11 +153,10 @@ public final class SeededRun {
                 .toList()
                 .forEach(left::add);
         left.subList((seated.size() - 1) / 2, left.size()).clear();
-        boolean founded = seated.stream()
-                .allMatch(node -> node.running() && node.node().cluster().clusterId() != 0);
+
         if (operator.changingSeats()
                 || operator.hasOpenDeclaration()
-                || !founded
+                || !operator.founded()
                 || !left.containsAll(operator.damaged())
                 || !left.stream().allMatch(operator::isDispensable)) {
             return;
