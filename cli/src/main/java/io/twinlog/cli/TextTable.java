@@ -27,6 +27,9 @@ final class TextTable {
 
     /** Stored text must not move the cursor or start a line of its own. */
     static String printable(String text) {
+        if (text.chars().allMatch(letter -> letter >= ' ' && letter <= '~')) {
+            return text;
+        }
         return CONTROL.matcher(text)
                 .replaceAll(control -> Matcher.quoteReplacement(
                         "\\u%04x".formatted(control.group().codePointAt(0))));

@@ -1,10 +1,12 @@
 package io.twinlog.server.http;
 
 import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Failure;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Bounds the memory that all HTTP connections of a node hold together. */
@@ -15,13 +17,16 @@ final class Capacity {
     /** Bodies being read and answers being written, which are off the heap. */
     private static final long BUFFERED_BYTES = 256 << 20;
 
-    /** The heap that large requests may take while they are parsed and run. */
-    private static final int WORKING_BYTES = 128 << 20;
+    /** The heap that requests may take while they are parsed and run. */
+    private static final int SMALL_REQUESTS_HEAP = 64 << 20;
+
+    private static final int LARGE_REQUESTS_HEAP = 112 << 20;
 
     private static final int WAIT_MS = 2_000;
 
     private final AtomicLong buffered = new AtomicLong();
-    private final Semaphore working = new Semaphore(WORKING_BYTES, true);
+    private final Semaphore forSmall = new Semaphore(SMALL_REQUESTS_HEAP);
+    private final Semaphore forLarge = new Semaphore(LARGE_REQUESTS_HEAP, true);
 
     void hold(long bytes) {
         buffered.addAndGet(bytes);
@@ -38,28 +43,38 @@ final class Capacity {
         }
     }
 
-    /** Starts the work here if the body is small, and otherwise on a thread of its own once there is heap for it. */
+    /**
+     * Starts the work once there is heap for it: here and now if the body is small, and otherwise on a thread of its own.
+     * The work must not copy the body onto the heap before that.
+     */
     <T> CompletableFuture<T> run(int bodyBytes, Supplier<CompletableFuture<T>> work) {
-        if (bodyBytes <= SMALL_BODY) {
-            return work.get();
-        }
         // Long values are copied a few times. Short ones grow most when parsed, but their number is limited.
-        int heap = 4 * bodyBytes + Math.min(16 * bodyBytes, 12 << 20);
-        return CompletableFuture.supplyAsync(() -> runWithin(heap, work), Thread::startVirtualThread);
+        int heap = 6 * bodyBytes + Math.min(16 * bodyBytes, 12 << 20);
+        if (bodyBytes <= SMALL_BODY) {
+            return forSmall.tryAcquire(heap) ? holding(forSmall, heap, work) : CompletableFuture.failedFuture(busy());
+        }
+        return CompletableFuture.supplyAsync(() -> awaitRoom(heap, work), Thread::startVirtualThread)
+                .thenCompose(Function.identity());
     }
 
-    private <T> T runWithin(int heap, Supplier<CompletableFuture<T>> work) {
+    private <T> CompletableFuture<T> awaitRoom(int heap, Supplier<CompletableFuture<T>> work) {
         try {
-            if (!working.tryAcquire(heap, WAIT_MS, TimeUnit.MILLISECONDS)) {
-                throw ErrorCode.OVERLOADED.failure("this node is busy with other large requests");
+            if (!forLarge.tryAcquire(heap, WAIT_MS, TimeUnit.MILLISECONDS)) {
+                throw busy();
             }
         } catch (InterruptedException e) {
             throw ErrorCode.UNAVAILABLE.failure("this node is stopping");
         }
-        try {
-            return work.get().join();
-        } finally {
-            working.release(heap);
-        }
+        return holding(forLarge, heap, work);
+    }
+
+    private static <T> CompletableFuture<T> holding(Semaphore room, int heap, Supplier<CompletableFuture<T>> work) {
+        return CompletableFuture.completedFuture(work)
+                .thenCompose(Supplier::get)
+                .whenComplete((_, _) -> room.release(heap));
+    }
+
+    private static Failure busy() {
+        return ErrorCode.OVERLOADED.failure("this node has too many HTTP requests in flight");
     }
 }

@@ -1,5 +1,6 @@
 package io.twinlog.server.http;
 
+import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
@@ -48,26 +49,27 @@ final class Dispatcher {
         return unanswered.sum() == 0;
     }
 
-    /** The result never fails. */
-    CompletableFuture<Answer> dispatch(HttpRequest request, byte[] body) {
+    /** Takes over the request's body. The result never fails. */
+    CompletableFuture<Answer> dispatch(RequestCollector.Complete request) {
         long start = System.nanoTime();
         unanswered.increment();
-        return route(request, body).exceptionallyCompose(this::explain).thenApply(answer -> {
-            unanswered.decrement();
-            int status = answer instanceof Answer.Whole whole ? whole.status() : 200;
-            latency.labelValues(Integer.toString(status)).observe(Unit.nanosToSeconds(System.nanoTime() - start));
-            return answer;
-        });
+        return capacity.run(request.body().readableBytes(), () -> route(request))
+                .exceptionallyCompose(this::explain)
+                .thenApply(answer -> {
+                    request.dropBody();
+                    unanswered.decrement();
+                    int status = answer instanceof Answer.Whole whole ? whole.status() : 200;
+                    latency.labelValues(Integer.toString(status))
+                            .observe(Unit.nanosToSeconds(System.nanoTime() - start));
+                    return answer;
+                });
     }
 
-    private CompletableFuture<Answer> route(HttpRequest request, byte[] body) {
-        try {
-            HttpMethod method = request.method().equals(HttpMethod.HEAD) ? HttpMethod.GET : request.method();
-            Router.Match match = router.match(method.name(), request.uri(), token(request), body);
-            return capacity.run(body.length, () -> match.route().handler().apply(match.call()));
-        } catch (RuntimeException e) {
-            return CompletableFuture.failedFuture(e);
-        }
+    private CompletableFuture<Answer> route(RequestCollector.Complete request) {
+        HttpRequest head = request.head();
+        HttpMethod method = head.method().equals(HttpMethod.HEAD) ? HttpMethod.GET : head.method();
+        Router.Match match = router.match(method.name(), head.uri(), token(head), ByteBufUtil.getBytes(request.body()));
+        return match.route().handler().apply(match.call());
     }
 
     static String token(HttpRequest request) {

@@ -64,8 +64,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<Arrival> {
             case AwaitsContinue _ ->
                 send(context, new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE), true);
             case Refused refused -> await(context, refused.head(), dispatcher.explain(refused.why()), !refused.last());
-            case Complete request ->
-                await(context, request.head(), dispatcher.dispatch(request.head(), request.takeBody()), true);
+            case Complete request -> await(context, request.head(), dispatcher.dispatch(request), true);
         }
     }
 

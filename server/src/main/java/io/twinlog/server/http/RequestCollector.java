@@ -1,7 +1,6 @@
 package io.twinlog.server.http;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -33,14 +32,8 @@ final class RequestCollector extends SimpleChannelInboundHandler<HttpObject> {
     /** @param last the connection cannot be used again */
     record Refused(HttpRequest head, Failure why, boolean last) implements Arrival {}
 
-    /** Holds its body's share of the capacity until the body is taken or dropped. */
+    /** Holds its body's share of the capacity until the body is dropped. */
     record Complete(HttpRequest head, ByteBuf body, Capacity capacity) implements Arrival {
-        byte[] takeBody() {
-            byte[] bytes = ByteBufUtil.getBytes(body);
-            dropBody();
-            return bytes;
-        }
-
         void dropBody() {
             capacity.release(body.readableBytes());
             body.release();
