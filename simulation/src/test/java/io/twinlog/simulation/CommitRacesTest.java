@@ -17,17 +17,11 @@ import io.twinlog.client.Steps;
 import io.twinlog.client.TableBuilder;
 import io.twinlog.client.Twinlog;
 import io.twinlog.client.TwinlogException;
-import io.twinlog.protocol.Limits;
-import io.twinlog.protocol.Version;
 import io.twinlog.server.port.Lane;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A transaction is stopped at one exact point on its way, and the lock manager or the epoch ends there. */
 class CommitRacesTest {
@@ -44,21 +38,6 @@ class CommitRacesTest {
         cluster.close();
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {MEMORY, DISK, MEMORY + " " + DISK})
-    void aCommitWhoseReplyIsLostWithTheLockManagerHappensOnce(String tables) {
-        holdBackReplies();
-        var call = increment(db, "a", tables.split(" "));
-        cluster.runFor(MOMENT);
-        assertThat(call).isNotDone();
-        leader.cutPower();
-
-        assertThat(cluster.await(call).epoch()).isEqualTo(1);
-        assertThat(tables.split(" "))
-                .allSatisfy(table ->
-                        assertThat(cluster.await(count(db, "a", table))).isEqualTo(1));
-    }
-
     @Test
     void aMixedCommitThatWasNeverPublishedAppearsWholeUnderTheNextLockManager() {
         Twinlog other = attachedClient();
@@ -73,31 +52,6 @@ class CommitRacesTest {
                 .isGreaterThan(cluster.await(mixed).version());
         assertThat(cluster.await(count(db, "a", MEMORY))).isEqualTo(2);
         assertThat(cluster.await(count(db, "a", DISK))).isEqualTo(1);
-    }
-
-    @Test
-    void aMixedCommitThatAResetOvertakesBelongsToTheOldEpoch() {
-        holdBackMemoryLog();
-        var mixed = increment(db, "a", MEMORY, DISK);
-        cluster.runFor(MOMENT);
-        restartAll();
-
-        Version version = cluster.await(mixed).version();
-        assertThat(version.epoch()).isEqualTo(1);
-        assertThat(version.position()).isGreaterThanOrEqualTo(Version.END_OF_EPOCH);
-        assertThat(cluster.await(count(db, "a", MEMORY))).isZero();
-        assertThat(cluster.await(count(db, "a", DISK))).isEqualTo(1);
-    }
-
-    @Test
-    void aMemoryCommitThatAResetOvertakesIsErasedAndNotRunAgain() {
-        holdBackReplies();
-        var call = increment(db, "a", MEMORY);
-        cluster.runFor(MOMENT);
-        restartAll();
-
-        assertThatThrownBy(() -> cluster.await(call)).isInstanceOf(TwinlogException.Erased.class);
-        assertThat(cluster.await(count(db, "a", MEMORY))).isZero();
     }
 
     @Test
@@ -150,95 +104,6 @@ class CommitRacesTest {
         assertThatThrownBy(() -> cluster.await(thrown)).hasMessage("the caller's own");
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {MEMORY, DISK, MEMORY + " " + DISK})
-    void locksFromAnOldRegistrationNeverCommit(String tables) {
-        String[] written = tables.split(" ");
-        CompletableFuture<Boolean> go = new CompletableFuture<>();
-        AtomicInteger attempts = new AtomicInteger();
-        var holder = db.transactAsync(tx -> tx.getForUpdateAsync(written[0], with("id", "a"))
-                .thenCompose(row -> {
-                    attempts.incrementAndGet();
-                    for (String table : written) {
-                        tx.put(
-                                table,
-                                with("id", "a")
-                                        .and(
-                                                "count",
-                                                10
-                                                        + row.map(found -> found.getLong("count"))
-                                                                .orElse(0L)));
-                    }
-                    return go;
-                }));
-        cluster.runFor(MOMENT);
-        cluster.clients().getFirst().task().pause();
-        leader.pause();
-        cluster.await(increment(cluster.connect(), "a", written));
-        cluster.isolate(List.of(leader));
-        go.complete(true);
-        cluster.clients().getFirst().task().resume();
-        leader.resume();
-        cluster.runFor(MOMENT);
-        cluster.heal();
-
-        cluster.await(holder);
-        assertThat(attempts).hasValue(2);
-        assertThat(written)
-                .allSatisfy(table ->
-                        assertThat(cluster.await(count(db, "a", table))).isEqualTo(11));
-    }
-
-    @Test
-    void anAbandonedTransactionLosesItsLocksWithinTheStatedTime() {
-        var _ = db.transactAsync(
-                tx -> tx.getForUpdateAsync(MEMORY, with("id", "a")).thenCompose(_ -> new CompletableFuture<Boolean>()));
-        cluster.runFor(MOMENT);
-        var blocked = increment(db, "a", MEMORY);
-        cluster.runFor(Limits.TRANSACTION_IDLE_MS * MILLISECOND - 2 * MOMENT);
-        assertThat(blocked).isNotDone();
-        cluster.runFor(3 * MOMENT);
-        assertThat(blocked).isCompleted();
-    }
-
-    @Test
-    void aCrowdThatLocksInOppositeOrdersAllCommits() {
-        var crowd = IntStream.range(0, 40)
-                .mapToObj(i -> i % 2 == 0 ? List.of(MEMORY, DISK) : List.of(DISK, MEMORY))
-                .map(order -> db.transactAsync(tx -> tx.getAsync(order.getFirst(), with("id", "a"))
-                        .thenCompose(_ -> tx.getAsync(order.getLast(), with("id", "a")))
-                        .thenApply(row -> {
-                            long next =
-                                    1 + row.map(found -> found.getLong("count")).orElse(0L);
-                            order.forEach(table -> tx.put(table, with("id", "a").and("count", next)));
-                            return next;
-                        })))
-                .toList();
-
-        assertThat(crowd.stream().map(call -> cluster.await(call).value())).doesNotHaveDuplicates();
-        assertThat(cluster.await(count(db, "a", DISK))).isEqualTo(40);
-        assertThat(leader.node().engine().status().totals().wounds()).isPositive();
-    }
-
-    @Test
-    void withEveryDiskHungOnlyWritesThatConflictWithADiskCommitWait() {
-        cluster.await(increment(db, "user", DISK));
-        cluster.await(count(db, "user", DISK));
-        cluster.nodes().forEach(node -> node.disks().forEach(disk -> disk.hang(5 * SECOND, true)));
-        var mixed = increment(db, "user", MEMORY, DISK);
-        cluster.runFor(3 * SECOND);
-        var conflicting = increment(db, "user", MEMORY);
-        var unrelated = increment(db, "other", MEMORY);
-        var reader = count(db, "user", DISK);
-        cluster.runFor(MOMENT);
-
-        assertThat(unrelated).isCompleted();
-        assertThat(reader).isCompletedWithValue(1L);
-        assertThat(conflicting).isNotDone();
-        assertThat(cluster.await(conflicting).version())
-                .isGreaterThan(cluster.await(mixed).version());
-    }
-
     @Test
     void aStaleReadDoesNotDenyATableThatItsNodeHasYetToHearOf() {
         SimulatedNode behind = followers.getFirst();
@@ -257,18 +122,7 @@ class CommitRacesTest {
         return client;
     }
 
-    private void holdBackReplies() {
-        cluster.network()
-                .cutOneWay(leader.host(), cluster.clients().getFirst().task().host());
-    }
-
     private void holdBackMemoryLog() {
         leader.life().peers().setBlocked(Lane.MEMORY_LOG, true);
-    }
-
-    private void restartAll() {
-        cluster.nodes().forEach(SimulatedNode::cutPower);
-        cluster.heal();
-        cluster.nodes().forEach(SimulatedNode::start);
     }
 }

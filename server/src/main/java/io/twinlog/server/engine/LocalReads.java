@@ -49,6 +49,7 @@ final class LocalReads {
         Operation operation;
 
         long chargedBytes;
+        boolean stale;
 
         @Nullable
         Fetched fetched;
@@ -57,6 +58,7 @@ final class LocalReads {
             this.link = link;
             this.request = request;
             this.deadlineNanos = deadlineNanos;
+            this.stale = request.command() instanceof Command.Read read && read.stale();
         }
     }
 
@@ -116,7 +118,7 @@ final class LocalReads {
             refuse(read, failure);
             return;
         }
-        if (manager != null || (request.command() instanceof Command.Read command && command.stale())) {
+        if (manager != null || read.stale) {
             run(read);
         } else {
             barrier.await(() -> run(read));
@@ -156,11 +158,25 @@ final class LocalReads {
             try {
                 execute(read, read.operation);
             } catch (Failure failure) {
-                whenCommitted(() -> refuse(read, failure));
+                fail(read, failure);
             } catch (RuntimeException bug) {
                 LOG.error("A read failed unexpectedly", bug);
                 refuse(read, ErrorCode.INTERNAL.failure("the read failed unexpectedly: " + bug));
             }
+        }
+    }
+
+    /** An error has no version to say how old it is, and one about the schema is never retried. So it may not be stale. */
+    private void fail(Read read, Failure failure) {
+        boolean aboutSchema = switch (failure.code()) {
+            case NO_SUCH_TABLE, NO_SUCH_INDEX, NO_SUCH_COLUMN, WRONG_TYPE -> true;
+            default -> false;
+        };
+        if (aboutSchema && read.stale && manager == null) {
+            read.stale = false;
+            barrier.await(() -> run(read));
+        } else {
+            whenCommitted(() -> refuse(read, failure));
         }
     }
 
