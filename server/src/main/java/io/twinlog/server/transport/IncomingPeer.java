@@ -10,7 +10,7 @@ import io.twinlog.server.port.PeerNetwork;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** A connection that another node made. An I/O thread reads it, and hands each message to the loop. */
+/** A connection that another node made. After its hello it moves to the loop, which reads it. */
 final class IncomingPeer extends FrameReader {
     /** Whatever arrives this long after the last receipt gets one, so the sender can tell that the path works. */
     static final long RECEIPT_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
@@ -31,8 +31,15 @@ final class IncomingPeer extends FrameReader {
         Sockets.boundReads(channel, BYTES_PER_READ);
     }
 
+    private boolean onLoop() {
+        return loop.events().inEventLoop();
+    }
+
     @Override
     protected boolean admit(int frameLength) {
+        if (hello != null && !onLoop()) {
+            throw new MalformedException("a node sent a message before its hello was answered");
+        }
         Wire.checkFrameLength(frameLength, hello == null ? PeerHello.MAX_BYTES : PeerNetwork.MAX_MESSAGE_BYTES);
         return true;
     }
@@ -42,7 +49,7 @@ final class IncomingPeer extends FrameReader {
         if (hello == null) {
             greet(PeerHello.decode(frame));
         } else {
-            loop.execute(() -> deliver(frame));
+            loop.guard(() -> deliver(frame));
         }
     }
 
@@ -61,13 +68,15 @@ final class IncomingPeer extends FrameReader {
             return;
         }
         onOpen.run();
-        loop.execute(() -> peers.adopt(received.link(), channel));
-        sendReceipt();
+        Sockets.move(channel, loop.events(), () -> {
+            peers.adopt(received.link(), channel);
+            sendReceipt();
+        });
     }
 
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
-        if (hello != null && System.nanoTime() - receiptSentAt >= RECEIPT_GAP_NANOS) {
+        if (onLoop() && System.nanoTime() - receiptSentAt >= RECEIPT_GAP_NANOS) {
             sendReceipt();
         }
     }

@@ -37,8 +37,8 @@ public final class Peers implements PeerNetwork, AutoCloseable {
         this.loop = loop;
         this.dialer = new Dialer(tls);
         int memoryThreads = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, tls == null ? 2 : 4);
-        threads = Sockets.threads("peer-writer", memoryThreads + 3);
-        controlWriter = new PeerWriter(threads.next());
+        threads = Sockets.threads("peer-writer", memoryThreads + 2);
+        controlWriter = new PeerWriter(loop.events());
         diskWriter = new PeerWriter(threads.next());
         bulkWriter = new PeerWriter(threads.next());
         while (memoryWriters.size() < memoryThreads) {
@@ -108,7 +108,7 @@ public final class Peers implements PeerNetwork, AutoCloseable {
         if (replaced != null) {
             Sockets.close(replaced);
         }
-        channel.closeFuture().addListener(_ -> loop.execute(() -> incoming.remove(link, channel)));
+        channel.closeFuture().addListener(_ -> incoming.remove(link, channel));
     }
 
     @Override
