@@ -8,7 +8,11 @@ import java.io.IOException;
 import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -45,8 +49,12 @@ class HttpWireTest {
     }
 
     private static String exchange(String requests) throws IOException {
+        return exchange(requests.getBytes(UTF_8));
+    }
+
+    private static String exchange(byte[] requests) throws IOException {
         try (Socket socket = connect()) {
-            socket.getOutputStream().write(requests.getBytes(UTF_8));
+            socket.getOutputStream().write(requests);
             socket.shutdownOutput();
             return new String(socket.getInputStream().readAllBytes(), UTF_8);
         }
@@ -96,6 +104,19 @@ class HttpWireTest {
         String head = "POST /v1/tx HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: %d\r\n\r\n";
         assertThat(statuses(exchange(head.formatted(1 << 30)))).containsExactly("413");
         assertThat(statuses(exchange(head.formatted(12) + "{\"steps\":[]}"))).containsExactly("100", "200");
+    }
+
+    @Test
+    void moreLargeRequestsThanTheHeapHoldsAreRefusedOrServed() throws InterruptedException, IOException {
+        String request = post("Host: localhost", "{\"steps\": [], \"read\": \"" + "x".repeat(15 << 20) + "\"}");
+        byte[] bytes = request.getBytes(UTF_8);
+        try (ExecutorService senders = Executors.newVirtualThreadPerTaskExecutor()) {
+            assertThat(senders.invokeAll(Collections.nCopies(48, (Callable<String>) () -> exchange(bytes))))
+                    .flatMap(answer -> statuses(answer.resultNow()))
+                    .hasSize(48)
+                    .isSubsetOf("400", "503");
+        }
+        assertThat(statuses(exchange(request))).containsExactly("400");
     }
 
     @ParameterizedTest

@@ -90,7 +90,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<Arrival> {
             }
             case Answer.Lines lines -> {
                 streaming = true;
-                LineStream.start(context.channel(), request, lines.source(), capacity);
+                LineStream.start(context.channel(), request, lines.source());
             }
         }
     }

@@ -1,11 +1,11 @@
 package io.twinlog.server.http;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufOutputStream;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -13,54 +13,64 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.twinlog.server.json.WatchLines;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Streams an answer of JSON lines. It asks the source for more only when the socket has taken the last. */
-final class LineStream {
+/** The body of a watch's answer. A write returns when the socket has taken it, so a slow reader holds one buffer. */
+final class LineStream extends OutputStream {
     private static final Logger LOG = LoggerFactory.getLogger(LineStream.class);
+    private static final int BUFFER_BYTES = 32 << 10;
 
-    private LineStream() {}
+    private final Channel channel;
 
-    static void start(Channel channel, HttpRequest request, WatchLines source, Capacity capacity) {
+    private LineStream(Channel channel) {
+        this.channel = channel;
+    }
+
+    static void start(Channel channel, HttpRequest request, WatchLines source) {
         HttpResponse head = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
         head.headers()
                 .set(HttpHeaderNames.CONTENT_TYPE, "application/x-ndjson")
                 .set(HttpHeaderNames.CACHE_CONTROL, "no-store");
         HttpUtil.setKeepAlive(head, false);
         HttpUtil.setTransferEncodingChunked(head, !request.protocolVersion().equals(HttpVersion.HTTP_1_0));
-        Thread writer = Thread.startVirtualThread(() -> {
-            try (source) {
-                boolean more = channel.writeAndFlush(head).await().isSuccess();
-                while (more) {
-                    more = sendNext(channel, source, capacity);
-                }
-                channel.writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT).await();
-            } catch (InterruptedException e) {
-                LOG.debug("the watcher at {} has gone", channel.remoteAddress());
-            } catch (RuntimeException e) {
-                LOG.warn("a stream over HTTP failed", e);
-            } finally {
-                var _ = channel.close();
-            }
-        });
+        Thread writer = Thread.startVirtualThread(() -> new LineStream(channel).stream(head, source));
         channel.closeFuture().addListener(_ -> writer.interrupt());
     }
 
-    private static boolean sendNext(Channel channel, WatchLines source, Capacity capacity) throws InterruptedException {
-        ByteBuf lines = channel.alloc().directBuffer();
-        int held = 0;
-        try {
-            boolean more = source.writeNext(new ByteBufOutputStream(lines));
-            held = lines.readableBytes();
-            capacity.hold(held);
-            return channel.writeAndFlush(new DefaultHttpContent(lines.retain()))
-                            .await()
-                            .isSuccess()
-                    && more;
+    private void stream(HttpResponse head, WatchLines source) {
+        try (source) {
+            send(head);
+            OutputStream lines = new BufferedOutputStream(this, BUFFER_BYTES);
+            for (boolean more = true; more; lines.flush()) {
+                more = source.writeNext(lines);
+            }
+            send(LastHttpContent.EMPTY_LAST_CONTENT);
+        } catch (IOException | InterruptedException e) {
+            LOG.debug("the watcher at {} has gone", channel.remoteAddress(), e);
         } finally {
-            capacity.release(held);
-            lines.release();
+            var _ = channel.close();
+        }
+    }
+
+    @Override
+    public void write(int oneByte) throws IOException {
+        write(new byte[] {(byte) oneByte}, 0, 1);
+    }
+
+    @Override
+    public void write(byte[] bytes, int offset, int length) throws IOException {
+        send(new DefaultHttpContent(channel.alloc().directBuffer(length).writeBytes(bytes, offset, length)));
+    }
+
+    /** A reader that has stopped is cut off by the connection's idle timeout. */
+    private void send(HttpObject part) throws IOException {
+        ChannelFuture sent = channel.writeAndFlush(part).awaitUninterruptibly();
+        if (!sent.isSuccess()) {
+            throw new IOException("the reader has gone", sent.cause());
         }
     }
 }

@@ -14,7 +14,8 @@ import java.io.OutputStream;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -22,17 +23,17 @@ import org.jspecify.annotations.Nullable;
 public final class WatchLines implements AutoCloseable {
     private static final long QUIET_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-    /** Holds nothing, so a slow reader holds up the client's watch, which pauses and later resumes or reports a gap. */
+    /**
+     * Keeps the client's listener waiting until its event has been written. The client thus knows of all that a slow
+     * reader holds, pauses the watch, and later resumes it or reports a gap.
+     */
     private static final class HandOver {
-        final BlockingQueue<WatchEvent> events = new SynchronousQueue<>();
-        volatile boolean closed;
+        final BlockingQueue<WatchEvent> events = new LinkedBlockingQueue<>();
+        final Semaphore written = new Semaphore(0);
 
         void accept(WatchEvent event) {
-            try {
-                while (!closed && !events.offer(event, 1, TimeUnit.SECONDS)) {}
-            } catch (InterruptedException e) {
-                Thread.currentThread().interrupt();
-            }
+            events.add(event);
+            written.acquireUninterruptibly();
         }
     }
 
@@ -62,39 +63,48 @@ public final class WatchLines implements AutoCloseable {
     }
 
     /** Waits at most a few seconds, and writes the lines that there are, if any. False after the last. */
-    public boolean writeNext(OutputStream to) throws InterruptedException {
+    public boolean writeNext(OutputStream to) throws IOException, InterruptedException {
         long wait = progressDueAt - System.nanoTime();
         WatchEvent event = wait > 0 ? handOver.events.poll(wait, TimeUnit.NANOSECONDS) : null;
         if (!(event instanceof WatchEvent.Changes batch && batch.changes().isEmpty())) {
             progressDueAt = System.nanoTime() + QUIET_NANOS;
         }
-        switch (event) {
-            case null -> Json.writeLine(event("progress", through, _ -> {}), to);
-            case WatchEvent.Changes batch -> writeChanges(batch, to);
-            case WatchEvent.Reset reset -> skipTo(reset.start(), "reset", to);
-            case WatchEvent.Gap gap -> skipTo(gap.resumesAfter(), "gap", to);
-            case WatchEvent.Ended ended -> {
-                String type = ended.cause().code() == ErrorCode.NO_SUCH_TABLE ? "dropped" : "error";
-                String message = ended.cause().detail();
-                Json.writeLine(event(type, through, out -> out.writeStringField("message", message)), to);
-            }
+        try (JsonGenerator out = Json.generator(to).setRootValueSeparator(null)) {
+            write(event, out);
+        }
+        if (event != null) {
+            handOver.written.release();
         }
         return !(event instanceof WatchEvent.Ended);
     }
 
-    private void skipTo(Version version, String type, OutputStream to) {
-        through = version;
-        Json.writeLine(event(type, version, _ -> {}), to);
+    private void write(@Nullable WatchEvent event, JsonGenerator out) throws IOException {
+        switch (event) {
+            case null -> writeLine("progress", through, _ -> {}, out);
+            case WatchEvent.Changes batch -> writeChanges(batch, out);
+            case WatchEvent.Reset reset -> skipTo(reset.start(), "reset", out);
+            case WatchEvent.Gap gap -> skipTo(gap.resumesAfter(), "gap", out);
+            case WatchEvent.Ended ended -> {
+                String type = ended.cause().code() == ErrorCode.NO_SUCH_TABLE ? "dropped" : "error";
+                String message = ended.cause().detail();
+                writeLine(type, through, _ -> out.writeStringField("message", message), out);
+            }
+        }
     }
 
-    private void writeChanges(WatchEvent.Changes batch, OutputStream to) {
+    private void skipTo(Version version, String type, JsonGenerator out) throws IOException {
+        through = version;
+        writeLine(type, version, _ -> {}, out);
+    }
+
+    private void writeChanges(WatchEvent.Changes batch, JsonGenerator out) throws IOException {
         List<WatchEvent.Change> changes = batch.changes();
         for (int i = 0; i < changes.size(); i++) {
             WatchEvent.Change change = changes.get(i);
             boolean last =
                     i + 1 == changes.size() || !changes.get(i + 1).version().equals(change.version());
             String type = change.newRow() == null ? "delete" : "put";
-            Json.writeLine(event(type, change.version(), out -> writeChange(change, last, out)), to);
+            writeLine(type, change.version(), _ -> writeChange(change, last, out), out);
         }
         through = batch.through();
     }
@@ -120,18 +130,20 @@ public final class WatchLines implements AutoCloseable {
         out.writeBooleanField("last", last);
     }
 
-    private static Json.Output event(String type, Version version, Json.Output fields) {
-        return Json.object(out -> {
-            out.writeStringField("type", type);
-            out.writeNumberField("epoch", version.epoch());
-            out.writeStringField("version", version.toString());
-            fields.writeTo(out);
-        });
+    private static void writeLine(String type, Version version, Json.Output fields, JsonGenerator out)
+            throws IOException {
+        out.writeStartObject();
+        out.writeStringField("type", type);
+        out.writeNumberField("epoch", version.epoch());
+        out.writeStringField("version", version.toString());
+        fields.writeTo(out);
+        out.writeEndObject();
+        out.writeRaw('\n');
     }
 
     @Override
     public void close() {
-        handOver.closed = true;
         watch.close();
+        handOver.written.release();
     }
 }
