@@ -2,8 +2,9 @@ package io.twinlog.server.cluster;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
-import java.lang.foreign.Arena;
+import io.twinlog.server.memory.Chunks;
 import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  * fills. Indexes rise, but may skip.
  */
 public final class ByteRing implements AutoCloseable {
-    private static final int CHUNK_BYTES = 1 << 20;
-    /** Bounds the heap that tiny records take for their index, to an eighth of the capacity. */
+
+    /** Bounds the heap that tiny records take for their index, to about a tenth of the capacity. */
     private static final int BYTES_PER_SLOT = 256;
 
     private static final int FIRST_SLOTS = 16;
@@ -21,7 +22,7 @@ public final class ByteRing implements AutoCloseable {
     private final int chunkBytes;
     private final long maxCount;
     private final @Nullable MemorySegment[] chunks;
-    private @Nullable Arena arena;
+    private final Chunks supply = new Chunks();
     private long[] indexes = new long[FIRST_SLOTS];
     /** Where each record starts, counted over all bytes ever appended. */
     private long[] starts = new long[FIRST_SLOTS];
@@ -32,7 +33,7 @@ public final class ByteRing implements AutoCloseable {
     private long evictedUpTo;
 
     public ByteRing(long capacityBytes) {
-        chunkBytes = Math.clamp(capacityBytes, 1, CHUNK_BYTES);
+        chunkBytes = Math.clamp(capacityBytes, 1, Chunks.BYTES);
         chunks = new MemorySegment[Math.toIntExact(Math.max(1, capacityBytes / chunkBytes))];
         capacity = (long) chunks.length * chunkBytes;
         maxCount = Math.max(FIRST_SLOTS, capacity / BYTES_PER_SLOT);
@@ -111,9 +112,8 @@ public final class ByteRing implements AutoCloseable {
     @Override
     public void close() {
         clear();
-        if (arena != null) {
-            arena.close();
-        }
+        Arrays.fill(chunks, null);
+        supply.close();
     }
 
     private int countBelow(long index) {
@@ -148,10 +148,7 @@ public final class ByteRing implements AutoCloseable {
     private MemorySegment chunk(int number) {
         MemorySegment chunk = chunks[number];
         if (chunk == null) {
-            if (arena == null) {
-                arena = Arena.ofShared();
-            }
-            chunk = arena.allocate(chunkBytes);
+            chunk = supply.take();
             chunks[number] = chunk;
         }
         return chunk;
