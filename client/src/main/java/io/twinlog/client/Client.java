@@ -13,8 +13,6 @@ final class Client {
     final AtomicLong lastTransactionId = new AtomicLong();
     /** The weight of the calls that have no answer yet. */
     final AtomicLong backlogBytes = new AtomicLong();
-    /** The weight of the changes that watches' listeners have yet to take. */
-    final AtomicLong unreadBytes = new AtomicLong();
 
     Client(Driver driver, Settings settings) {
         this.driver = driver;

@@ -10,7 +10,6 @@ import io.twinlog.protocol.Version;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -19,20 +18,12 @@ import org.jspecify.annotations.Nullable;
  * stream then pauses, and goes on where it stopped or with a {@link WatchEvent.Gap}.
  */
 public final class Watch implements AutoCloseable {
-    private static final long PAUSE_AT_BYTES = 16 << 20;
-    /** Past this for the whole client, every watch whose listener is behind pauses. */
-    private static final long CLIENT_PAUSE_AT_BYTES = 32 << 20;
-
-    private static final int OVERHEAD_BYTES = 128;
-
     private final Calls calls;
     private final Mailbox mailbox;
     private final Consumer<WatchEvent> listener;
     private final Subscription subscription;
     private final CompletableFuture<Watch> started;
-    private final AtomicLong unreadBytes = new AtomicLong();
     private volatile Version start = Version.ZERO;
-    private volatile boolean paused;
     private volatile boolean closed;
 
     private Watch(Calls calls, Command.Watch what, Mailbox mailbox, Consumer<WatchEvent> listener) {
@@ -91,18 +82,6 @@ public final class Watch implements AutoCloseable {
         return value == null ? null : new Row(table, new StoredRow(key, value));
     }
 
-    private static long weight(Reply.Changes batch) {
-        long bytes = OVERHEAD_BYTES;
-        for (Reply.Change change : batch.changes()) {
-            bytes += OVERHEAD_BYTES + change.key().length + length(change.oldValue()) + length(change.newValue());
-        }
-        return bytes;
-    }
-
-    private static int length(byte @Nullable [] value) {
-        return value == null ? 0 : value.length;
-    }
-
     private final class Feed implements Subscription.Listener {
         @Override
         public void onStarted(Version after) {
@@ -113,22 +92,14 @@ public final class Watch implements AutoCloseable {
         }
 
         @Override
-        public boolean onChanges(Reply.Changes batch) {
-            long bytes = weight(batch);
-            long ownBefore = unreadBytes.getAndAdd(bytes);
-            long total = calls.client().unreadBytes.addAndGet(bytes);
-            boolean pause = ownBefore + bytes >= PAUSE_AT_BYTES || (ownBefore > 0 && total >= CLIENT_PAUSE_AT_BYTES);
-            paused = pause;
-            mailbox.execute(() -> take(batch, bytes));
-            return !pause;
-        }
-
-        private void take(Reply.Changes batch, long bytes) {
-            calls.client().unreadBytes.addAndGet(-bytes);
-            if (unreadBytes.addAndGet(-bytes) == 0 && paused) {
-                calls.driver().execute(() -> calls.core().watches().resume(subscription));
-            }
-            tell(decode(batch));
+        public void onChanges(Reply.Changes batch, Runnable finished) {
+            mailbox.execute(() -> {
+                try {
+                    tell(decode(batch));
+                } finally {
+                    finished.run();
+                }
+            });
         }
 
         @Override

@@ -114,8 +114,31 @@ class WatchTest extends ScriptedTest {
         assertThat(cluster.calls).isEmpty();
 
         blocked.forEach(Runnable::run);
-        assertThat(events).hasSize(16);
-        assertThat(after(cluster.nextCall())).isEqualTo(new Version(1, 26));
+        assertThat(events).hasSize(15);
+        assertThat(after(cluster.nextCall())).isEqualTo(new Version(1, 25));
+    }
+
+    @Test
+    void manyBlockedListenersShareOneBoundAndDoNotStopAHealthyWatch() {
+        Twinlog db = connect();
+        List<Received> watches = new ArrayList<>();
+        for (int i = 0; i < 21; i++) {
+            var unused = db.watchAsync("memory", List.of(), null, events::add);
+            watches.add(cluster.nextCall());
+            watches.get(i).done(10);
+        }
+        List<Runnable> blocked = new ArrayList<>();
+        cluster.blockedListeners = blocked;
+        Reply.Change large = new Reply.Change(11, row("x", 0).key(), null, new byte[10 << 20]);
+        watches.subList(0, 20).forEach(watch -> send(watch, 11, large));
+        send(watches.get(20), 11, put(11, row("x", 1)));
+        cluster.pass(1000);
+        assertThat(blocked).hasSize(6 + 1);
+        assertThat(cluster.calls).isEmpty();
+
+        blocked.forEach(Runnable::run);
+        assertThat(after(cluster.nextCall())).isEqualTo(new Version(1, 10));
+        assertThat(cluster.calls).hasSize(6 - 1);
     }
 
     @Test

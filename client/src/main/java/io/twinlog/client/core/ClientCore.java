@@ -273,6 +273,7 @@ public final class ClientCore {
                 }
             } else if (reply instanceof Reply.Changes changes) {
                 watches.onChanges(changes);
+                wake();
             } else if (reply instanceof Reply.WatchEnded ended) {
                 sawEpoch(ended.version().epoch());
                 watches.onEnded(ended);

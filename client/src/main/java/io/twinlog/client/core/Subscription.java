@@ -4,6 +4,7 @@ import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Version;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** One watch, and how far it has got. It lives on across the nodes that serve it in turn. */
@@ -12,8 +13,8 @@ public final class Subscription {
     public interface Listener {
         void onStarted(Version after);
 
-        /** Returns false to stop the flow until {@link Watches#resume}. */
-        boolean onChanges(Reply.Changes changes);
+        /** The changes count as unread until {@code finished} runs, on any thread. */
+        void onChanges(Reply.Changes changes, Runnable finished);
 
         /** The stream goes on after this version. */
         void onReset(Version start);
@@ -31,6 +32,7 @@ public final class Subscription {
     final Call.Terms terms;
 
     final Listener listener;
+    final AtomicLong unreadBytes = new AtomicLong();
 
     @Nullable
     Version after;
@@ -42,7 +44,9 @@ public final class Subscription {
     int tableId;
     int gapsInARow;
     boolean started;
-    boolean paused;
+    /** The weight of the batch that there was no room for. Until there is, the watch holds nothing on any node. */
+    long declinedBytes;
+
     long retryAt;
     String trouble = "no node has answered";
 

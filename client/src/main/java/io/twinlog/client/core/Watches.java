@@ -19,6 +19,7 @@ public final class Watches {
     private final Timing timing;
     private final Nodes nodes;
     private final LongSupplier sequences;
+    private final UnreadChanges unread = new UnreadChanges();
     private final List<Subscription> all = new ArrayList<>();
     private final Map<Long, Subscription> bySequence = new HashMap<>();
 
@@ -38,17 +39,10 @@ public final class Watches {
         stop(watch);
     }
 
-    /** A paused watch holds nothing on any node. It goes on from its last version, or reports a gap. */
-    public void resume(Subscription watch) {
-        if (watch.paused && all.contains(watch)) {
-            watch.paused = false;
-            start(watch, timing.now());
-        }
-    }
-
     /** Returns whether any watch is without a node. */
     boolean tick(long now) {
         boolean homeless = false;
+        long promisedBytes = 0;
         for (Subscription watch : List.copyOf(all)) {
             Reply.Rejected rejection = watch.connection == null ? nodes.finalRejection() : null;
             if (rejection != null) {
@@ -58,10 +52,16 @@ public final class Watches {
                         watch,
                         ErrorCode.UNAVAILABLE,
                         "the watch did not start in time: " + watch.trouble + nodes.problems());
-            } else if (watch.connection == null && !watch.paused && now >= watch.retryAt) {
+            } else if (watch.declinedBytes > 0) {
+                if (unread.mayResume(watch, promisedBytes)) {
+                    promisedBytes += watch.declinedBytes;
+                    watch.declinedBytes = 0;
+                    start(watch, now);
+                }
+            } else if (watch.connection == null && now >= watch.retryAt) {
                 start(watch, now);
             }
-            homeless |= !watch.started || (watch.connection == null && !watch.paused);
+            homeless |= !watch.started || watch.connection == null;
         }
         return homeless;
     }
@@ -155,9 +155,13 @@ public final class Watches {
             return;
         }
         watch.gapsInARow = 0;
-        watch.after = changes.through();
-        if (!watch.listener.onChanges(changes)) {
-            watch.paused = true;
+        long bytes = UnreadChanges.weigh(changes);
+        if (unread.hasRoom(watch, bytes)) {
+            watch.after = changes.through();
+            unread.add(watch, bytes);
+            watch.listener.onChanges(changes, () -> unread.add(watch, -bytes));
+        } else {
+            watch.declinedBytes = bytes;
             stop(watch);
         }
     }
