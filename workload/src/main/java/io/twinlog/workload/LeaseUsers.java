@@ -6,9 +6,13 @@ import io.twinlog.checker.history.Call;
 import io.twinlog.checker.history.LeaseEvent;
 import io.twinlog.checker.history.Stamp;
 import io.twinlog.checker.history.Verdict;
+import io.twinlog.client.Arguments;
 import io.twinlog.client.Columns;
+import io.twinlog.client.Committed;
 import io.twinlog.client.Page;
+import io.twinlog.client.Prepared;
 import io.twinlog.client.RangeStep;
+import io.twinlog.client.Result;
 import io.twinlog.client.RowStep;
 import io.twinlog.client.Scan;
 import io.twinlog.client.Steps;
@@ -17,9 +21,12 @@ import io.twinlog.client.Twinlog;
 import io.twinlog.protocol.ColumnType;
 import io.twinlog.protocol.LeaseId;
 import io.twinlog.protocol.TableDefinition;
+import io.twinlog.protocol.Version;
+import io.twinlog.workload.WorkloadSettings.Feature;
 import java.time.Duration;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** A few holders that take rows from one another, and renew, end or neglect their leases. */
@@ -182,12 +189,27 @@ final class LeaseUsers {
             if (leased) {
                 put.lease(id);
             }
-            context.send(() -> client.runAsync(steps), answer -> {
-                Call call = answer.value() == null
-                        ? context.failed(answer)
-                        : Context.committed(answer, answer.value().version());
+            context.send(() -> write(steps), answer -> {
+                Call call = answer.value() == null ? context.failed(answer) : Context.committed(answer, answer.value());
                 then.accept(new LeaseEvent.Put(call, row, value, leased ? number : NO_LEASE));
             });
+        }
+
+        /** Some writes hold their locks for a while, to race with the end of a lease and with the deletion of its rows. */
+        private CompletableFuture<Version> write(Steps steps) {
+            if (!context.settings.has(Feature.INTERACTIVE) || context.oneIn(2)) {
+                return client.runAsync(steps).thenApply(Result::version);
+            }
+            Prepared program = Prepared.once(steps.toProgram());
+            return client.transactAsync(
+                            tx -> tx.runAsync(program, Arguments.none()).thenCompose(_ -> dawdle()))
+                    .thenApply(Committed::version);
+        }
+
+        private CompletableFuture<Boolean> dawdle() {
+            CompletableFuture<Boolean> over = new CompletableFuture<>();
+            context.soon(() -> context.afterAbout(PAUSE, () -> over.complete(true)));
+            return over;
         }
     }
 }

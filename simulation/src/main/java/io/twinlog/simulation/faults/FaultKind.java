@@ -20,5 +20,11 @@ public enum FaultKind {
     OLD_DISK,
     CLIENT_TROUBLE,
     SEAT_CHANGE,
-    DECLARED_LOST
+    DECLARED_LOST,
+    /** Each node is killed at the very moment that the one before is up again. */
+    ROLLING_RESTART,
+    /** The leader works on while some of its appends are lost, and then fails. */
+    DOOMED_LEADER,
+    /** The leader is cut off with some of the clients, and does not know it yet. */
+    DEPOSED_LEADER
 }

@@ -58,8 +58,24 @@ final class NetworkFaults {
         senders.forEach(from -> receivers.forEach(to -> network.cutOneWay(from.host(), to.host())));
     }
 
-    void blockLane(SimulatedNode node) {
-        Lane lane = dice.pick(List.of(Lane.values()));
+    void mute(List<SimulatedNode> nodes) {
+        cutOneWay(nodes, cluster.nodesExcept(nodes));
+        episodes.endLater(cluster::heal);
+    }
+
+    /** Some clients lose this side too, and so move on while others stay. */
+    void splitWithClients(List<SimulatedNode> side) {
+        cluster.isolate(side);
+        for (SimulatedClient client :
+                dice.some(cluster.clients(), (cluster.clients().size() + 1) / 2)) {
+            trace.note("* client {} is cut off from {}", client.task().host(), side);
+            side.forEach(node -> network.cut(client.task().host(), node.host()));
+            client.openSockets().forEach(socket -> socket.sever(0));
+        }
+        episodes.endLater(cluster::heal);
+    }
+
+    void blockLane(SimulatedNode node, Lane lane) {
         PeerPort port = node.life().peers();
         trace.note("* {} can send nothing on lane {}", node, lane);
         port.setBlocked(lane, true);

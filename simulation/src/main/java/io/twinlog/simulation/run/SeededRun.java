@@ -11,6 +11,7 @@ import io.twinlog.simulation.SimulatedCluster;
 import io.twinlog.simulation.SimulatedNode;
 import io.twinlog.simulation.checks.Agreement;
 import io.twinlog.simulation.checks.Epochs;
+import io.twinlog.simulation.faults.Bursts;
 import io.twinlog.simulation.faults.Nemesis;
 import io.twinlog.simulation.faults.Operator;
 import io.twinlog.simulation.schema.SchemaChurn;
@@ -69,7 +70,7 @@ public final class SeededRun {
         operator = new Operator(cluster, dice.fork());
         // A burst is long enough for a few disk commits in a row.
         long commit = 4 * setup.weather().longestDelay() + setup.longestFlush();
-        long period = Math.max(setup.silence() * dice.pick(2, 3, 5) / 4, 8 * commit);
+        long period = Math.max(setup.silence() * dice.pick(3, 5, 9) / 4, 8 * commit);
         bursts = new Bursts(world, period, commit);
         WorkloadSettings load = new WorkloadSettings(
                 "t_", dice.pick(2, 4, 4, 8, 8, 16), Duration.ofNanos(commit / 4), Set.copyOf(setup.features()));
@@ -101,7 +102,7 @@ public final class SeededRun {
                 .map(node -> node.host().address())
                 .toList();
         List<Twinlog> clients = new ArrayList<>();
-        for (int i = dice.pick(1, 2, 3); i > 0; i--) {
+        for (int i = dice.pick(1, 2, 3, 3, 4); i > 0; i--) {
             clients.add(
                     cluster.connect(options -> options.timeout(Duration.ofMillis(dice.pick(500, 3000, 10_000, 10_000)))
                             .retryRefusals(dice.chance(0.8))
@@ -133,12 +134,12 @@ public final class SeededRun {
     }
 
     private void injectFaults() {
-        Nemesis nemesis = new Nemesis(cluster, dice.fork(), operator, setup.faults(), setup.silence());
+        Nemesis nemesis = new Nemesis(cluster, dice.fork(), operator, bursts, setup.faults(), setup.silence());
         long duration = setup.silence() * dice.pick(5, 10, 15, 25);
-        for (int strikes = dice.pick(1, 2, 4, 6, 10, 16); strikes > 0; strikes--) {
-            nemesis.strikeAt(bursts.anyInstantWithin(duration, dice));
+        for (int strikes = dice.pick(2, 3, 4, 6, 10, 16); strikes > 0; strikes--) {
+            nemesis.strikeAfter(dice.nextLong(duration));
         }
-        nemesis.ambush(dice.pick(0, 1, 3, 10) / 100.0);
+        nemesis.ambush(dice.pick(0, 10, 20, 40) / 100.0);
         cluster.runFor(duration + 2 * setup.silence());
         world.trace().note("* the faults end");
         nemesis.stop();
