@@ -97,6 +97,9 @@ final class Feed {
             host.send(member, new FetchCopy(term, oldest()));
         } else {
             send(lastSent, List.of());
+            if (inFlightBytes > tuning.appendBytes()) {
+                host.send(member, Append.signOfLife(term, attempt));
+            }
         }
     }
 

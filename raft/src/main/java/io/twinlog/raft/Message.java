@@ -22,7 +22,16 @@ public sealed interface Message {
      *
      * @param attempt echoed by a rejection, so that a pipeline full of rejections rewinds the leader only once
      */
-    record Append(long term, int attempt, Position previous, List<Entry> entries, long commit) implements Message {}
+    record Append(long term, int attempt, Position previous, List<Entry> entries, long commit) implements Message {
+        /** A heartbeat that any log matches, for when the ordinary one is stuck behind entries on a slow link. */
+        static Append signOfLife(long term, int attempt) {
+            return new Append(term, attempt, Position.START, List.of(), 0);
+        }
+
+        public boolean mayOvertake() {
+            return previous.index() == 0 && entries.isEmpty() && commit == 0;
+        }
+    }
 
     /** The commit index, when there is no append for it to ride on. It gets no reply. */
     record Commit(long term, long commit) implements Message {}

@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides, from what the other nodes remember, whether this disk is the one that they last saw. */
 final class BootCheck {
+    private static final int OPENING_PATIENCES = 3;
+
     private final Context context;
     private final Peers peers;
     private final Member disk;
@@ -50,8 +52,7 @@ final class BootCheck {
      * this node was away, so those of the most up-to-date log count too.
      */
     boolean passed(Position last, Configuration voters) {
-        boolean waited = context.now() - begunAt >= context.pace.silence();
-        if (!waited && !peers.seated().stream().allMatch(peer -> peer.refusing() || hasSpoken(peer))) {
+        if (peers.seated().stream().anyMatch(this::awaited)) {
             return false;
         }
         List<Member> confirming = Stream.concat(
@@ -67,8 +68,13 @@ final class BootCheck {
                         .isPresent();
     }
 
-    private boolean hasSpoken(Peer peer) {
-        return peer.inTouch() && peer.standing().diskPhase() != DiskPhase.OPENING;
+    /** A node that is still reading its disk is in reach, and may be the only one that knows better. Its disk may also hang. */
+    private boolean awaited(Peer peer) {
+        long waited = context.now() - begunAt;
+        if (!peer.inTouch()) {
+            return !peer.refusing() && waited < context.pace.silence();
+        }
+        return peer.report().disk().diskId() == 0 && waited < OPENING_PATIENCES * context.pace.patience();
     }
 
     private boolean hasFlushedBoot(Peer peer) {

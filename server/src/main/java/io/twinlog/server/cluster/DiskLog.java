@@ -20,9 +20,11 @@ import org.slf4j.LoggerFactory;
 final class DiskLog implements Storage {
     private static final Logger LOG = LoggerFactory.getLogger(DiskLog.class);
     private static final int ARCHIVE_ROWS = 10_000;
+    private static final int SLOW_FOR_STALLS = 10;
 
     private final Context context;
     private final Store store;
+    private final long stallNanos;
     private final Runnable answered;
     private final BooleanSupplier congested;
     /** The places up to which the table store has been flushed, so that the log may be cut there. */
@@ -32,6 +34,7 @@ final class DiskLog implements Storage {
     private long storedLastIndex;
     private long writeBegunAt = Long.MAX_VALUE;
     private @Nullable Runnable heldAcknowledgement;
+    private long slowAt = Peer.NEVER;
     private boolean closed;
 
     /**
@@ -41,6 +44,7 @@ final class DiskLog implements Storage {
     DiskLog(Context context, DiskImage image, Runnable answered, BooleanSupplier congested) {
         this.context = context;
         this.store = context.ports.logStore();
+        this.stallNanos = context.settings.timing().diskStall().toNanos();
         this.answered = answered;
         this.congested = congested;
         this.storedLastIndex = image.applied().index() + image.entries().size();
@@ -52,8 +56,21 @@ final class DiskLog implements Storage {
         }
     }
 
-    long waitedForWriteNanos() {
+    boolean stalled() {
+        return waitedForWriteNanos() > stallNanos;
+    }
+
+    private long waitedForWriteNanos() {
         return Math.max(0, context.now() - writeBegunAt);
+    }
+
+    /** Whether no recent write has come near a stall. */
+    boolean quick() {
+        return !slow() && context.now() - slowAt > SLOW_FOR_STALLS * stallNanos;
+    }
+
+    private boolean slow() {
+        return waitedForWriteNanos() > stallNanos / 2;
     }
 
     @Override
@@ -78,6 +95,9 @@ final class DiskLog implements Storage {
         Runnable durable = heldAcknowledgement;
         if (durable != null && !closed && !congested.getAsBoolean()) {
             heldAcknowledgement = null;
+            if (slow()) {
+                slowAt = context.now();
+            }
             writeBegunAt = Long.MAX_VALUE;
             durable.run();
             answered.run();

@@ -30,7 +30,11 @@ final class DiskMember {
     }
 
     boolean logStalled() {
-        return log.waitedForWriteNanos() > context.settings.timing().diskStall().toNanos();
+        return log.stalled();
+    }
+
+    boolean quick() {
+        return log.quick();
     }
 
     boolean stalled() {

@@ -51,7 +51,10 @@ final class Group implements Host {
             return;
         }
         raft.receive(new Member(from, consensus.fromId()), consensus.message());
-        if (consensus.message() instanceof Message.Append append && append.term() == raft.term() && !raft.needsCopy()) {
+        if (consensus.message() instanceof Message.Append append
+                && append.term() == raft.term()
+                && !append.mayOvertake()
+                && !raft.needsCopy()) {
             leaderCommit = Math.max(leaderCommit, append.commit());
         }
         flushDue = true;
@@ -159,7 +162,7 @@ final class Group implements Host {
 
     /** A leader's messages keep their order on the log's own lane. Votes and answers are small, and never queue. */
     private Lane laneOf(Message message) {
-        if (message instanceof Message.Append
+        if ((message instanceof Message.Append append && !append.mayOvertake())
                 || message instanceof Message.Commit
                 || message instanceof Message.FetchCopy) {
             return epoch == DISK_EPOCH ? Lane.DISK_LOG : Lane.MEMORY_LOG;

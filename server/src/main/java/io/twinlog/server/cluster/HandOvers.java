@@ -82,10 +82,11 @@ final class HandOvers {
 
     private Optional<Peer> successor(DiskMember disk) {
         Raft raft = disk.group.raft;
-        // With every disk stalled, a successor would be no better. One that has flushed what we could not, is.
+        // With every disk stalled or slow, a successor would be no better. One that soon flushed what we could not, is.
         long proof = disk.logStalled() ? raft.durableIndex() + 1 : 0;
         return peers.present().stream()
                 .filter(this::fit)
+                .filter(peer -> proof == 0 || peer.standing().diskQuick())
                 .filter(peer -> votes(disk.group, peer.disk())
                         .filter(progress -> progress.acknowledged() >= proof)
                         .isPresent())

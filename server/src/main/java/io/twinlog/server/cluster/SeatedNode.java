@@ -217,6 +217,7 @@ final class SeatedNode implements Participant {
 
     Standing standing() {
         Roster roster = context.roster();
+        DiskMember member = disk.member();
         Group diskGroup = diskGroup();
         Group group = memoryGroup();
         return new Standing(
@@ -234,6 +235,7 @@ final class SeatedNode implements Participant {
                         && Voters.seated(group, roster),
                 disk.phase(),
                 disk.healthy(),
+                member != null && member.quick(),
                 diskGroup != null && diskGroup.caughtUp(),
                 diskGroup != null && diskGroup.raft.isLeader());
     }

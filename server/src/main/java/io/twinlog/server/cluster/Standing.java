@@ -22,6 +22,7 @@ record Standing(
         boolean memorySeated,
         DiskPhase diskPhase,
         boolean diskHealthy,
+        boolean diskQuick,
         boolean diskCaughtUp,
         boolean leadsDisk) {
 
@@ -29,7 +30,10 @@ record Standing(
         out.writeVarLong(revision).writeVarLong(epoch).writeBoolean(stopping).writeBoolean(up);
         out.writeBoolean(memoryWhole).writeBoolean(memoryCaughtUp);
         out.writeBoolean(leadsMemory).writeBoolean(memorySeated).writeByte(diskPhase.ordinal());
-        out.writeBoolean(diskHealthy).writeBoolean(diskCaughtUp).writeBoolean(leadsDisk);
+        out.writeBoolean(diskHealthy)
+                .writeBoolean(diskQuick)
+                .writeBoolean(diskCaughtUp)
+                .writeBoolean(leadsDisk);
     }
 
     static Standing read(ByteSource in) {
@@ -43,6 +47,7 @@ record Standing(
                 in.readBoolean(),
                 in.readBoolean(),
                 in.readEnum(DiskPhase.values()),
+                in.readBoolean(),
                 in.readBoolean(),
                 in.readBoolean(),
                 in.readBoolean());

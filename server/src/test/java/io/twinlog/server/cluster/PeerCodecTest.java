@@ -95,7 +95,7 @@ class PeerCodecTest {
 
     private static List<PeerMessage> messages() {
         Standing standing =
-                new Standing(1, 2, true, false, true, true, false, false, DiskPhase.COPYING, true, false, true);
+                new Standing(1, 2, true, false, true, true, false, false, DiskPhase.COPYING, true, true, false, true);
         DiskReport disk = new DiskReport(
                 1, 2, Boots.NONE.attempt(3), POSITION, JOINT, 4, 5, List.of(new Sighting(MEMBER, 6, 7, true, 8)));
         Stream<PeerMessage> raft = Stream.<Message>of(

@@ -73,6 +73,22 @@ class DisksTest {
     }
 
     @Test
+    void anOldDiskWaitsForAWitnessThatIsStillOpening() {
+        ToyCluster all = agedCluster();
+        ToyNode witness = all.leader();
+        ToyNode ignorant = all.followers().getFirst();
+        ToyNode node = all.followers().getLast();
+        ignorant.kill();
+        Runnable rollBack = node.snapshot();
+        all.world.runFor(3 * SECOND);
+        witness.kill();
+        witness.logDisk.hang(2 * SECOND, true);
+        witness.start();
+        ignorant.start();
+        expectExposed(all, node, rollBack);
+    }
+
+    @Test
     void aDamagedDiskRejoins() {
         ToyCluster all = agedCluster();
         all.leader().tableDisk.corrupt();

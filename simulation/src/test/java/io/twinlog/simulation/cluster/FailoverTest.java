@@ -1,5 +1,6 @@
 package io.twinlog.simulation.cluster;
 
+import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -33,6 +34,7 @@ class FailoverTest {
 
     @Test
     void leadersThatCannotHearEachOtherMeetOnABridge() {
+        all.quiet = true;
         leader.port.setBlocked(Lane.MEMORY_LOG, true);
         all.await(
                 "another memory leader",
@@ -45,6 +47,7 @@ class FailoverTest {
                 .filter(node -> node.host.name().equals(rival))
                 .forEach(node -> all.network.cut(node.host, leader.host));
         leader.port.setBlocked(Lane.MEMORY_LOG, false);
+        all.quiet = false;
         all.world.runFor(5 * SECOND);
         assertThat(all.awaitCommits()).isLessThan(50);
     }
@@ -77,6 +80,32 @@ class FailoverTest {
         all.world.runFor(3 * SECOND);
         assertThat(all.leader()).isNotSameAs(leader);
         all.expectAgreement(followers);
+    }
+
+    @Test
+    void disksThatAreAllSlowMoveNoLeaderButStillElectOne() {
+        long leadership = leader.cluster.leadership();
+
+        for (int flush = 0; flush < 20; flush++) {
+            all.nodes.forEach(node -> node.logDisk.hang(all.world.dice().between(1100, 1500) * MILLISECOND, false));
+            all.world.runFor(1510 * MILLISECOND);
+        }
+        assertThat(leader.cluster.leadership()).isEqualTo(leadership);
+
+        all.nodes.forEach(node -> node.logDisk.setLongestFlush(SECOND));
+        leader.kill();
+        assertThat(all.awaitCommits()).isLessThan(8000);
+    }
+
+    @Test
+    void entriesStuckOnASlowLinkDeposeNobody() {
+        long leadership = leader.cluster.leadership();
+        leader.port.setBlocked(Lane.MEMORY_LOG, true);
+        leader.task.deliver(() -> leader.cluster.proposeMemory(new byte[4000]));
+        all.world.runFor(2 * SECOND);
+        leader.port.setBlocked(Lane.MEMORY_LOG, false);
+        all.awaitCommits();
+        assertThat(leader.cluster.leadership()).isEqualTo(leadership);
     }
 
     @Test
