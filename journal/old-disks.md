@@ -15,7 +15,7 @@ boots. Only *committed* entries count, since a healthy log loses uncommitted one
 
 ## A crash during the check
 
-The first plan had the node show its last accepted boot, have the others flush a new one, and then flush it itself. A crash between
+The obvious order is for the node to show its last accepted boot, have the others flush a new one, and then flush it itself. A crash between
 the last two steps leaves a healthy disk one boot behind its witnesses. So the order is the other way round: the node flushes every
 attempt before it tells anyone, and keeps all attempts since the last accepted one. A healthy disk then knows every boot that anyone
 has seen, and there is no window at all. `foundingSurvivesCrashesHalfWay` restarts nodes 1,200 times at such moments, and no disk is

@@ -1,6 +1,6 @@
 # Our own Raft, and not a library
 
-**Decision.** Write the core: about 1,200 lines in `raft`, with no dependencies. No library was built into a node for comparison,
+**Decision.** Write the core: about 1,500 lines in `raft`, with no dependencies. No library was built into a node for comparison,
 so this is a decision by requirements. The speed of the strongest library is measured separately, as a peer in `peers`.
 
 ## What was needed
@@ -19,7 +19,7 @@ documented designs, and did not try.
 
 ## What it cost
 
-The core was safe in its first 300 random runs and was not correct. Tests found these, in this order:
+The first version had these faults, in the order that they were found:
 
 | found by | fault | fix |
 | --- | --- | --- |
@@ -35,7 +35,7 @@ followed it, and took a change of voters from it. Then its flush finished, and i
 for. New voters had not voted in that term, and by the *new* configuration it had a majority. Textbook Raft cannot do this, since a
 candidate that hears a leader is a follower again. We had kept the candidacy apart from the role, so that late votes from slow disks
 would still count, and missed one way in. The core's own random test had not hit it; it took eleven nodes, a seat change and a
-hung flush.
+late flush.
 
 ## Choices inside it
 

@@ -1,5 +1,6 @@
 package io.twinlog.server.cluster;
 
+import io.twinlog.protocol.MalformedException;
 import io.twinlog.server.cluster.PeerMessage.Beacon;
 import io.twinlog.server.cluster.PeerMessage.WarmUp;
 import io.twinlog.server.port.Lane;
@@ -7,9 +8,13 @@ import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Sends this node's report to the other seats, and takes theirs. */
 final class Gossip {
+    private static final Logger LOG = LoggerFactory.getLogger(Gossip.class);
+
     private final Context context;
     private final Peers peers;
     private final Witness witness;
@@ -30,11 +35,19 @@ final class Gossip {
         context.meet(from, beacon.fromAddress());
         Peer peer = peers.get(from);
         Beacon before = peer.lastBeacon();
+        Standing stood = before == null ? null : peer.standing();
         boolean newProcess = before == null || before.process() != beacon.process();
-        if (!peer.take(beacon)) {
+        Report report;
+        try {
+            report = peer.decode(beacon.report());
+        } catch (MalformedException malformed) {
+            LOG.debug("Dropped a malformed beacon");
+            return;
+        }
+        if (!peer.take(beacon, report)) {
             if (newProcess) {
                 // Gives it something fresh to answer, if it really is the later process.
-                send(peer, beacon, ownReport.get());
+                send(peer, beacon, ownReport.get().encode());
             }
             return;
         }
@@ -44,13 +57,9 @@ final class Gossip {
             context.send(from, Lane.DISK_LOG, new WarmUp());
         }
         if (peer.inOurCluster()) {
-            context.learn(beacon.report().roster());
+            context.learn(peer.report().roster());
         }
-        if (newProcess
-                || !peer.up()
-                || !calm(peer.standing())
-                || before == null
-                || !before.report().standing().equals(peer.standing())) {
+        if (newProcess || !calm(peer.standing()) || !peer.standing().equals(stood)) {
             context.requestReview();
         }
     }
@@ -73,14 +82,14 @@ final class Gossip {
                         peers.expected().stream(), peers.heard().stream().filter(this::wantsAnswer))
                 .distinct()
                 .toList();
-        Report report = null;
+        byte[] report = null;
         long next = now + context.pace.calm();
         for (Peer peer : audience) {
             boolean hurry = urgent || !calm(standing) || (peer.heard() && !calm(peer.standing()) && seated(peer));
             long period = hurry ? context.pace.urgent() : context.pace.calm();
             if (news || now >= peer.beaconDueAt || peer.beaconDueAt > now + period) {
                 if (report == null) {
-                    report = ownReport.get();
+                    report = ownReport.get().encode();
                 }
                 send(peer, peer.lastBeacon(), report);
                 // Whole periods of our clock, so that one wake-up serves every peer.
@@ -104,7 +113,7 @@ final class Gossip {
         return standing.up() && standing.diskPhase().inGroup();
     }
 
-    private void send(Peer peer, @Nullable Beacon answered, Report report) {
+    private void send(Peer peer, @Nullable Beacon answered, byte[] report) {
         context.send(
                 peer.seat,
                 Lane.CONTROL,

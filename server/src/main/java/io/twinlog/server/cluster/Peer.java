@@ -2,6 +2,7 @@ package io.twinlog.server.cluster;
 
 import io.twinlog.raft.Member;
 import io.twinlog.server.cluster.PeerMessage.Beacon;
+import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,7 @@ final class Peer {
     final String seat;
     private final Context context;
     private @Nullable Beacon beacon;
+    private @Nullable Report report;
     private long firstHeardAt = NEVER;
     private long heardAt = NEVER;
     private long answeredAfter = NEVER;
@@ -31,7 +33,7 @@ final class Peer {
      * Takes a beacon unless it is out of date. Another process replaces the known one only by answering something that
      * we sent after hearing from that one, which proves it to be the later of the two.
      */
-    boolean take(Beacon next) {
+    boolean take(Beacon next, Report told) {
         boolean answersUs = next.echoProcess() == context.process.id();
         if (beacon != null && beacon.process() == next.process()) {
             if (next.sentAt() < beacon.sentAt()) {
@@ -44,6 +46,7 @@ final class Peer {
             return false;
         }
         beacon = next;
+        report = told;
         heardAt = context.now();
         if (answersUs) {
             answeredAfter = next.echoAt();
@@ -51,10 +54,15 @@ final class Peer {
         return true;
     }
 
+    Report decode(byte[] encoded) {
+        return beacon != null && Arrays.equals(beacon.report(), encoded) ? report() : Report.decode(encoded);
+    }
+
     void forgetUnlessOf(long clusterId) {
-        Charter theirs = beacon == null ? null : beacon.report().charter();
+        Charter theirs = report == null ? null : report.charter();
         if (theirs != null && theirs.clusterId() != clusterId) {
             beacon = null;
+            report = null;
             heardAt = NEVER;
         }
     }
@@ -129,7 +137,7 @@ final class Peer {
 
     /** Only for a peer that has been heard at some time, as are all that follow. */
     Report report() {
-        return Objects.requireNonNull(beacon).report();
+        return Objects.requireNonNull(report);
     }
 
     Standing standing() {

@@ -58,7 +58,7 @@ final class PeerCodec {
                         .writeLong(m.sentAt())
                         .writeLong(m.echoProcess())
                         .writeLong(m.echoAt());
-                m.report().write(out.writeLong(m.witnessedBoot()));
+                out.writeLong(m.witnessedBoot()).writeBytes(m.report());
             }
             case EngineNote m -> {
                 out.writeByte(ENGINE_NOTE).writeString(m.fromAddress()).writeVarLong(m.epoch());
@@ -142,7 +142,7 @@ final class PeerCodec {
                         in.readLong(),
                         in.readLong(),
                         in.readLong(),
-                        Report.read(in));
+                        in.readBytes());
             case ENGINE_NOTE -> new EngineNote(in.readString(), in.readVarLong(), readContent(in));
             case PULL ->
                 new Pull(

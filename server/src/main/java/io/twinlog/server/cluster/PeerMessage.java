@@ -18,6 +18,7 @@ sealed interface PeerMessage {
      * echoAt}, if the receiver is the process {@code echoProcess}.
      *
      * @param witnessedBoot the receiver's boot that the sender has checked and flushed, or zero
+     * @param report a {@link Report}, which is decoded only when it has changed: that is most of what an idle node does
      */
     record Beacon(
             String fromAddress,
@@ -27,7 +28,7 @@ sealed interface PeerMessage {
             long echoProcess,
             long echoAt,
             long witnessedBoot,
-            Report report)
+            byte[] report)
             implements PeerMessage {}
 
     record EngineNote(String fromAddress, long epoch, byte[] content) implements PeerMessage {}

@@ -19,7 +19,8 @@ record Report(
         long memoryApplied,
         boolean memoryLed,
         List<String> refusing) {
-    void write(ByteSink out) {
+    byte[] encode() {
+        ByteSink out = new ByteSink(2048);
         Optionals.write(charter, Charter::write, out);
         roster.write(out);
         standing.write(out);
@@ -27,9 +28,11 @@ record Report(
         out.writeVarLong(memoryApplied)
                 .writeBoolean(memoryLed)
                 .writeList(refusing, (seat, sink) -> sink.writeString(seat));
+        return out.toByteArray();
     }
 
-    static Report read(ByteSource in) {
+    static Report decode(byte[] bytes) {
+        ByteSource in = new ByteSource(bytes);
         return new Report(
                 Optionals.read(in, Charter::read),
                 Roster.read(in),

@@ -2,10 +2,10 @@ package io.twinlog.server.cluster;
 
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
+import io.twinlog.protocol.MalformedException;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.regex.Pattern;
 
 /** A named place in a cluster, and the {@code host:port} at which its node listens. */
 public record Seat(String name, String address) {
@@ -68,7 +68,11 @@ public record Seat(String name, String address) {
     }
 
     static Seat read(ByteSource in) {
-        return new Seat(in.readString(), in.readString());
+        try {
+            return new Seat(in.readString(), in.readString());
+        } catch (IllegalArgumentException invalid) {
+            throw new MalformedException(String.valueOf(invalid.getMessage()));
+        }
     }
 
     @Override

@@ -59,6 +59,11 @@ class PeerCodecTest {
     }
 
     @Test
+    void aReportSurvivesTheWire() {
+        assertThat(Report.decode(report().encode())).isEqualTo(report());
+    }
+
+    @Test
     void aMessageThatIsCutShortIsRefused() {
         for (PeerMessage message : messages()) {
             byte[] whole = encode(message);
@@ -93,11 +98,15 @@ class PeerCodecTest {
         return joined.toByteArray();
     }
 
-    private static List<PeerMessage> messages() {
+    private static Report report() {
         Standing standing =
                 new Standing(1, 2, true, false, true, true, false, false, DiskPhase.COPYING, true, true, false, true);
         DiskReport disk = new DiskReport(
                 1, 2, Boots.NONE.attempt(3), POSITION, JOINT, 4, 5, List.of(new Sighting(MEMBER, 6, 7, true, 8)));
+        return new Report(CHARTER, ROSTER, standing, disk, 6, true, List.of("n3"));
+    }
+
+    private static List<PeerMessage> messages() {
         Stream<PeerMessage> raft = Stream.<Message>of(
                         new Message.PreVote(1, POSITION),
                         new Message.PreVoteReply(1, true),
@@ -112,15 +121,7 @@ class PeerCodecTest {
                         new Message.TakeOver(1))
                 .map(message -> new Consensus(5, 6, 7, message));
         Stream<PeerMessage> others = Stream.of(
-                new Beacon(
-                        "a:1",
-                        "n1",
-                        1,
-                        2,
-                        3,
-                        4,
-                        5,
-                        new Report(CHARTER, ROSTER, standing, disk, 6, true, List.of("n3"))),
+                new Beacon("a:1", "n1", 1, 2, 3, 4, 5, report().encode()),
                 new EngineNote("a:1", 1, new byte[] {2}),
                 new Pull("a:1", 1, 2, true, -1, 3, 4, Place.START_OF_COPY),
                 new Pulled(
