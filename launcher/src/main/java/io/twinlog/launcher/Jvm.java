@@ -7,18 +7,24 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /** Starts Java processes with the flags of the {@code .jvm} files, which the {@code twinlog} script reads too. */
 public final class Jvm {
     private Jvm() {}
 
-    /** A server process on this JVM's class path. */
-    public static ProcessBuilder server(
+    /** Those of a node, beyond the flags that every process gets. */
+    static List<String> serverFlags(boolean crowded) {
+        return Stream.concat(flags("server.jvm").stream(), crowded ? flags("crowded.jvm").stream() : Stream.of())
+                .toList();
+    }
+
+    /** A process on this JVM's class path. */
+    public static ProcessBuilder process(
             List<String> prefix, List<String> jvmFlags, String mainClass, List<String> arguments) {
         List<String> command = new ArrayList<>(prefix);
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(flags("common.jvm"));
-        command.addAll(flags("server.jvm"));
         command.addAll(jvmFlags);
         command.add(mainClass);
         command.addAll(arguments);

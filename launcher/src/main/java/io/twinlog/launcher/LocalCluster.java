@@ -182,7 +182,8 @@ public final class LocalCluster implements AutoCloseable {
     public void start(String... targets) {
         String seats =
                 nodes.stream().map(node -> node.name() + "=" + node.seat()).collect(Collectors.joining(","));
-        nodes(targets).forEach(node -> process(node).start(node, seats));
+        boolean crowded = nodes.size() > Runtime.getRuntime().availableProcessors();
+        nodes(targets).forEach(node -> process(node).start(node, seats, crowded));
     }
 
     /** SIGKILL, to all at once. Returns when they are gone. */

@@ -39,7 +39,7 @@ final class NodeProcess {
     }
 
     /** Does nothing if the node is running. */
-    synchronized void start(NodeSpec spec, String seats) {
+    synchronized void start(NodeSpec spec, String seats, boolean crowded) {
         if (handle().isPresent()) {
             return;
         }
@@ -52,10 +52,12 @@ final class NodeProcess {
             arguments.addAll(List.of("--listen", spec.listen()));
         }
         arguments.addAll(spec.flags());
+        List<String> jvmFlags = new ArrayList<>(Jvm.serverFlags(crowded));
+        jvmFlags.addAll(spec.jvmFlags());
         try {
             Files.createDirectories(folder);
             logStart = log().toFile().length();
-            Process process = Jvm.server(spec.prefix(), spec.jvmFlags(), MAIN_CLASS, arguments)
+            Process process = Jvm.process(spec.prefix(), jvmFlags, MAIN_CLASS, arguments)
                     .redirectErrorStream(true)
                     .redirectOutput(ProcessBuilder.Redirect.appendTo(log().toFile()))
                     .start();

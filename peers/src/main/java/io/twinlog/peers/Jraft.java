@@ -27,7 +27,9 @@ final class Jraft implements ClaimStore {
     private static final int CONNECTIONS_PER_BROKER = 2;
 
     /** Its rows and log are on the heap, so it gets far more memory than a Twinlog node. */
-    private static final List<String> JVM_FLAGS = List.of("-Xms4g", "-Xmx6g", "-XX:ConcGCThreads=3");
+    private static final List<String> JVM_FLAGS =
+            List.of(System.getProperty("jraft.jvm", "-Xms4g,-Xmx6g,-XX:+UseZGC,-XX:ConcGCThreads=3")
+                    .split(","));
 
     private final int leaderPort;
     private final List<Batcher> brokers;
@@ -38,7 +40,7 @@ final class Jraft implements ClaimStore {
             List<String> arguments = Stream.of(firstPort, nodes, node, servers.folderOf(node))
                     .map(String::valueOf)
                     .toList();
-            servers.start(node, Jvm.server(List.of(), JVM_FLAGS, JraftServer.class.getName(), arguments));
+            servers.start(node, Jvm.process(List.of(), JVM_FLAGS, JraftServer.class.getName(), arguments));
         }
         List<Integer> leader = new ArrayList<>();
         servers.await(() -> IntStream.range(0, nodes)
