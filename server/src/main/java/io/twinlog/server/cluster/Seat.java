@@ -6,6 +6,7 @@ import io.twinlog.protocol.MalformedException;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /** A named place in a cluster, and the {@code host:port} at which its node listens. */
 public record Seat(String name, String address) {
