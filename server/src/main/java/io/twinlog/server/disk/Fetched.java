@@ -8,10 +8,11 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** What has been fetched for one request. It keeps this itself, because the cache may not. */
-public final class Fetched {
+public final class Fetched implements DiskReader.Asker {
     private final NavigableMap<byte[], Found> rows = new TreeMap<>(Arrays::compareUnsigned);
     private final NavigableMap<byte[], List<Found>> ranges = new TreeMap<>(Arrays::compareUnsigned);
     private long bytes;
+    private boolean abandoned;
 
     void add(Found found) {
         bytes += found.bytes();
@@ -27,6 +28,23 @@ public final class Fetched {
             bytes -= replaced.bytes();
         }
         sameStart.add(found);
+    }
+
+    /** The request is over. A fetch may still be queued for it, which must then cost neither memory nor disk. */
+    public void abandon() {
+        abandoned = true;
+        rows.clear();
+        ranges.clear();
+    }
+
+    @Override
+    public boolean isAbandoned() {
+        return abandoned;
+    }
+
+    @Override
+    public boolean hasBegun() {
+        return bytes > 0;
     }
 
     public long bytes() {

@@ -25,7 +25,10 @@ public final class Fetcher {
 
     /** The callback may never come, so the caller keeps its own deadline. */
     public void fetch(List<Wanted> missed, Fetched fetched, Runnable again) {
-        reader.fetch(List.copyOf(missed), found -> {
+        reader.fetch(List.copyOf(missed), fetched, found -> {
+            if (fetched.isAbandoned()) {
+                return;
+            }
             if (rows.accept(found, fetched)) {
                 again.run();
             } else {

@@ -14,31 +14,61 @@ import org.jspecify.annotations.Nullable;
 /** Fetches from this node's table store, a bounded number of reads at a time, with many rows in each. */
 public final class StoreReader implements DiskReader {
     private static final int READS_IN_FLIGHT = 16;
+    /** Fetches of more rows than this have a line of their own, so that a single row never waits behind them. */
+    private static final int SHORT_FETCH_ROWS = 512;
+
+    private static final int LONG_READS_IN_FLIGHT = 4;
     private static final int KEYS_PER_READ = 32;
-    private static final int MAX_QUEUED = 1 << 20;
+    private static final int MAX_QUEUED = 1 << 18;
     private static final int BYTES_PER_GET = 512 << 10;
     /** A fetch stops about here. Its request runs again with what has come, and asks for the rest. */
     private static final int BYTES_PER_FETCH = 8 << 20;
 
     private static final class Fetch {
         final List<Found> found = new ArrayList<>();
+        final Asker asker;
         final Consumer<List<Found>> done;
         int left;
         long bytes;
 
-        Fetch(int left, Consumer<List<Found>> done) {
+        Fetch(int left, Asker asker, Consumer<List<Found>> done) {
             this.left = left;
+            this.asker = asker;
             this.done = done;
         }
     }
 
-    private record Item(Fetch fetch, Wanted wanted) {}
+    private record Item(Fetch fetch, Wanted wanted) {
+        boolean isNeeded() {
+            return fetch.bytes <= BYTES_PER_FETCH && !fetch.asker.isAbandoned();
+        }
+
+        void finish(@Nullable Found found) {
+            if (found != null) {
+                fetch.found.add(found);
+                fetch.bytes += found.bytes();
+            }
+            if (--fetch.left == 0) {
+                fetch.done.accept(fetch.found);
+            }
+        }
+    }
+
+    private static final class Line {
+        final Deque<Item> queue = new ArrayDeque<>();
+        final int maxInFlight;
+        int inFlight;
+
+        Line(int maxInFlight) {
+            this.maxInFlight = maxInFlight;
+        }
+    }
 
     private final Store store;
     private final DiskState state;
-    private final Deque<Item> queue = new ArrayDeque<>();
+    private final Line shortFetches = new Line(READS_IN_FLIGHT);
+    private final Line longFetches = new Line(LONG_READS_IN_FLIGHT);
     private long loads;
-    private int inFlight;
 
     public StoreReader(Store store, DiskState state) {
         this.store = store;
@@ -46,10 +76,19 @@ public final class StoreReader implements DiskReader {
     }
 
     @Override
-    public void fetch(List<Wanted> wanted, Consumer<List<Found>> done) {
+    public void fetch(List<Wanted> wanted, Asker asker, Consumer<List<Found>> done) {
+        long rows = 0;
+        for (Wanted one : wanted) {
+            rows += one.rows();
+        }
+        Deque<Item> queue = (rows <= SHORT_FETCH_ROWS ? shortFetches : longFetches).queue;
         if (queue.size() < MAX_QUEUED) {
-            Fetch fetch = new Fetch(wanted.size(), done);
-            wanted.forEach(one -> queue.add(new Item(fetch, one)));
+            Fetch fetch = new Fetch(wanted.size(), asker, done);
+            if (asker.hasBegun()) {
+                wanted.reversed().forEach(one -> queue.addFirst(new Item(fetch, one)));
+            } else {
+                wanted.forEach(one -> queue.addLast(new Item(fetch, one)));
+            }
         }
     }
 
@@ -57,32 +96,39 @@ public final class StoreReader implements DiskReader {
     public void poll() {
         if (loads != state.loads()) {
             loads = state.loads();
-            inFlight = 0;
+            shortFetches.inFlight = 0;
+            longFetches.inFlight = 0;
         }
-        while (state.isLoaded() && inFlight < READS_IN_FLIGHT && !queue.isEmpty()) {
-            Item first = queue.removeFirst();
-            byte[] to = first.wanted.to();
-            if (first.fetch.bytes > BYTES_PER_FETCH) {
-                finish(first, null);
+        startReads(shortFetches);
+        startReads(longFetches);
+    }
+
+    private void startReads(Line line) {
+        while (!line.queue.isEmpty()) {
+            Wanted first = line.queue.getFirst().wanted;
+            byte[] to = first.to();
+            if (!line.queue.getFirst().isNeeded()) {
+                line.queue.removeFirst().finish(null);
+            } else if (!state.isLoaded() || line.inFlight >= line.maxInFlight) {
+                return;
             } else if (to == null) {
-                getRows(first);
+                getRows(line);
             } else {
-                Read read = new Read(List.of(first));
-                Wanted range = first.wanted;
-                store.scan(range.from(), to, range.rows(), Limits.SCAN_BYTES, page -> read.end(List.of(page)));
+                Read read = new Read(line, List.of(line.queue.removeFirst()));
+                store.scan(first.from(), to, first.rows(), Limits.SCAN_BYTES, page -> read.end(List.of(page)));
             }
         }
     }
 
-    private void getRows(Item first) {
-        List<Item> items = new ArrayList<>(List.of(first));
+    private void getRows(Line line) {
+        List<Item> items = new ArrayList<>();
         while (items.size() < KEYS_PER_READ
-                && !queue.isEmpty()
-                && queue.getFirst().wanted.to() == null) {
-            items.add(queue.removeFirst());
+                && !line.queue.isEmpty()
+                && line.queue.getFirst().wanted.to() == null) {
+            items.add(line.queue.removeFirst());
         }
         List<byte[]> keys = items.stream().map(item -> item.wanted.from()).toList();
-        Read read = new Read(items);
+        Read read = new Read(line, items);
         store.getLeading(keys, BYTES_PER_GET, values -> {
             List<Store.Page> pages = new ArrayList<>(keys.size());
             for (int i = 0; i < values.size(); i++) {
@@ -94,33 +140,26 @@ public final class StoreReader implements DiskReader {
         });
     }
 
-    private void finish(Item item, @Nullable Found found) {
-        if (found != null) {
-            item.fetch.found.add(found);
-            item.fetch.bytes += found.bytes();
-        }
-        if (--item.fetch.left == 0) {
-            item.fetch.done.accept(item.fetch.found);
-        }
-    }
-
     private final class Read {
+        private final Line line;
         private final List<Item> items;
         private final long oldest = state.writtenThrough();
         private final long startedUnder = loads;
 
-        Read(List<Item> items) {
+        Read(Line line, List<Item> items) {
+            this.line = line;
             this.items = items;
-            inFlight++;
+            line.inFlight++;
         }
 
+        /** Items past the last page go back to the head of the line. */
         void end(List<Store.Page> pages) {
             boolean sameContent = startedUnder == state.loads();
-            inFlight -= sameContent ? 1 : 0;
-            items.subList(pages.size(), items.size()).reversed().forEach(queue::addFirst);
+            line.inFlight -= sameContent ? 1 : 0;
+            items.subList(pages.size(), items.size()).reversed().forEach(line.queue::addFirst);
             for (int i = 0; i < pages.size(); i++) {
                 Item item = items.get(i);
-                finish(item, sameContent ? new Found(item.wanted, pages.get(i), oldest, state.settledThrough()) : null);
+                item.finish(sameContent ? new Found(item.wanted, pages.get(i), oldest, state.settledThrough()) : null);
             }
         }
     }

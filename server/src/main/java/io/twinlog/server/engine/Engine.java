@@ -11,6 +11,7 @@ import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.Version;
 import io.twinlog.server.cluster.Logs;
 import io.twinlog.server.cluster.MemoryMachine;
+import io.twinlog.server.disk.DiskReader;
 import io.twinlog.server.disk.DiskRows;
 import io.twinlog.server.disk.Fetcher;
 import io.twinlog.server.disk.Found;
@@ -34,6 +35,7 @@ import io.twinlog.server.watches.Watches;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -177,7 +179,10 @@ public final class Engine implements MemoryMachine, AutoCloseable {
             context.effort().beginTurn();
             wait = Math.min(wait, manager.poll(now));
         }
-        storeReader.poll();
+        // Rows are fetched no faster than they are used, or they would pile up on the heap.
+        if (!reads.queue().hasWoken() && (manager == null || !manager.hasWoken())) {
+            storeReader.poll();
+        }
         wait = Math.min(wait, watches.poll(now));
         long written = logs.replicaSource() != null
                 ? context.memory().committed().publishedDiskIndex()
@@ -191,6 +196,10 @@ public final class Engine implements MemoryMachine, AutoCloseable {
 
     /** The nanoseconds until work that the logs have made possible since the last {@link #poll} can be done. */
     public long waitNanos() {
+        return Math.min(reads.queue().waitNanos(), waitNanosOfRole());
+    }
+
+    private long waitNanosOfRole() {
         if (manager != null) {
             return registrar.isCurrent() ? manager.waitNanos(clock.nowNanos()) : 0;
         }
@@ -312,6 +321,7 @@ public final class Engine implements MemoryMachine, AutoCloseable {
         if (question == PeerCalls.Question.DISK_ROWS) {
             fetch(
                     argument.readList(Wanted::read),
+                    replicaAskingNow(),
                     found -> reply.accept(
                             new ByteSink().writeList(found, Found::write).toByteArray()));
         } else if (manager == null) {
@@ -324,10 +334,16 @@ public final class Engine implements MemoryMachine, AutoCloseable {
         }
     }
 
-    private void fetch(List<Wanted> wanted, Consumer<List<Found>> done) {
+    /** A replica does not say when it gives up, but it is known how soon it does. */
+    private DiskReader.Asker replicaAskingNow() {
+        long deadline = clock.nowNanos() + TimeUnit.MILLISECONDS.toNanos(LocalReads.PATIENCE_MS);
+        return () -> clock.nowNanos() > deadline;
+    }
+
+    private void fetch(List<Wanted> wanted, DiskReader.Asker asker, Consumer<List<Found>> done) {
         String source = logs.replicaSource();
         if (source == null) {
-            storeReader.fetch(wanted, done);
+            storeReader.fetch(wanted, asker, done);
         } else {
             byte[] question = new ByteSink().writeList(wanted, Wanted::write).toByteArray();
             calls.ask(

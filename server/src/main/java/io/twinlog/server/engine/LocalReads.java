@@ -11,13 +11,12 @@ import io.twinlog.server.disk.Fetched;
 import io.twinlog.server.manager.Context;
 import io.twinlog.server.manager.Link;
 import io.twinlog.server.manager.LockManager;
+import io.twinlog.server.manager.RunQueue;
 import io.twinlog.server.state.MemoryState;
 import io.twinlog.server.transactions.Frame;
 import io.twinlog.server.transactions.Operation;
 import io.twinlog.server.transactions.Workspace;
 import io.twinlog.server.watches.Watches;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -34,11 +33,10 @@ import org.slf4j.LoggerFactory;
 final class LocalReads {
     private static final Logger LOG = LoggerFactory.getLogger(LocalReads.class);
     /** After this long a read is better off at the lock manager. */
-    private static final int PATIENCE_MS = 500;
+    static final int PATIENCE_MS = 500;
 
     private static final long EXPIRY_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
     private static final int MAX_WAITING = 100_000;
-    private static final long DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
     private static final class Read {
         final Link link;
@@ -69,21 +67,21 @@ final class LocalReads {
     private final Frame frame = new Frame();
     private final ByteSink result = new ByteSink();
     private final Set<Read> waiting = new LinkedHashSet<>();
-    /** Those that could run, but for a pass that has done enough or results that have yet to leave. */
-    private final Deque<Read> delayed = new ArrayDeque<>();
+    private final RunQueue queue;
     /** Connections that have closed since the last expiry. */
     private final Set<Link> gone = new HashSet<>();
 
     private @Nullable LockManager manager;
     private long waitingBytes;
     private long heldResultBytes;
-    private long nextRetryNanos;
+
     private long nextExpiryNanos;
 
     LocalReads(Context context, ReadBarrier barrier, Watches watches) {
         this.context = context;
         this.barrier = barrier;
         this.watches = watches;
+        this.queue = new RunQueue(context.effort(), this::hasRoomForResults);
         this.workspace = new Workspace(context.memory(), context.diskRows());
     }
 
@@ -97,7 +95,7 @@ final class LocalReads {
         List.copyOf(waiting)
                 .forEach(read -> refuse(read, ErrorCode.UNAVAILABLE.failure("this node's role has just changed")));
         barrier.clear();
-        delayed.clear();
+
         heldResultBytes = 0;
     }
 
@@ -144,25 +142,32 @@ final class LocalReads {
         }
     }
 
+    private boolean hasRoomForResults() {
+        return heldResultBytes <= context.settings().pendingBytes();
+    }
+
     private void run(Read read) {
         if (!waiting.contains(read)) {
             return;
         }
         if (read.operation == null) {
             whenCommitted(() -> startWatch(read));
-        } else if (context.effort().isTurnOver()
-                || heldResultBytes > context.settings().pendingBytes()
-                || read.link.connection().congested()) {
-            delayed.add(read);
-        } else {
-            try {
+            return;
+        }
+        try {
+            if (context.effort().isTurnOver()
+                    || !hasRoomForResults()
+                    || read.link.connection().congested()) {
+                charge(read);
+                queue.defer(read.link.connection(), () -> run(read));
+            } else {
                 execute(read, read.operation);
-            } catch (Failure failure) {
-                fail(read, failure);
-            } catch (RuntimeException bug) {
-                LOG.error("A read failed unexpectedly", bug);
-                refuse(read, ErrorCode.INTERNAL.failure("the read failed unexpectedly: " + bug));
             }
+        } catch (Failure failure) {
+            fail(read, failure);
+        } catch (RuntimeException bug) {
+            LOG.error("A read failed unexpectedly", bug);
+            refuse(read, ErrorCode.INTERNAL.failure("the read failed unexpectedly: " + bug));
         }
     }
 
@@ -189,7 +194,7 @@ final class LocalReads {
             Fetched fetched = read.fetched != null ? read.fetched : new Fetched();
             read.fetched = fetched;
             charge(read);
-            context.fetcher().fetch(workspace.missed(), fetched, () -> run(read));
+            context.fetcher().fetch(workspace.missed(), fetched, () -> queue.wake(() -> run(read)));
             return;
         }
         read.fetched = null;
@@ -246,12 +251,14 @@ final class LocalReads {
         }
     }
 
-    /** A barrier or a disk that never answers keeps the read itself, so it lets go of all that is large. */
+    /** A barrier that never answers keeps the read itself, so it lets go of all that is large. */
     private boolean stopWaiting(Read read) {
         waitingBytes -= read.chargedBytes;
         read.chargedBytes = 0;
         read.operation = null;
-        read.fetched = null;
+        if (read.fetched != null) {
+            read.fetched.abandon();
+        }
         return waiting.remove(read);
     }
 
@@ -264,7 +271,7 @@ final class LocalReads {
     /** Returns the nanoseconds until it has more to do. */
     long poll(long nowNanos) {
         long wait = barrier.poll(nowNanos, context.memory().committed().position());
-        wait = Math.min(wait, runDelayed(nowNanos));
+        queue.runSome();
         if (waiting.isEmpty()) {
             gone.clear();
             return wait;
@@ -282,13 +289,7 @@ final class LocalReads {
         return Math.min(wait, nextExpiryNanos - nowNanos);
     }
 
-    private long runDelayed(long nowNanos) {
-        if (nowNanos >= nextRetryNanos && !delayed.isEmpty()) {
-            for (int left = delayed.size(); left > 0 && !context.effort().isTurnOver(); left--) {
-                run(delayed.removeFirst());
-            }
-            nextRetryNanos = context.effort().isTurnOver() ? nowNanos : nowNanos + DELAY_NANOS;
-        }
-        return delayed.isEmpty() ? Long.MAX_VALUE : nextRetryNanos - nowNanos;
+    RunQueue queue() {
+        return queue;
     }
 }

@@ -2,6 +2,7 @@ package io.twinlog.server.manager;
 
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.Reply;
+import io.twinlog.server.port.ClientConnection;
 import io.twinlog.server.transactions.Operation;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,12 @@ record Call(
         long deadlineNanos,
         Operation operation,
         Command.Ending ending) {
+
+    /** Null for the store's own work. */
+    @Nullable
+    ClientConnection connection() {
+        return client == null || client.link == null ? null : client.link.connection();
+    }
 
     long clientId() {
         return client == null ? 0 : client.id;

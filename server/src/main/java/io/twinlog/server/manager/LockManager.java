@@ -116,7 +116,7 @@ public final class LockManager {
                 return;
             }
             checkEpoch(request, context.memory().epoch());
-            if ((sequencer.isBacklogged() || !clients.hasRoomForOutcome(session))
+            if ((sequencer.isFull() || !clients.hasRoomForOutcome(session))
                     && !(command instanceof Command.RenewLease)) {
                 throw ErrorCode.OVERLOADED.failure(
                         "too many results wait for the memory log, or for their clients to confirm them");
@@ -193,13 +193,13 @@ public final class LockManager {
     /** Does what has become possible, and proposes it. Returns the nanoseconds until a timer wants the next pass. */
     public long poll(long nowNanos) {
         diskCommits.publish();
-        if (scheduler.waitingCount() > 0 && nowNanos >= nextExpiryNanos) {
+        if (scheduler.waiters().count() > 0 && nowNanos >= nextExpiryNanos) {
             nextExpiryNanos = nowNanos + EXPIRY_PERIOD_NANOS;
             scheduler.expire(nowNanos);
         }
         long wait = Math.min(clients.poll(nowNanos), leases.poll(nowNanos));
         indexes.poll(nowNanos);
-        scheduler.runReady();
+        scheduler.queue().runSome();
         diskCommits.propose();
         wait = Math.min(wait, settler.poll(nowNanos));
         if (sequencer.isReadyToPropose() || !tailReaders.isEmpty()) {
@@ -207,23 +207,29 @@ public final class LockManager {
             tailReaders.clear();
             sequencer.propose();
         }
-        return Math.min(wait, scheduler.waitingCount() > 0 ? EXPIRY_PERIOD_NANOS : Long.MAX_VALUE);
+        return Math.min(wait, scheduler.waiters().count() > 0 ? EXPIRY_PERIOD_NANOS : Long.MAX_VALUE);
     }
 
     /** The nanoseconds until work that commits have made possible since the last {@link #poll} can be done. */
     public long waitNanos(long nowNanos) {
-        boolean now = diskCommits.hasWork() || scheduler.hasReady() || sequencer.isReadyToPropose() || leases.hasWork();
-        return now || !tailReaders.isEmpty() ? 0 : indexes.waitNanos(nowNanos);
+        boolean now = diskCommits.hasWork() || sequencer.isReadyToPropose() || leases.hasWork();
+        return now || !tailReaders.isEmpty() ? 0 : Math.min(scheduler.queue().waitNanos(), indexes.waitNanos(nowNanos));
     }
 
     /** Undoes all that is not committed and answers nobody: clients ask the next lock manager. */
     public void stop() {
         sequencer.rollBack();
         clients.dropAll();
+        scheduler.waiters().abandonFetches();
+    }
+
+    /** Whether transactions that a lock or the disk has woken are still to run. */
+    public boolean hasWoken() {
+        return scheduler.queue().hasWoken();
     }
 
     public int waitingCount() {
-        return scheduler.waitingCount();
+        return scheduler.waiters().count();
     }
 
     public LockTable locks() {

@@ -10,17 +10,15 @@ import io.twinlog.server.disk.Fetched;
 import io.twinlog.server.disk.Wanted;
 import io.twinlog.server.locks.LockOwner;
 import io.twinlog.server.locks.LockTable;
+import io.twinlog.server.port.ClientConnection;
 import io.twinlog.server.transactions.DirectWorkspace;
 import io.twinlog.server.transactions.LockingWorkspace;
 import io.twinlog.server.transactions.Operation;
 import io.twinlog.server.transactions.WritingWorkspace;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -36,8 +34,9 @@ final class Scheduler {
     /** A transaction without locks that is passed over this often takes locks, and with them a place in line. */
     private static final int BLOCKS_BEFORE_LOCKING = 8;
 
-    private static final int MAX_WAITING = 100_000;
-    private static final int EXPIRED_AT_ONCE = 2_000;
+    /** A run that returns and writes no more than this is taken even while large ones fill the memory log. */
+    private static final int SMALL_RUN_BYTES = 16 << 10;
+
     private static final long OWN_WORK_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
     private final Context context;
@@ -46,14 +45,8 @@ final class Scheduler {
     private final DiskCommits diskCommits;
     private final DirectWorkspace direct;
     private final ByteSink result = new ByteSink(1024);
-    /** Those that wait: for a lock, for the disk, or for their client's next part. */
-    private final Set<Transaction> waiting = new LinkedHashSet<>();
-
-    private final Deque<Runnable> ready = new ArrayDeque<>();
-    /** Calls that came when their connection had had its turn. They get what the others leave of a pass. */
-    private final Deque<Runnable> deferred = new ArrayDeque<>();
-
-    private long waitingBytes;
+    private final Waiters waiters;
+    private final RunQueue queue;
     private long serial;
 
     Scheduler(Context context, Sequencer sequencer, LockTable locks, DiskCommits diskCommits) {
@@ -62,14 +55,16 @@ final class Scheduler {
         this.locks = locks;
         this.diskCommits = diskCommits;
         this.direct = sequencer.newDirectWorkspace(locks);
+        this.waiters = new Waiters(context.settings());
+        this.queue = new RunQueue(context.effort(), () -> !sequencer.isBacklogged());
     }
 
-    int waitingCount() {
-        return waiting.size();
+    Waiters waiters() {
+        return waiters;
     }
 
-    boolean hasReady() {
-        return !(ready.isEmpty() && deferred.isEmpty()) && !sequencer.isBacklogged();
+    RunQueue queue() {
+        return queue;
     }
 
     void runOneShot(Call call) {
@@ -120,11 +115,25 @@ final class Scheduler {
     }
 
     private void start(Transaction transaction, Call call) {
-        if (!context.effort().isTurnOver()) {
+        runOrDefer(transaction, call, context.effort().isTurnOver() ? call.connection() : null);
+    }
+
+    /** @param deferOn the connection whose turn it must wait for, or null to run it now */
+    private void runOrDefer(Transaction transaction, Call call, @Nullable ClientConnection deferOn) {
+        if (deferOn == null) {
             run(transaction, call);
         } else if (park(transaction, "its turn")) {
-            deferred.add(rerun(transaction));
+            queue.defer(deferOn, ifStillWaiting(transaction, this::run));
         }
+    }
+
+    /** One that holds locks goes on whatever its client does, since others may wait for it. */
+    private void resume(Transaction transaction, Call call) {
+        ClientConnection connection = transaction.locking == null ? call.connection() : null;
+        runOrDefer(
+                transaction,
+                call,
+                connection != null && (connection.congested() || sequencer.isBacklogged()) ? connection : null);
     }
 
     private void run(Transaction transaction, Call call) {
@@ -151,7 +160,7 @@ final class Scheduler {
                 transaction.cancelWakeUp = blocker.whenReleased(wakeUp(transaction), transaction.locking != null);
             }
         } else {
-            transaction.fetched = null;
+            transaction.dropFetched();
             failure = failure != null ? failure : refusalToCommit(call, workspace);
             if (failure != null) {
                 workspace.discard();
@@ -163,6 +172,9 @@ final class Scheduler {
     }
 
     private @Nullable Failure refusalToCommit(Call call, WritingWorkspace workspace) {
+        if (sequencer.isBacklogged() && result.size() + workspace.writtenBytes() > SMALL_RUN_BYTES) {
+            return ErrorCode.OVERLOADED.failure("too many large transactions wait for the memory log");
+        }
         if (call.ending() != Command.Ending.COMMIT) {
             return null;
         }
@@ -235,7 +247,7 @@ final class Scheduler {
                     transaction,
                     ErrorCode.CONFLICT.failure("an older transaction needed one of this transaction's locks"));
         } else {
-            endWait(transaction);
+            transaction.endWait();
             wakeUp(transaction).run();
         }
     }
@@ -250,62 +262,29 @@ final class Scheduler {
 
     /** Returns false, having failed the transaction, if there is no room for another that waits. */
     private boolean park(Transaction transaction, String waitingFor) {
-        long bytes =
-                (transaction.call == null ? 0 : transaction.call.operation().heapBytes())
-                        + (transaction.locking == null ? 0 : transaction.locking.privateBytes())
-                        + (transaction.fetched == null ? 0 : transaction.fetched.bytes());
-        if (waiting.add(transaction) && transaction.call != null) {
-            transaction.client = transaction.call.client();
-        }
-        if (transaction.client != null) {
-            transaction.client.waiting.add(transaction);
-        }
-        waitingBytes += bytes - transaction.chargedBytes;
-        transaction.chargedBytes = bytes;
-        transaction.waitingFor = waitingFor;
-        endWait(transaction);
-        boolean room = waiting.size() <= MAX_WAITING
-                && waitingBytes - bytes <= 2 * context.settings().pendingBytes();
+        boolean room = waiters.add(transaction, waitingFor);
         if (!room) {
-            fail(transaction, ErrorCode.OVERLOADED.failure("too many transactions are waiting or holding locks"));
+            fail(transaction, ErrorCode.OVERLOADED.failure("too many transactions are waiting"));
         }
         return room;
     }
 
-    /** No wake-up that was arranged until now has any effect. */
-    private static void endWait(Transaction transaction) {
-        transaction.waitNumber++;
-        if (transaction.cancelWakeUp != null) {
-            transaction.cancelWakeUp.run();
-            transaction.cancelWakeUp = null;
-        }
-    }
-
     private Runnable wakeUp(Transaction transaction) {
-        Runnable rerun = rerun(transaction);
-        return () -> ready.add(rerun);
+        Runnable resume = ifStillWaiting(transaction, this::resume);
+        return () -> queue.wake(resume);
     }
 
-    private Runnable rerun(Transaction transaction) {
+    private static Runnable ifStillWaiting(Transaction transaction, BiConsumer<Transaction, Call> action) {
         int waitNumber = transaction.waitNumber;
         return () -> {
             if (transaction.waitNumber == waitNumber && transaction.call != null) {
-                run(transaction, transaction.call);
+                action.accept(transaction, transaction.call);
             }
         };
     }
 
-    void runReady() {
-        while (hasReady() && !context.effort().isTurnOver()) {
-            (ready.isEmpty() ? deferred : ready).removeFirst().run();
-        }
-    }
-
     void expire(long nowNanos) {
-        for (Transaction transaction : waiting.stream()
-                .filter(one -> nowNanos >= deadline(one))
-                .limit(EXPIRED_AT_ONCE)
-                .toList()) {
+        for (Transaction transaction : waiters.overdue(nowNanos)) {
             Call call = transaction.call;
             fail(
                     transaction,
@@ -314,11 +293,6 @@ final class Scheduler {
                                     "the request's time ran out while it waited for " + transaction.waitingFor)
                             : ErrorCode.CONFLICT.failure("the transaction held its locks past its time limit"));
         }
-    }
-
-    private static long deadline(Transaction transaction) {
-        long deadline = transaction.call == null ? transaction.idleEndNanos : transaction.call.deadlineNanos();
-        return transaction.owner == null ? deadline : Math.min(deadline, transaction.lifetimeEndNanos);
     }
 
     /** Ends, unanswered, all of a client's transactions that could still be refused. It will send them again. */
@@ -364,16 +338,7 @@ final class Scheduler {
     }
 
     private void forget(Transaction transaction) {
-        if (transaction.waitNumber > 0) {
-            endWait(transaction);
-            waiting.remove(transaction);
-            waitingBytes -= transaction.chargedBytes;
-            transaction.chargedBytes = 0;
-            transaction.fetched = null;
-            if (transaction.client != null) {
-                transaction.client.waiting.remove(transaction);
-            }
-        }
+        waiters.remove(transaction);
         transaction.call = null;
         if (transaction.owner != null) {
             transaction.owner.transactions.remove(transaction.id);

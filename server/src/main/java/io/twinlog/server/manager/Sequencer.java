@@ -66,8 +66,14 @@ final class Sequencer {
         return new DirectWorkspace(memory, context.diskRows(), locks, entry, undo);
     }
 
+    /** Large transactions are now refused. */
     boolean isBacklogged() {
         return Math.max(proposedBytes, heldBytes) > context.settings().pendingBytes();
+    }
+
+    /** All are. */
+    boolean isFull() {
+        return Math.max(proposedBytes, heldBytes) > 3 * context.settings().pendingBytes();
     }
 
     boolean isAllCommitted() {

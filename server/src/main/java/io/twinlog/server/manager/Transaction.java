@@ -42,4 +42,31 @@ final class Transaction {
 
     long chargedBytes;
     String waitingFor = "";
+
+    /** No wake-up that was arranged until now has any effect. */
+    void endWait() {
+        waitNumber++;
+        if (cancelWakeUp != null) {
+            cancelWakeUp.run();
+            cancelWakeUp = null;
+        }
+    }
+
+    void dropFetched() {
+        if (fetched != null) {
+            fetched.abandon();
+            fetched = null;
+        }
+    }
+
+    long deadlineNanos() {
+        long deadline = call == null ? idleEndNanos : call.deadlineNanos();
+        return owner == null ? deadline : Math.min(deadline, lifetimeEndNanos);
+    }
+
+    long heapBytes() {
+        return (call == null ? 0 : call.operation().heapBytes())
+                + (locking == null ? 0 : locking.writtenBytes())
+                + (fetched == null ? 0 : fetched.bytes());
+    }
 }

@@ -188,10 +188,6 @@ public final class LockingWorkspace extends WritingWorkspace {
         return schemaChange;
     }
 
-    public long privateBytes() {
-        return writeBytes;
-    }
-
     public boolean commitsOnDisk() {
         return schemaChange != null
                 || pending.entrySet().stream()

@@ -58,6 +58,11 @@ public abstract sealed class WritingWorkspace extends Workspace permits DirectWo
     /** Takes back what the last run wrote. */
     public abstract void discard();
 
+    /** Old and new rows together. */
+    public final long writtenBytes() {
+        return writeBytes;
+    }
+
     public final boolean hasWritten() {
         return writeCount > 0;
     }

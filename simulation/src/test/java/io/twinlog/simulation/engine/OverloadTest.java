@@ -90,6 +90,63 @@ class OverloadTest extends EngineScenario {
     }
 
     @Test
+    void smallTransactionsAreTakenWhileLargeResultsFillTheBacklog() {
+        run(steps -> steps.put(MEMORY, id("large").and("data", MEBIBYTE)));
+        Twinlog greedy = connectWithoutRetries();
+        Twinlog modest = connectWithoutRetries();
+        cluster.nodesExcept(List.of(manager())).forEach(SimulatedNode::pause);
+        CompletableFuture<Void> gets = allOf(many(40, _ -> {
+            cluster.runFor(MILLISECOND);
+            return greedy.runAsync(steps(steps -> steps.get(MEMORY, id("large"))));
+        }));
+
+        CompletableFuture<Result> small = increment(modest, "a", MEMORY);
+        cluster.runFor(5 * MILLISECOND);
+        cluster.nodes().forEach(SimulatedNode::resume);
+
+        await(small);
+        assertFails(gets, ErrorCode.OVERLOADED);
+    }
+
+    @Test
+    void aClientsBacklogOfLongScansDoesNotHoldUpAnothersFew() {
+        load(10_000, (steps, number) -> steps.put(MEMORY, id(numbered(number))));
+        Prepared scan = steps(steps ->
+                        many(7, _ -> steps.scan(Scan.of(MEMORY).limit(10_000)).quiet()))
+                .prepare();
+        Twinlog modest = connectWithoutRetries();
+        SimulatedNode manager = manager();
+        var _ = many(400, _ -> db.runAsync(scan, Arguments.none()));
+        assertThat(cluster.world().runUntil(() -> status(manager).waiting() > 150, SECOND))
+                .isTrue();
+
+        await(allOf(many(5, _ -> modest.runAsync(scan, Arguments.none()))));
+
+        assertThat(status(manager()).waiting()).isPositive();
+    }
+
+    @Test
+    void theManagerQueuesLittleForAClientThatIsNotReading() {
+        run(steps -> steps.put(MEMORY, id("large").and("data", MEBIBYTE)));
+        OpenTransaction holder = begin(cluster.connect());
+        await(holder.tx().getAsync(MEMORY, id("locked")));
+        CompletableFuture<Void> calls = allOf(many(
+                150,
+                _ -> db.runAsync(steps(steps -> {
+                    steps.delete(MEMORY, id("locked"));
+                    steps.get(MEMORY, id("large"));
+                }))));
+        cluster.await("all wait", () -> status(manager()).waiting() == 151);
+        stallReplies(50 * MILLISECOND);
+
+        await(holder.commit());
+        cluster.runFor(40 * MILLISECOND);
+
+        assertThat(process().openSockets()).allMatch(socket -> socket.otherEnd().unsentBytes() < 40 << 20);
+        await(calls);
+    }
+
+    @Test
     void aFollowerQueuesLittleForAClientThatIsNotReading() {
         run(steps -> steps.put(MEMORY, id("large").and("data", MEBIBYTE)));
         Reads reads = on(follower()).reads();
@@ -183,6 +240,35 @@ class OverloadTest extends EngineScenario {
         await(db.runAsync(steps(steps -> steps.put(MEMORY, id("a"))).prepare(), Arguments.none()));
         cluster.clients().get(1).task().kill();
         await(cluster.connect().runAsync(large, Arguments.none()));
+    }
+
+    @Test
+    void aColdRowDoesNotWaitBehindLongDiskScans() {
+        load(2000, (steps, number) -> steps.put(DISK, id(numbered(number))));
+        reset();
+        run(steps -> steps.get(MEMORY, id("a")));
+        manager().tableDisk().setLongestFlush(20 * MILLISECOND);
+        Steps scan = steps(steps -> steps.scan(Scan.of(DISK)).quiet());
+        var _ = many(2000, _ -> db.runAsync(scan));
+        cluster.runFor(10 * MILLISECOND);
+
+        run(steps -> steps.get(DISK, id(numbered(7))));
+
+        assertThat(status(manager()).waiting()).isGreaterThan(1000);
+    }
+
+    @Test
+    void fetchesOfRequestsThatHaveEndedAreNotCarriedOut() {
+        run(steps -> steps.put(DISK, id("a")));
+        reset();
+        run(steps -> steps.get(MEMORY, id("a")));
+        manager().tableDisk().setLongestFlush(20 * MILLISECOND);
+        manager().tableDisk().hang(SECOND, true);
+        Steps scan = steps(steps -> steps.scan(Scan.of(DISK)));
+        assertFails(allOf(many(5000, _ -> db.withTimeout(Duration.ofMillis(800)).runAsync(scan))), ErrorCode.TIMED_OUT);
+        cluster.runFor(300 * MILLISECOND);
+
+        await(db.withTimeout(Duration.ofMillis(150)).runAsync(scan));
     }
 
     @Test
