@@ -23,6 +23,10 @@ final class Allowance {
         return false;
     }
 
+    synchronized boolean hasWaiters() {
+        return !waiters.isEmpty();
+    }
+
     synchronized void giveBack(long bytes) {
         available += bytes;
         while (!waiters.isEmpty() && waiters.getFirst().bytes() <= available) {

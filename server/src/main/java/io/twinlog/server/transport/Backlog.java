@@ -19,8 +19,8 @@ final class Backlog {
     private long bytes;
     private long overHalfSince;
 
-    synchronized boolean isEmpty() {
-        return frames.isEmpty();
+    synchronized long bytes() {
+        return bytes;
     }
 
     synchronized boolean isFull() {

@@ -24,7 +24,9 @@ final class ClientReader extends FrameReader {
     /** Room for a hello with the longest token. */
     private static final int FIRST_FRAME_BYTES = 4 * Wire.TOKEN_BYTES;
     /** A frame holds its loan from its first byte, so it must not take for ever. */
-    private static final long FRAME_SECONDS = 20;
+    private static final long FRAME_NANOS = TimeUnit.SECONDS.toNanos(30);
+    /** The limit while others wait for memory. */
+    private static final long HURRIED_FRAME_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private final Clients clients;
     private final RequestMemory memory;
@@ -35,15 +37,15 @@ final class ClientReader extends FrameReader {
 
     private @Nullable Loan loan;
     private boolean awaitingLoan;
-    private long framesRead;
+    private long frameBegunAt;
     private boolean frameTimerSet;
     private @Nullable RemoteClient client;
     private boolean rejected;
 
-    ClientReader(Channel channel, Clients clients, RequestMemory memory, Authenticator authenticator, Runnable onOpen) {
+    ClientReader(Channel channel, Clients clients, Authenticator authenticator, Runnable onOpen) {
         super(channel);
         this.clients = clients;
-        this.memory = memory;
+        this.memory = clients.requestMemory();
         this.authenticator = authenticator;
         this.onOpen = onOpen;
         Sockets.boundReads(channel, Wire.BATCH_BYTES);
@@ -60,9 +62,10 @@ final class ClientReader extends FrameReader {
                 return false;
             }
             // A stranger borrows nothing, or a few of them could use up the memory of all clients.
-            loan = client == null ? new Loan(null, frameLength) : memory.loanFor(frameLength, backlog.isEmpty());
+            loan = client == null ? new Loan(null, frameLength) : memory.loanFor(frameLength, backlog.bytes());
             awaitingLoan = !loan.take(() -> channel.eventLoop().execute(this::onLoanGranted));
         }
+        frameBegunAt = System.nanoTime();
         return !awaitingLoan;
     }
 
@@ -93,21 +96,21 @@ final class ClientReader extends FrameReader {
             return;
         }
         frameTimerSet = true;
-        long frame = framesRead;
-        Runnable check = () -> {
-            frameTimerSet = false;
-            if (framesRead == frame) {
-                Sockets.close(channel);
-            } else {
-                watchUnfinishedFrame();
-            }
-        };
-        var _ = channel.eventLoop().schedule(check, FRAME_SECONDS, TimeUnit.SECONDS);
+        var _ = channel.eventLoop().schedule(this::checkUnfinishedFrame, 1, TimeUnit.SECONDS);
+    }
+
+    private void checkUnfinishedFrame() {
+        frameTimerSet = false;
+        long limit = memory.isShort() ? HURRIED_FRAME_NANOS : FRAME_NANOS;
+        if (loan != null && !awaitingLoan && System.nanoTime() - frameBegunAt > limit) {
+            Sockets.close(channel);
+        } else {
+            watchUnfinishedFrame();
+        }
     }
 
     @Override
     protected void onFrame(byte[] frame) {
-        framesRead++;
         List<Request> requests = new ArrayList<>();
         List<Reply.Failed> refusals = new ArrayList<>(0);
         decoder.decode(new ByteSource(frame), request -> screen(request, requests, refusals), refusals::add);

@@ -3,7 +3,9 @@ package io.twinlog.server.transport;
 import io.twinlog.server.port.ClientConnection;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -15,20 +17,29 @@ public final class Clients {
     private static final int REQUESTS_PER_TURN = 128;
     private static final int REQUESTS_PER_PASS = 1024;
     private static final long NANOS_PER_PASS = TimeUnit.MILLISECONDS.toNanos(2);
-    /** When the unwritten replies of all clients pass this, a client that is congested and gets more is cut off. */
-    private static final long UNWRITTEN_BYTES = 128 << 20;
+    /** Memory is short once the unwritten replies of all clients pass this. At twice as much, none are added. */
+    private static final long UNWRITTEN_BYTES = 64 << 20;
+    /** How long a client may stay congested while memory is short. */
+    private static final long CONGESTED_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     private final Loop loop;
     private final ClientConnection.Listener node;
     private final ArrayDeque<RemoteClient> line = new ArrayDeque<>();
     private final List<RemoteClient> unflushed = new ArrayList<>();
     private final AtomicLong unwrittenBytes = new AtomicLong();
+    private final RequestMemory requestMemory = new RequestMemory();
+    /** The longest congested first. */
+    private final SequencedMap<RemoteClient, Long> congestedSince = new LinkedHashMap<>();
 
     private volatile long epoch;
 
     public Clients(Loop loop, ClientConnection.Listener node) {
         this.loop = loop;
         this.node = node;
+    }
+
+    RequestMemory requestMemory() {
+        return requestMemory;
     }
 
     /** For the refusals that never reach the node. From any thread. */
@@ -46,13 +57,19 @@ public final class Clients {
 
     /** From an I/O thread: the client may no longer be congested. */
     void wake(RemoteClient client) {
-        loop.execute(() -> lineUp(client));
+        loop.execute(() -> {
+            if (!client.congested()) {
+                congestedSince.remove(client);
+            }
+            lineUp(client);
+        });
     }
 
     /** From an I/O thread. */
     void disconnect(RemoteClient client) {
         loop.execute(() -> {
             client.markClosed();
+            congestedSince.remove(client);
             node.onClosed(client);
         });
     }
@@ -86,14 +103,32 @@ public final class Clients {
         if (epoch != currentEpoch) {
             epoch = currentEpoch;
         }
-        for (RemoteClient client : unflushed) {
-            if (client.congested() && unwrittenBytes.get() >= UNWRITTEN_BYTES) {
+        unflushed.forEach(this::flush);
+        unflushed.clear();
+        cutOffHoarders();
+        return !line.isEmpty();
+    }
+
+    private void flush(RemoteClient client) {
+        if (client.congested() && unwrittenBytes.get() >= 2 * UNWRITTEN_BYTES) {
+            client.cutOff();
+        } else if (client.congested()) {
+            congestedSince.putIfAbsent(client, System.nanoTime());
+        }
+        client.flush(unwrittenBytes);
+    }
+
+    /** A client that does not read keeps both its replies and its waiting requests in memory, for as long as it likes. */
+    private void cutOffHoarders() {
+        if (congestedSince.isEmpty() || (unwrittenBytes.get() < UNWRITTEN_BYTES && !requestMemory.isShort())) {
+            return;
+        }
+        long now = System.nanoTime();
+        while (!congestedSince.isEmpty() && now - congestedSince.firstEntry().getValue() > CONGESTED_NANOS) {
+            RemoteClient client = congestedSince.pollFirstEntry().getKey();
+            if (client.congested()) {
                 client.cutOff();
-            } else {
-                client.flush(unwrittenBytes);
             }
         }
-        unflushed.clear();
-        return !line.isEmpty();
     }
 }

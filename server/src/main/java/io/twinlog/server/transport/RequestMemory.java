@@ -12,8 +12,8 @@ final class RequestMemory {
     private static final int DECODED_FACTOR = 16;
 
     private static final long DECODED_PROGRAM_BYTES = 24 << 20;
-    /** An idle connection may always send this much, so that pings and renewals pass a crowd. */
-    private static final int FREE_FRAME_BYTES = 1 << 10;
+    /** A connection may always have this much waiting, so that a modest client passes a crowd. */
+    private static final int FREE_BYTES = 24 << 10;
 
     private final Allowance usual = new Allowance(64 << 20);
     private final Allowance large = new Allowance(96 << 20);
@@ -31,9 +31,13 @@ final class RequestMemory {
         }
     }
 
-    Loan loanFor(int frameLength, boolean connectionIdle) {
+    boolean isShort() {
+        return usual.hasWaiters() || large.hasWaiters();
+    }
+
+    Loan loanFor(int frameLength, long backlogBytes) {
         long bytes = Math.min((long) frameLength * DECODED_FACTOR, frameLength + DECODED_PROGRAM_BYTES);
-        if (connectionIdle && frameLength <= FREE_FRAME_BYTES) {
+        if (backlogBytes + bytes <= FREE_BYTES) {
             return new Loan(null, bytes);
         }
         return new Loan(frameLength <= 2 * Wire.BATCH_BYTES ? usual : large, bytes);

@@ -36,7 +36,6 @@ public final class SeatPort implements AutoCloseable {
     private final Peers peers;
     private final Clients clients;
     private final Guard guard;
-    private final RequestMemory requestMemory = new RequestMemory();
     private final CloseOnError errors = new CloseOnError();
     private final AtomicInteger clientCount = new AtomicInteger();
     private final SequencedSet<Channel> unknown = new LinkedHashSet<>();
@@ -133,7 +132,7 @@ public final class SeatPort implements AutoCloseable {
                 channel.closeFuture().addListener(_ -> clientCount.decrementAndGet());
                 return guard.authenticator().admit(token, onRevoked);
             };
-            return new ClientReader(channel, clients, requestMemory, counting, onOpen);
+            return new ClientReader(channel, clients, counting, onOpen);
         }
     }
 

@@ -2,6 +2,7 @@ package io.twinlog.server.transport;
 
 import static io.twinlog.server.transport.RawClient.run;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Limits;
@@ -9,7 +10,9 @@ import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Request;
 import io.twinlog.protocol.Version;
 import io.twinlog.server.security.Authenticator;
+import java.io.DataOutputStream;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -113,6 +116,43 @@ class ClientsTest {
             assertAnsweredInOrder(other, 1);
             assertThat(answered).hasValueLessThan(300);
             assertAnsweredInOrder(deaf, 1000);
+        }
+    }
+
+    @Test
+    void clientsThatDoNotReadCannotKeepTheMemoryThatAnotherNeeds() throws Exception {
+        result = new byte[64 << 10];
+        List<Request.Call> calls = resentCalls(10_000, 100);
+        List<RawClient> deaf = new ArrayList<>();
+        for (int i = 0; i < 12; i++) {
+            RawClient client = new RawClient(node.port).hello("");
+            deaf.add(client);
+            Thread.startVirtualThread(() -> catchThrowable(() -> client.send(calls)));
+        }
+        node.awaitEvent("client closed");
+        try (RawClient other = new RawClient(node.port).hello("")) {
+            other.send(resentCalls(1, 60_000));
+            assertAnsweredInOrder(other, 1);
+        }
+        for (RawClient client : deaf) {
+            client.close();
+        }
+    }
+
+    @Test
+    void halfSentFramesCannotKeepItEither() throws Exception {
+        List<RawClient> stalled = new ArrayList<>();
+        for (int i = 0; i < 3; i++) {
+            stalled.add(new RawClient(node.port).hello(""));
+            new DataOutputStream(stalled.getLast().socket.getOutputStream()).writeInt(Limits.REQUEST_BYTES);
+        }
+        node.awaitEvent("client closed");
+        try (RawClient other = new RawClient(node.port).hello("")) {
+            other.send(resentCalls(1, 1 << 20));
+            assertAnsweredInOrder(other, 1);
+        }
+        for (RawClient client : stalled) {
+            client.close();
         }
     }
 

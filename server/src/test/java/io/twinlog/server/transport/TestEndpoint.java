@@ -46,7 +46,7 @@ final class TestEndpoint implements PeerNetwork.Listener, ClientConnection.Liste
         loop.start(() -> {
             clients.deliver();
             peers.flush();
-            return clients.flush(EPOCH) ? 0 : Long.MAX_VALUE;
+            return clients.flush(EPOCH) ? 0 : TimeUnit.MILLISECONDS.toNanos(100);
         });
         port = seat.listen(new InetSocketAddress(InetAddress.getLoopbackAddress(), wantedPort), ioThreads)
                 .getPort();
