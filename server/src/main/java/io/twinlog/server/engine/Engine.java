@@ -30,7 +30,6 @@ import io.twinlog.server.port.Ports;
 import io.twinlog.server.state.DiskState;
 import io.twinlog.server.state.MemoryCopy;
 import io.twinlog.server.state.MemoryState;
-import io.twinlog.server.transactions.Lookahead;
 import io.twinlog.server.watches.Watches;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -56,6 +55,7 @@ public final class Engine implements MemoryMachine, AutoCloseable {
     private final Watches watches;
     private final Registrar registrar;
     private final Links links = new Links();
+    private final Arrivals arrivals = new Arrivals();
     private final ByteSink undo = new ByteSink();
     /** The tables of earlier epochs, which are given back a little in each pass. */
     private final Deque<MemoryStore> retired = new ArrayDeque<>();
@@ -98,40 +98,56 @@ public final class Engine implements MemoryMachine, AutoCloseable {
         links.of(connection).sendIfNewer(context.memory().committed().schema());
     }
 
+    /** They are served in order, by the end of the pass. */
     public void onRequests(ClientConnection connection, List<Request> requests) {
-        stopManagerIfDeposed();
         Link link = links.of(connection);
-        if (link != linkInTurn) {
-            linkInTurn = link;
-            context.effort().beginTurn();
+        for (int i = 0; i < requests.size(); i++) {
+            if (arrivals.add(link, requests.get(i))) {
+                serveArrivals();
+            }
+        }
+    }
+
+    private void serveArrivals() {
+        stopManagerIfDeposed();
+        if (arrivals.requests.isEmpty()) {
+            return;
+        }
+        if (manager != null) {
+            manager.lookAhead(arrivals.links, arrivals.requests);
         }
         long now = clock.nowNanos();
-        if (manager != null) {
-            manager.heardFrom(link);
+        for (int i = 0; i < arrivals.requests.size(); i++) {
+            Link link = arrivals.links.get(i);
+            if (link != linkInTurn) {
+                linkInTurn = link;
+                context.effort().beginTurn();
+                link.noteHeard();
+            }
+            serve(link, arrivals.requests.get(i), now);
         }
-        for (int i = 0; i < requests.size(); i++) {
-            if (manager != null && i % Lookahead.BATCH == 0) {
-                manager.lookAhead(link, requests.subList(i, Math.min(requests.size(), i + Lookahead.BATCH)));
-            }
-            switch (requests.get(i)) {
-                case Request.Call call
-                when call.command() instanceof Command.Local -> reads.start(link, call, isWhole(), now);
-                case Request.Call call -> {
-                    if (manager != null) {
-                        manager.call(link, call, now);
-                    }
+        arrivals.clear();
+    }
+
+    private void serve(Link link, Request request, long nowNanos) {
+        switch (request) {
+            case Request.Call call
+            when call.command() instanceof Command.Local -> reads.start(link, call, isWhole(), nowNanos);
+            case Request.Call call -> {
+                if (manager != null) {
+                    manager.call(link, call, nowNanos);
                 }
-                case Request.Confirm confirm -> {
-                    if (manager != null) {
-                        manager.confirm(link, confirm);
-                    }
-                }
-                case Request.Attach attach -> attach(link, attach);
-                case Request.Prepare prepare -> prepare(link, prepare);
-                case Request.Ping _ -> link.accept(pong());
-                case Request.Unwatch unwatch -> watches.cancel(connection, unwatch.sequence());
-                case Request.Hello _ -> link.reject(ErrorCode.BAD_REQUEST.failure("a connection has one hello"));
             }
+            case Request.Confirm confirm -> {
+                if (manager != null) {
+                    manager.confirm(link, confirm);
+                }
+            }
+            case Request.Attach attach -> attach(link, attach);
+            case Request.Prepare prepare -> prepare(link, prepare);
+            case Request.Ping _ -> link.accept(pong());
+            case Request.Unwatch unwatch -> watches.cancel(link.connection(), unwatch.sequence());
+            case Request.Hello _ -> link.reject(ErrorCode.BAD_REQUEST.failure("a connection has one hello"));
         }
     }
 
@@ -154,7 +170,7 @@ public final class Engine implements MemoryMachine, AutoCloseable {
     }
 
     public void onClosed(ClientConnection connection) {
-        stopManagerIfDeposed();
+        serveArrivals();
         Link link = links.remove(connection);
         if (link != null) {
             reads.forget(link);
@@ -167,7 +183,7 @@ public final class Engine implements MemoryMachine, AutoCloseable {
 
     /** Does what has become possible. Returns the nanoseconds until a timer wants the next pass. */
     public long poll() {
-        stopManagerIfDeposed();
+        serveArrivals();
         long now = clock.nowNanos();
         linkInTurn = null;
         context.effort().beginTurn();

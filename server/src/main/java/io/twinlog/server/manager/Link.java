@@ -38,6 +38,13 @@ public final class Link implements Consumer<Reply> {
         connection.send(reply);
     }
 
+    /** Keeps its session alive. */
+    public void noteHeard() {
+        if (client != null) {
+            client.heard = true;
+        }
+    }
+
     public void reject(Failure failure) {
         connection.send(new Reply.Rejected(failure.code(), failure.getMessage()));
         connection.close();

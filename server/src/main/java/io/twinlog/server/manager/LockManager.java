@@ -73,12 +73,6 @@ public final class LockManager {
         clients.unbind(link);
     }
 
-    public void heardFrom(Link link) {
-        if (link.client != null) {
-            link.client.heard = true;
-        }
-    }
-
     public void confirm(Link link, Request.Confirm confirm) {
         Client client = link.client;
         if (client != null && client.session != null) {
@@ -87,11 +81,11 @@ public final class LockManager {
     }
 
     /** Warms the processor's cache for these requests, which are about to be run. */
-    public void lookAhead(Link link, List<Request> requests) {
+    public void lookAhead(List<Link> links, List<Request> requests) {
         lookahead.begin(requests);
         for (int i = 0; i < requests.size(); i++) {
             if (requests.get(i) instanceof Request.Call call && call.command() instanceof Command.WithProgram command) {
-                PreparedProgram program = link.prepared(command.program());
+                PreparedProgram program = links.get(i).prepared(command.program());
                 if (program != null) {
                     lookahead.add(program, command.arguments());
                 }

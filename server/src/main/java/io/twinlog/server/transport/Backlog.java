@@ -1,10 +1,16 @@
 package io.twinlog.server.transport;
 
+import io.twinlog.protocol.Reply;
+import io.twinlog.protocol.Request;
+import io.twinlog.server.transport.RequestMemory.Loan;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The frames of one client that wait for the loop. When there are too many, reading stops, which slows a burst at no
+ * The requests of one client that wait for the loop. Frames that arrive while the loop is busy join one batch, since
+ * every hand-over costs the loop several cache misses. When too much waits, reading stops, which slows a burst at no
  * cost. When that lasts, the queue has only moved into the socket, so the client's new work is refused instead.
  */
 final class Backlog {
@@ -12,12 +18,51 @@ final class Backlog {
     private static final long FULL_BYTES = 8 << 20;
 
     private static final long LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final int REQUESTS_PER_BATCH = 128;
 
-    private record Frame(long bytes, long arrivedAt) {}
+    /** Requests, and the answers to those calls that the node is not to see. */
+    static final class Batch {
+        final List<Request> requests;
+        final List<Reply.Failed> refusals;
+        private final long arrivedAt;
+        private Loan loan;
+        private long bytes;
+        private boolean taken;
 
-    private final ArrayDeque<Frame> frames = new ArrayDeque<>();
+        private Batch(List<Request> requests, List<Reply.Failed> refusals, Loan loan, long arrivedAt) {
+            this.requests = requests;
+            this.refusals = refusals;
+            this.loan = loan;
+            this.bytes = loan.bytes();
+            this.arrivedAt = arrivedAt;
+        }
+
+        private boolean join(List<Request> more, List<Reply.Failed> moreRefusals, Loan moreLoan) {
+            boolean fits = !taken && requests.size() + refusals.size() + more.size() <= REQUESTS_PER_BATCH;
+            Loan joined = fits ? loan.plus(moreLoan) : null;
+            if (joined != null) {
+                requests.addAll(more);
+                refusals.addAll(moreRefusals);
+                loan = joined;
+                bytes += moreLoan.bytes();
+            }
+            return joined != null;
+        }
+    }
+
+    private final Runnable onRoom;
+    private final ArrayDeque<Batch> batches = new ArrayDeque<>();
     private long bytes;
     private long overHalfSince;
+
+    /** @param onRoom run on the loop when there is room where there was none */
+    Backlog(Runnable onRoom) {
+        this.onRoom = onRoom;
+    }
+
+    synchronized boolean isEmpty() {
+        return batches.isEmpty();
+    }
 
     synchronized long bytes() {
         return bytes;
@@ -28,23 +73,39 @@ final class Backlog {
     }
 
     synchronized boolean isLate(long now) {
-        return !frames.isEmpty()
-                && (now - frames.getFirst().arrivedAt() > LATE_NANOS
+        return !batches.isEmpty()
+                && (now - batches.getFirst().arrivedAt > LATE_NANOS
                         || (bytes > FULL_BYTES / 2 && now - overHalfSince > LATE_NANOS));
     }
 
-    synchronized void add(long frameBytes, long now) {
+    /** Takes over the lists and the loan. Returns true if the backlog was empty, so that the loop must be told. */
+    synchronized boolean add(List<Request> requests, List<Reply.Failed> refusals, Loan loan, long now) {
         if (bytes <= FULL_BYTES / 2) {
             overHalfSince = now;
         }
-        frames.add(new Frame(frameBytes, now));
-        bytes += frameBytes;
+        bytes += loan.bytes();
+        boolean wasEmpty = batches.isEmpty();
+        if (wasEmpty || !batches.getLast().join(requests, refusals, loan)) {
+            batches.add(new Batch(requests, refusals, loan, now));
+        }
+        return wasEmpty;
     }
 
-    /** Returns true if that leaves room where there was none. */
-    synchronized boolean removeOldest() {
-        boolean wasFull = isFull();
-        bytes -= frames.removeFirst().bytes();
-        return wasFull && !isFull();
+    /** Drops the batch that it gave last, and gives the next, which no frame joins any more. Null if there is none. */
+    synchronized @Nullable Batch next() {
+        if (!batches.isEmpty() && batches.getFirst().taken) {
+            Batch delivered = batches.removeFirst();
+            boolean wasFull = isFull();
+            bytes -= delivered.bytes;
+            delivered.loan.repay();
+            if (wasFull && !isFull()) {
+                onRoom.run();
+            }
+        }
+        Batch next = batches.peekFirst();
+        if (next != null) {
+            next.taken = true;
+        }
+        return next;
     }
 }

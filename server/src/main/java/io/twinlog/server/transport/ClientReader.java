@@ -33,7 +33,7 @@ final class ClientReader extends FrameReader {
     private final Authenticator authenticator;
     private final Runnable onOpen;
     private final RequestDecoder decoder = new RequestDecoder();
-    private final Backlog backlog = new Backlog();
+    private final Backlog backlog = new Backlog(this::onRoom);
 
     private @Nullable Loan loan;
     private boolean awaitingLoan;
@@ -125,8 +125,9 @@ final class ClientReader extends FrameReader {
         }
         Loan used = loan;
         loan = null;
-        backlog.add(used.bytes(), now);
-        clients.receive(client, new RemoteClient.Batch(requests, refusals, () -> onDelivered(used)));
+        if (backlog.add(requests, refusals, used, now)) {
+            clients.wake(client);
+        }
     }
 
     /** Refuses new work without troubling the loop. */
@@ -159,7 +160,7 @@ final class ClientReader extends FrameReader {
         try {
             if (request instanceof Request.Hello hello) {
                 Access access = authenticator.admit(hello.token(), () -> Sockets.close(channel));
-                client = new RemoteClient(channel, access, clients);
+                client = new RemoteClient(channel, access, clients, backlog);
                 onOpen.run();
             } else if (client != null) {
                 client.access().check(request);
@@ -182,14 +183,11 @@ final class ClientReader extends FrameReader {
     }
 
     /** On the loop. */
-    private void onDelivered(Loan used) {
-        used.repay();
-        if (backlog.removeOldest()) {
-            channel.eventLoop().execute(() -> {
-                resume();
-                watchUnfinishedFrame();
-            });
-        }
+    private void onRoom() {
+        channel.eventLoop().execute(() -> {
+            resume();
+            watchUnfinishedFrame();
+        });
     }
 
     @Override

@@ -47,15 +47,7 @@ public final class Clients {
         return epoch;
     }
 
-    /** From an I/O thread. */
-    void receive(RemoteClient client, RemoteClient.Batch batch) {
-        loop.execute(() -> {
-            client.enqueue(batch);
-            lineUp(client);
-        });
-    }
-
-    /** From an I/O thread: the client may no longer be congested. */
+    /** From an I/O thread: the client has requests, or may no longer be congested. */
     void wake(RemoteClient client) {
         loop.execute(() -> {
             if (!client.congested()) {

@@ -2,34 +2,32 @@ package io.twinlog.server.transport;
 
 import io.netty.channel.Channel;
 import io.twinlog.protocol.Reply;
-import io.twinlog.protocol.Request;
 import io.twinlog.server.port.ClientConnection;
 import io.twinlog.server.security.Access;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /** A client's connection as the loop sees it: requests that wait for their turn, and the replies of this pass. */
 final class RemoteClient implements ClientConnection {
     private static final long CONGESTED_BYTES = 2 << 20;
 
-    /** The requests of one frame, and the answers to those of its calls that the node is not to see. */
-    record Batch(List<Request> requests, List<Reply.Failed> refusals, Runnable onDelivered) {}
-
     private final Channel channel;
     private final Access access;
     private final Clients clients;
     private final AtomicLong unwrittenBytes = new AtomicLong();
-    private final ArrayDeque<Batch> batches = new ArrayDeque<>();
+    private final Backlog backlog;
+    private Backlog.@Nullable Batch batch;
 
-    private int deliveredOfFirst;
+    private int delivered;
     private List<Reply> replies = new ArrayList<>();
     private long replyBytes;
     private boolean closed;
     private boolean inLine;
 
-    RemoteClient(Channel channel, Access access, Clients clients) {
+    RemoteClient(Channel channel, Access access, Clients clients, Backlog backlog) {
+        this.backlog = backlog;
         this.channel = channel;
         this.access = access;
         this.clients = clients;
@@ -87,22 +85,21 @@ final class RemoteClient implements ClientConnection {
         closed = true;
         replies = new ArrayList<>();
         replyBytes = 0;
-        while (!batches.isEmpty()) {
-            batches.removeFirst().onDelivered().run();
-        }
+        dropBacklog();
     }
 
-    void enqueue(Batch batch) {
-        if (closed) {
-            batch.onDelivered().run();
-        } else {
-            batches.add(batch);
-        }
+    private void dropBacklog() {
+        do {
+            batch = backlog.next();
+        } while (batch != null);
     }
 
     /** Returns true if it wants a turn and is not yet in line for one. It then counts as in line. */
     boolean joinLine() {
-        boolean joins = !inLine && !batches.isEmpty() && !congested();
+        if (closed) {
+            dropBacklog();
+        }
+        boolean joins = !inLine && !congested() && (batch != null || !backlog.isEmpty());
         inLine |= joins;
         return joins;
     }
@@ -110,23 +107,23 @@ final class RemoteClient implements ClientConnection {
     /** Gives the node at most {@code limit} requests, and returns how many. */
     int takeTurn(int limit, Listener node) {
         inLine = false;
+        batch = batch != null ? batch : backlog.next();
         int given = 0;
-        while (given < limit && !batches.isEmpty() && !congested()) {
-            Batch batch = batches.getFirst();
-            int from = deliveredOfFirst;
-            int to = Math.min(batch.requests().size(), from + limit - given);
-            deliveredOfFirst = to;
-            if (to > from) {
-                node.onRequests(this, batch.requests().subList(from, to));
+        while (given < limit && batch != null && !closed && !congested()) {
+            Backlog.Batch current = batch;
+            int from = delivered;
+            delivered = Math.min(current.requests.size(), from + limit - given);
+            if (delivered > from) {
+                node.onRequests(this, current.requests.subList(from, delivered));
             }
-            given += to - from;
-            if (!closed && to == batch.requests().size()) {
-                for (Reply.Failed refusal : batch.refusals()) {
+            given += delivered - from;
+            if (!closed && delivered == current.requests.size()) {
+                for (Reply.Failed refusal : current.refusals) {
                     send(new Reply.Failed(refusal.sequence(), clients.epoch(), refusal.code(), refusal.message()));
                 }
-                given += batch.refusals().size();
-                deliveredOfFirst = 0;
-                batches.removeFirst().onDelivered().run();
+                given += current.refusals.size();
+                delivered = 0;
+                batch = backlog.next();
             }
         }
         return given;
@@ -137,14 +134,14 @@ final class RemoteClient implements ClientConnection {
         if (replies.isEmpty()) {
             return;
         }
-        List<Reply> batch = replies;
+        List<Reply> flushed = replies;
         long bytes = replyBytes;
-        replies = new ArrayList<>(batch.size());
+        replies = new ArrayList<>(flushed.size());
         replyBytes = 0;
         unwrittenBytes.addAndGet(bytes);
         total.addAndGet(bytes);
         channel.eventLoop()
-                .execute(() -> ReplyWriter.write(channel, batch).addListener(_ -> {
+                .execute(() -> ReplyWriter.write(channel, flushed).addListener(_ -> {
                     total.addAndGet(-bytes);
                     // Half the limit, because the loop counts the replies of its pass too, which this thread cannot
                     // see.

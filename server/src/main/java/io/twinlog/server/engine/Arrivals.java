@@ -1,0 +1,25 @@
+package io.twinlog.server.engine;
+
+import io.twinlog.protocol.Request;
+import io.twinlog.server.manager.Link;
+import io.twinlog.server.transactions.Lookahead;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Requests that are held back until there are enough, from however many connections, to look ahead over. */
+final class Arrivals {
+    final List<Link> links = new ArrayList<>();
+    final List<Request> requests = new ArrayList<>();
+
+    /** Returns true if that makes a full batch. */
+    boolean add(Link link, Request request) {
+        links.add(link);
+        requests.add(request);
+        return requests.size() == Lookahead.BATCH;
+    }
+
+    void clear() {
+        links.clear();
+        requests.clear();
+    }
+}
