@@ -31,13 +31,13 @@ final class ScenarioRun {
         try (Site site = new Site(folder, options.nodes, options.serverFlags)) {
             Runtime.getRuntime().addShutdownHook(new Thread(site::close));
             Stage stage = new Stage(site, chronicle, history, options.wave.seed);
-            try (Load load = new Load(() -> Twinlog.options(stage.addresses()), options, chronicle, history)) {
-                try (stage) {
-                    scenarios.forEach(new ScenarioRun(stage, load, chronicle)::play);
-                    load.finish();
-                } finally {
-                    load.judgeHistory();
-                }
+            Load load = new Load(() -> Twinlog.options(stage.addresses()), options, chronicle, history);
+            try (stage;
+                    load) {
+                scenarios.forEach(new ScenarioRun(stage, load, chronicle)::play);
+                load.finish();
+            } finally {
+                load.judgeHistory();
             }
         }
     }
