@@ -24,7 +24,11 @@ public sealed interface Step {
         UPDATE,
         /** An update that starts from a row of nulls if there is none. Adding to a number is one of these. */
         UPSERT,
-        DELETE
+        DELETE;
+
+        public boolean writes() {
+            return this != GET && this != GET_FOR_UPDATE;
+        }
     }
 
     /**
@@ -44,7 +48,7 @@ public sealed interface Step {
             implements OnTable {
         @Override
         public boolean writes() {
-            return operation != RowOperation.GET && operation != RowOperation.GET_FOR_UPDATE;
+            return operation.writes();
         }
     }
 

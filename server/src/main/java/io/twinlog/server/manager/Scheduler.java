@@ -215,9 +215,8 @@ final class Scheduler {
             diskCommits.submit(call, locking, results);
             return;
         } else {
-            byte[] writes = call.ending() == Command.Ending.COMMIT ? locking.writes() : NO_RESULT;
-            if (writes.length > 0) {
-                position = sequencer.commit(writes, call.clientId(), call.sequence(), results);
+            if (call.ending() == Command.Ending.COMMIT && locking.hasWritten()) {
+                position = sequencer.commit(locking.writes(), call.clientId(), call.sequence(), results);
             }
             end(transaction);
         }

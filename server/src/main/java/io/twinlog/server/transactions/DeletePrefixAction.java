@@ -14,6 +14,7 @@ record DeletePrefixAction(int step, Table table, TableRef rows, Bounds bounds, b
 
     @Override
     public void run(Frame frame, Workspace workspace, ByteSink result) {
+        workspace.noteWriteStep();
         List<StoredRow> found = new ArrayList<>();
         workspace.scan(rows, bounds.range(frame), FIRST_FETCH_ROWS, true, found::add);
         for (StoredRow row : found) {

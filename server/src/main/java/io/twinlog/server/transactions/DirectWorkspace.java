@@ -37,6 +37,7 @@ public final class DirectWorkspace extends WritingWorkspace {
     @Override
     void begin() {
         super.begin();
+        ranWriteStep = false;
         writeCount = 0;
         writeBytes = 0;
         growthBytes = 0;
@@ -101,10 +102,11 @@ public final class DirectWorkspace extends WritingWorkspace {
 
     /** Keeps what the last run wrote, if anything, and returns its position. */
     public long commit(long clientId, long sequence, byte[] result) {
-        if (writeCount == 0) {
+        if (!hasWritten()) {
             return state.position();
         }
-        MemoryEntry.endCommit(entry, writesStart, clientId, sequence, result);
+        MemoryEntry.endCommit(
+                entry, writeCount == 0 ? MemoryEntry.beginCommit(entry) : writesStart, clientId, sequence, result);
         return state.takePosition();
     }
 }

@@ -48,10 +48,12 @@ public final class LockingWorkspace extends WritingWorkspace {
         super.begin();
         locks.stopWaiting(owner);
         undoOfRun.clear();
+        boolean ran = ranWriteStep;
         int count = writeCount;
         long bytes = writeBytes;
         long growth = growthBytes;
         undoOfRun.push(() -> {
+            ranWriteStep = ran;
             writeCount = count;
             writeBytes = bytes;
             growthBytes = growth;

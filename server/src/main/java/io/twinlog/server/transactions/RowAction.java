@@ -35,6 +35,9 @@ record RowAction(
     @Override
     public void run(Frame frame, Workspace workspace, ByteSink result) {
         key.build(frame);
+        if (operation.writes()) {
+            workspace.noteWriteStep();
+        }
         boolean replaces = operation == Step.RowOperation.PUT || operation == Step.RowOperation.INSERT;
         if (replaces) {
             buildValue(frame, workspace);

@@ -160,6 +160,9 @@ public class Workspace {
     /** A run that happens in one step needs no lock to keep a table still. */
     void lockTable(TableRef table, boolean exclusive) {}
 
+    /** A step that writes has run. The transaction then takes a version of its own, even if the step found no row. */
+    void noteWriteStep() {}
+
     /** Fails unless the lease is open and belongs to this caller. */
     void checkLease(Version granted, String principal) {
         Lease.open(this, granted, false).ownedBy(principal);

@@ -23,6 +23,7 @@ public abstract sealed class WritingWorkspace extends Workspace permits DirectWo
     private long searchedBefore;
     private boolean suspended;
     private @Nullable LockOwner blocker;
+    boolean ranWriteStep;
     int writeCount;
     long writeBytes;
     long growthBytes;
@@ -64,7 +65,12 @@ public abstract sealed class WritingWorkspace extends Workspace permits DirectWo
     }
 
     public final boolean hasWritten() {
-        return writeCount > 0;
+        return writeCount > 0 || ranWriteStep;
+    }
+
+    @Override
+    final void noteWriteStep() {
+        ranWriteStep = true;
     }
 
     public final boolean isSuspended() {
