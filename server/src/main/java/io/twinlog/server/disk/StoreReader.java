@@ -23,6 +23,8 @@ public final class StoreReader implements DiskReader {
     private static final int BYTES_PER_GET = 512 << 10;
     /** A fetch stops about here. Its request runs again with what has come, and asks for the rest. */
     private static final int BYTES_PER_FETCH = 8 << 20;
+    /** Past this in all unfinished fetches together, each stops as soon as it has something. */
+    private static final int UNFINISHED_BYTES = 16 << 20;
 
     private static final class Fetch {
         final List<Found> found = new ArrayList<>();
@@ -38,21 +40,7 @@ public final class StoreReader implements DiskReader {
         }
     }
 
-    private record Item(Fetch fetch, Wanted wanted) {
-        boolean isNeeded() {
-            return fetch.bytes <= BYTES_PER_FETCH && !fetch.asker.isAbandoned();
-        }
-
-        void finish(@Nullable Found found) {
-            if (found != null) {
-                fetch.found.add(found);
-                fetch.bytes += found.bytes();
-            }
-            if (--fetch.left == 0) {
-                fetch.done.accept(fetch.found);
-            }
-        }
-    }
+    private record Item(Fetch fetch, Wanted wanted) {}
 
     private static final class Line {
         final Deque<Item> queue = new ArrayDeque<>();
@@ -69,6 +57,7 @@ public final class StoreReader implements DiskReader {
     private final Line shortFetches = new Line(READS_IN_FLIGHT);
     private final Line longFetches = new Line(LONG_READS_IN_FLIGHT);
     private long loads;
+    private long unfinishedBytes;
 
     public StoreReader(Store store, DiskState state) {
         this.store = store;
@@ -107,8 +96,8 @@ public final class StoreReader implements DiskReader {
         while (!line.queue.isEmpty()) {
             Wanted first = line.queue.getFirst().wanted;
             byte[] to = first.to();
-            if (!line.queue.getFirst().isNeeded()) {
-                line.queue.removeFirst().finish(null);
+            if (!needsMore(line.queue.getFirst().fetch)) {
+                finish(line.queue.removeFirst().fetch, null);
             } else if (!state.isLoaded() || line.inFlight >= line.maxInFlight) {
                 return;
             } else if (to == null) {
@@ -140,6 +129,24 @@ public final class StoreReader implements DiskReader {
         });
     }
 
+    private boolean needsMore(Fetch fetch) {
+        return fetch.bytes <= (unfinishedBytes > UNFINISHED_BYTES ? 0 : BYTES_PER_FETCH) && !fetch.asker.isAbandoned();
+    }
+
+    /** Ends one item of the fetch. */
+    private void finish(Fetch fetch, @Nullable Found found) {
+        if (found != null) {
+            long bytes = found.bytes();
+            fetch.found.add(found);
+            fetch.bytes += bytes;
+            unfinishedBytes += bytes;
+        }
+        if (--fetch.left == 0) {
+            unfinishedBytes -= fetch.bytes;
+            fetch.done.accept(fetch.found);
+        }
+    }
+
     private final class Read {
         private final Line line;
         private final List<Item> items;
@@ -159,7 +166,9 @@ public final class StoreReader implements DiskReader {
             items.subList(pages.size(), items.size()).reversed().forEach(line.queue::addFirst);
             for (int i = 0; i < pages.size(); i++) {
                 Item item = items.get(i);
-                item.finish(sameContent ? new Found(item.wanted, pages.get(i), oldest, state.settledThrough()) : null);
+                finish(
+                        item.fetch,
+                        sameContent ? new Found(item.wanted, pages.get(i), oldest, state.settledThrough()) : null);
             }
         }
     }

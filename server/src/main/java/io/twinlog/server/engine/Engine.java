@@ -121,7 +121,7 @@ public final class Engine implements MemoryMachine, AutoCloseable {
             Link link = arrivals.links.get(i);
             if (link != linkInTurn) {
                 linkInTurn = link;
-                context.effort().beginTurn();
+                context.effort().beginConnectionTurn();
                 link.noteHeard();
             }
             serve(link, arrivals.requests.get(i), now);
@@ -186,13 +186,13 @@ public final class Engine implements MemoryMachine, AutoCloseable {
         serveArrivals();
         long now = clock.nowNanos();
         linkInTurn = null;
-        context.effort().beginTurn();
+        context.effort().beginOwnTurn();
         if (manager == null) {
             followOrRegister();
         }
         long wait = Math.min(context.fetcher().poll(now), reads.poll(now));
         if (manager != null) {
-            context.effort().beginTurn();
+            context.effort().beginOwnTurn();
             wait = Math.min(wait, manager.poll(now));
         }
         // Rows are fetched no faster than they are used, or they would pile up on the heap.

@@ -30,6 +30,7 @@ final class DiskCommits {
     private static final int SMALL_RESULT_BYTES = 1024;
 
     private static final int MAX_OUTCOMES = 500_000;
+    private static final int LARGE_COMMIT_BYTES = 4 << 20;
 
     private static final class Pending {
         final DiskCommand.Commit commit;
@@ -70,13 +71,16 @@ final class DiskCommits {
         return reservedBytes;
     }
 
-    boolean hasRoomFor(int resultBytes) {
+    boolean hasRoomFor(long writtenBytes, int resultBytes) {
         DiskState disk = context.disk();
         long budget = context.settings().pendingBytes();
-        return unpublishedBytes + disk.outboxBytes() <= budget
+        // A commit is copied several times on its way, so large ones get less of the budget. That also leaves room for
+        // small ones.
+        long share = writtenBytes + resultBytes > LARGE_COMMIT_BYTES ? budget / 4 : budget;
+        return unpublishedBytes + disk.outboxBytes() <= share
                 && unpublished + disk.outbox().size() <= MAX_UNSETTLED
                 && disk.outcomes().size() <= MAX_OUTCOMES
-                && (resultBytes <= SMALL_RESULT_BYTES || disk.outcomeBytes() <= budget)
+                && (resultBytes <= SMALL_RESULT_BYTES || disk.outcomeBytes() <= share)
                 && !context.diskRows().isBacklogged();
     }
 

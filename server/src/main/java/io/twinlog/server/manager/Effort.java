@@ -13,15 +13,26 @@ public final class Effort {
 
     private static final long EACH_RUN = 20;
 
-    private long spent;
+    private static final long LONG_RUN = 1_000;
 
-    /** A turn is one connection's requests in a pass, or the engine's own part of the pass. */
-    public void beginTurn() {
+    private long spent;
+    private long spentOnLongRuns;
+
+    /** For one connection's requests. A pass has many such turns, and their long runs together may take only two. */
+    public void beginConnectionTurn() {
+        spent = spentOnLongRuns >= 2 * TURN ? TURN : 0;
+    }
+
+    /** For the runs that have waited, at the end of each pass. */
+    public void beginOwnTurn() {
         spent = 0;
+        spentOnLongRuns = 0;
     }
 
     public void countRun(Workspace workspace) {
-        spent += EACH_RUN + workspace.work();
+        long work = EACH_RUN + workspace.work();
+        spent += work;
+        spentOnLongRuns += work >= LONG_RUN ? work : 0;
     }
 
     public boolean isTurnOver() {

@@ -188,7 +188,7 @@ final class Scheduler {
         }
         if (workspace instanceof LockingWorkspace locking
                 && locking.commitsOnDisk()
-                && !diskCommits.hasRoomFor(result.size())) {
+                && !diskCommits.hasRoomFor(workspace.writtenBytes(), result.size())) {
             return ErrorCode.OVERLOADED.failure("too many disk commits are waiting for the disks");
         }
         if (call.client() != null && workspace.hasWritten() && !Clients.hasRoomForResult(context, result.size())) {

@@ -16,6 +16,9 @@ final class Settler {
     private static final long BUSY_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
     private static final long IDLE_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    /** More than this is soon in the way of the next large commit. */
+    private static final long FEW_OUTCOME_BYTES = 1 << 20;
+
     private final Context context;
     private final long registration;
     /** Outcomes whose client has no session, and since when. It may yet come back: a reset ends every session. */
@@ -37,7 +40,9 @@ final class Settler {
                 || (disk.outbox().isEmpty() && disk.outcomes().isEmpty())) {
             return Long.MAX_VALUE;
         }
-        long period = disk.outbox().isEmpty() ? IDLE_PERIOD_NANOS : BUSY_PERIOD_NANOS;
+        long period = disk.outbox().isEmpty() && disk.outcomeBytes() < FEW_OUTCOME_BYTES
+                ? IDLE_PERIOD_NANOS
+                : BUSY_PERIOD_NANOS;
         if (nowNanos - lastNanos < period) {
             return lastNanos + period - nowNanos;
         }

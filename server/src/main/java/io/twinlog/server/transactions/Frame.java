@@ -68,12 +68,18 @@ public final class Frame {
         Arrays.fill(rowValues, 0, toRun.steps(), NOT_FOUND);
     }
 
-    private void readArguments(byte[] encoded) {
+    /** After each use: there are dozens of frames, and one run can leave tens of MiB in its own. */
+    void shrinkIfLarge() {
         if (memory.array().length + value.array().length > SHRINK_ABOVE_BYTES) {
             memory = new ByteSink(1024);
             value = new ByteSink(256);
             Arrays.setAll(keys, _ -> new ByteSink());
+            key = keys[0];
+            encodedArguments = null;
         }
+    }
+
+    private void readArguments(byte[] encoded) {
         encodedArguments = encoded;
         rememberedKeys = 0;
         memory.truncate(0);

@@ -66,6 +66,7 @@ public final class Lookahead {
             staged++;
         } catch (Failure | MalformedException _) {
             // The real run reports it.
+            frame.shrinkIfLarge();
         }
     }
 
@@ -77,6 +78,7 @@ public final class Lookahead {
             } catch (Failure _) {
                 // As above.
             }
+            frames.get(i).shrinkIfLarge();
         }
         prefetch();
     }

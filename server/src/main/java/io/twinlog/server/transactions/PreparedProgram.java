@@ -48,6 +48,7 @@ public final class PreparedProgram {
                 Action.runAll(plan.actions(), frame, workspace, result);
             } finally {
                 workspace.spendBytes(program.heapBytes / 4 + frame.workingBytes());
+                frame.shrinkIfLarge();
             }
         }
 

@@ -52,6 +52,24 @@ class OverloadTest extends EngineScenario {
     }
 
     @Test
+    void oneLongScanFromEachOfManyClientsIsSpreadOverManyPasses() {
+        load(10_000, (steps, number) -> steps.put(MEMORY, id(numbered(number))));
+        Steps scan = steps(steps ->
+                many(7, _ -> steps.scan(Scan.of(MEMORY).limit(10_000)).quiet()));
+        List<Twinlog> clients = many(40, _ -> connectWithoutRetries());
+        SimulatedNode manager = manager();
+        manager.pause();
+        CompletableFuture<Void> scans =
+                allOf(clients.stream().map(client -> client.runAsync(scan)).toList());
+        cluster.runFor(5 * MILLISECOND);
+        manager.resume();
+
+        assertThat(greatestRiseInAPass(manager, status -> status.totals().reads(), scans::isDone))
+                .isBetween(1L, 4L);
+        await(scans);
+    }
+
+    @Test
     void longTransactionsThatOneLockHeldUpAreSpreadOverManyPasses() {
         load(10_000, (steps, number) -> steps.put(MEMORY, id(numbered(number))));
         OpenTransaction holder = begin();
