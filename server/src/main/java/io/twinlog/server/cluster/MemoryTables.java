@@ -8,6 +8,7 @@ import io.twinlog.raft.Storage;
 import io.twinlog.server.cluster.MemoryMachine.CopyPart;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -165,12 +166,12 @@ final class MemoryTables implements Storage {
         machine.clear(epoch, Objects.requireNonNull(context.charter()).hashSeed());
     }
 
-    private <T> void remember(TreeMap<Long, T> history, T value) {
+    private <T> void remember(NavigableMap<Long, T> history, T value) {
         history.put(applied, value);
         history.headMap(Objects.requireNonNull(history.floorKey(windowStart()))).clear();
     }
 
-    private static <T> T inForceAt(TreeMap<Long, T> history, long index) {
+    private static <T> T inForceAt(NavigableMap<Long, T> history, long index) {
         return Objects.requireNonNull(history.floorEntry(index)).getValue();
     }
 }

@@ -6,7 +6,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Bounds the memory that all HTTP connections of a node hold together. */
@@ -53,8 +52,8 @@ final class Capacity {
         if (bodyBytes <= SMALL_BODY) {
             return forSmall.tryAcquire(heap) ? holding(forSmall, heap, work) : CompletableFuture.failedFuture(busy());
         }
-        return CompletableFuture.supplyAsync(() -> awaitRoom(heap, work), Thread::startVirtualThread)
-                .thenCompose(Function.identity());
+        return CompletableFuture.completedFuture(work)
+                .thenComposeAsync(given -> awaitRoom(heap, given), Thread::startVirtualThread);
     }
 
     private <T> CompletableFuture<T> awaitRoom(int heap, Supplier<CompletableFuture<T>> work) {

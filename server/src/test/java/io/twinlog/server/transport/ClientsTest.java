@@ -127,7 +127,9 @@ class ClientsTest {
         for (int i = 0; i < 12; i++) {
             RawClient client = new RawClient(node.port).hello("");
             deaf.add(client);
-            Thread.startVirtualThread(() -> catchThrowable(() -> client.send(calls)));
+            Thread.startVirtualThread(() -> {
+                var _ = catchThrowable(() -> client.send(calls));
+            });
         }
         node.awaitEvent("client closed");
         try (RawClient other = new RawClient(node.port).hello("")) {
