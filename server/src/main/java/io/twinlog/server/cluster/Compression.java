@@ -3,7 +3,6 @@ package io.twinlog.server.cluster;
 import io.twinlog.raft.Entry;
 import io.twinlog.raft.Message;
 import java.util.IdentityHashMap;
-import java.util.Map;
 import java.util.function.UnaryOperator;
 import net.jpountz.lz4.LZ4CompressorWithLength;
 import net.jpountz.lz4.LZ4DecompressorWithLength;
@@ -17,7 +16,7 @@ final class Compression {
             new LZ4CompressorWithLength(LZ4Factory.nativeInstance().fastCompressor());
     private final LZ4DecompressorWithLength decompressor =
             new LZ4DecompressorWithLength(LZ4Factory.nativeInstance().safeDecompressor());
-    private final Map<byte[], byte[]> recent = new IdentityHashMap<>();
+    private final IdentityHashMap<byte[], byte[]> recent = new IdentityHashMap<>();
 
     Message pack(Message message) {
         if (recent.size() > REMEMBERED) {

@@ -47,7 +47,9 @@ public final class PreparedProgram {
             try {
                 Action.runAll(plan.actions(), frame, workspace, result);
             } finally {
-                workspace.spendBytes(program.heapBytes / 4 + frame.workingBytes());
+                // One that is not shared has just been compiled, which costs far more than running it.
+                workspace.spendBytes(
+                        (program.shared ? program.heapBytes / 4 : program.heapBytes * 2) + frame.workingBytes());
                 frame.shrinkIfLarge();
             }
         }

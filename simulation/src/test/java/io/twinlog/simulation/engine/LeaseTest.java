@@ -170,13 +170,13 @@ class LeaseTest extends EngineScenario {
 
     @Test
     void leasesExpireOnASlowNetworkToo() {
-        LeaseId lease = grant(550);
+        LeaseId lease = grant(460);
         putUnder(lease, "a");
         SimulatedNode manager = manager();
         // The lease comes due just after the followers have gone back to sleep, and so does each grace.
         for (int turn = 0; turn < 100 && status(manager).leases() > 0; turn++) {
             cluster.nodesExcept(List.of(manager)).forEach(SimulatedNode::pause);
-            cluster.runFor(199 * MILLISECOND);
+            cluster.runFor(239 * MILLISECOND);
             cluster.nodes().forEach(SimulatedNode::resume);
             cluster.runFor(MILLISECOND);
         }
