@@ -114,7 +114,10 @@ final class Load implements AutoCloseable {
         String summary = "%,d transactions, %,d wrong answers, %,d failed, %s"
                 .formatted(committed, wrong.count(), failures().count(), new TreeMap<>(wave.notes()));
         chronicle.result(
-                "wave", start, wrong.count() == 0 ? State.PASSED : State.FAILED, lines(summary, wrong.examples()));
+                "wave",
+                start,
+                wrong.count() + failures().count() == 0 ? State.PASSED : State.FAILED,
+                lines(summary, wrong.examples()));
     }
 
     /** The record of faults must be complete. */
