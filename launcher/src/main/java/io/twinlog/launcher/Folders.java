@@ -1,24 +1,16 @@
 package io.twinlog.launcher;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Comparator;
-import java.util.stream.Stream;
 
-/** The one folder operation that the JDK lacks. */
+/** Deletes folders for code that reports its failures as a {@link LaunchException}. */
 public final class Folders {
     private Folders() {}
 
     /** Deletes the folder, if it exists, with all in it. */
     public static void delete(Path folder) {
-        if (!Files.exists(folder)) {
-            return;
-        }
-        try (Stream<Path> paths = Files.walk(folder)) {
-            for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
-                Files.delete(path);
-            }
+        try {
+            io.twinlog.server.storage.Folders.delete(folder);
         } catch (IOException e) {
             throw new LaunchException("cannot delete " + folder, e);
         }

@@ -25,7 +25,7 @@ public final class FreePorts {
         throw new LaunchException("found no " + count + " free ports between " + LOWEST + " and " + HIGHEST);
     }
 
-    static boolean isFree(int port) {
+    public static boolean isFree(int port) {
         try (ServerSocket _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
             return true;
         } catch (IOException inUse) {

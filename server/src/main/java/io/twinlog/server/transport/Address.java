@@ -1,21 +1,17 @@
 package io.twinlog.server.transport;
 
+import io.twinlog.client.socket.Addresses;
 import io.twinlog.protocol.Failure;
 import java.net.InetSocketAddress;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /** A {@code host:port}, with an IPv6 host in brackets. */
 public record Address(String host, int port) {
-    private static final Pattern TEXT = Pattern.compile("(?:\\[([0-9A-Fa-f:.]+)]|([A-Za-z0-9_.-]+)):([0-9]{1,5})");
-
     public static Address parse(String text) {
-        Matcher parts = TEXT.matcher(text);
-        int port = parts.matches() ? Integer.parseInt(parts.group(3)) : 0;
-        if (port < 1 || port > 0xFFFF) {
-            throw new IllegalArgumentException(Failure.quote(text) + " is not of the form HOST:PORT");
+        Address address = of(Addresses.parse(text));
+        if (address.port == 0) {
+            throw new IllegalArgumentException(Failure.quote(text) + " has no port");
         }
-        return new Address(parts.group(1) != null ? parts.group(1) : parts.group(2), port);
+        return address;
     }
 
     public static Address of(InetSocketAddress address) {

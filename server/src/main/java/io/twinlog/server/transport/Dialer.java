@@ -99,6 +99,6 @@ final class Dialer implements AutoCloseable {
 
     @Override
     public void close() {
-        resolvers.shutdown();
+        resolvers.close();
     }
 }

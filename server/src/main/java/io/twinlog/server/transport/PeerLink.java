@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 /** One lane to one address: its queue, and its connection, made again whenever there is something to send. */
 final class PeerLink {
     private static final long REDIAL_MILLIS = 20;
+    /** A peer that accepts and then turns us away, as for a wrong certificate, is spared a storm of handshakes. */
+    private static final long LONGEST_REDIAL_MILLIS = 320;
+
     private static final int CONTROL_QUEUE_BYTES = 2 << 20;
     private static final int QUEUE_BYTES = 24 << 20;
 
@@ -28,6 +31,10 @@ final class PeerLink {
     private @Nullable OutgoingPeer connection;
     private boolean dialing;
     private boolean forgotten;
+    /** The control connection has ended, and it is not yet known whether the peer's process has. */
+    private boolean inDoubt;
+
+    private long redialMillis = REDIAL_MILLIS;
 
     PeerLink(Shared shared, String address, Lane lane, PeerWriter writer) {
         this.shared = shared;
@@ -91,6 +98,8 @@ final class PeerLink {
         void onDialed(Dialer.Result result) {
             shared.loop().execute(() -> {
                 if (result != Dialer.Result.ACCEPTED) {
+                    inDoubt = false;
+                    redialMillis = REDIAL_MILLIS;
                     end();
                 }
                 if (!forgotten && result == Dialer.Result.ACCEPTED) {
@@ -109,6 +118,8 @@ final class PeerLink {
                 } else {
                     connection = opened;
                     dialing = false;
+                    inDoubt = false;
+                    redialMillis = REDIAL_MILLIS;
                     flush();
                 }
             });
@@ -132,18 +143,20 @@ final class PeerLink {
             clearQueue();
             if (connection != null) {
                 connection = null;
-                // At once, because a refusal is how the node learns that the other's process has gone.
-                if (hello.lane() == Lane.CONTROL) {
+                // A refusal is how the node learns that the process has gone. A dying one may still accept, once.
+                inDoubt = hello.lane() == Lane.CONTROL;
+                if (inDoubt) {
                     connect();
                 }
             } else {
-                var _ = shared.loop().events().schedule(this::allowRedial, REDIAL_MILLIS, TimeUnit.MILLISECONDS);
+                var _ = shared.loop().events().schedule(this::allowRedial, redialMillis, TimeUnit.MILLISECONDS);
+                redialMillis = Math.min(2 * redialMillis, LONGEST_REDIAL_MILLIS);
             }
         }
 
         private void allowRedial() {
             dialing = false;
-            if (!queue.isEmpty()) {
+            if (inDoubt || !queue.isEmpty()) {
                 connect();
             }
         }

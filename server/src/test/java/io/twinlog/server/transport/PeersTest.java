@@ -73,6 +73,21 @@ class PeersTest {
     }
 
     @Test
+    void aDyingPeerThatAcceptsOnceMoreIsStillFoundGone() throws Exception {
+        Socket last;
+        try (ServerSocket dying = new ServerSocket(0, 10, InetAddress.getLoopbackAddress())) {
+            sender.send("127.0.0.1:" + dying.getLocalPort(), Lane.CONTROL, new byte[] {1});
+            try (Socket first = dying.accept()) {
+                first.getOutputStream().write(PeerHello.VERSION);
+                first.getInputStream().skipNBytes(new PeerHello(1, 1, Lane.CONTROL, 0).encode().length + 1);
+            }
+            last = dying.accept();
+        }
+        last.close();
+        sender.awaitEvent("refused");
+    }
+
+    @Test
     void aQuietConnectionIsKept() throws Exception {
         sender.sendUntilHeard(receiver.address(), receiver);
         sender.events.clear();
