@@ -14,10 +14,14 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -34,6 +38,7 @@ import picocli.CommandLine.Spec;
         })
 public final class BackupCommand implements Callable<Integer> {
     private static final Duration POSITION_TIMEOUT = Duration.ofSeconds(2);
+    private static final int PARTS_IN_FLIGHT = 3;
     private static final int ROUNDS = 10;
     private static final Duration BETWEEN_ROUNDS = Duration.ofMillis(200);
 
@@ -112,8 +117,12 @@ public final class BackupCommand implements Callable<Integer> {
 
     private void copy(Source source) throws IOException {
         long[] copied = {0};
+        Queue<CompletableFuture<String>> asked = new ArrayDeque<>();
         BackupFile.write(file, number -> {
-            String quoted = source.node().admin(BackupSource.READ, Integer.toString(number));
+            while (asked.size() < PARTS_IN_FLIGHT) {
+                asked.add(source.node().adminAsync(BackupSource.READ, Integer.toString(number + asked.size())));
+            }
+            String quoted = await(asked.remove());
             byte[] part = Base64.getDecoder().decode(quoted.substring(1, quoted.length() - 1));
             copied[0] += part.length;
             state = "copied %,d of %,d MiB".formatted(copied[0] >> 20, source.bytes() >> 20);
@@ -126,6 +135,15 @@ public final class BackupCommand implements Callable<Integer> {
                         client.json()
                                 ? Json.text(Records.json(new Summary(file.toString(), size, source.address())))
                                 : "Wrote " + size + " bytes from " + source.address() + " to " + file);
+    }
+
+    private static String await(CompletableFuture<String> part) throws IOException {
+        try {
+            return part.join();
+        } catch (CompletionException e) {
+            throw new IOException(
+                    "the backup broke off: " + TwinlogException.unwrap(e).getMessage(), e);
+        }
     }
 
     public record Summary(String file, long bytes, String node) {}
