@@ -26,7 +26,7 @@ only large differences mean anything):
 | version | time of the copy |
 | --- | --- |
 | One part for each round trip | 17.3 s under the wave; 8.5 and 6.0 s as it ended and after |
-| Up to eight parts ahead | 10.5, 8.9 and 9.4 s just after the leader was killed; 4.4 s for a follower |
+| Up to eight parts ahead | 8.5 to 10.5 s in five runs just after the leader was killed; 3.4 s as the wave ended; 4.4 s for a follower |
 
 In the 4.4 s run the joiner's loop thread had used 3.6 s of CPU, about half of its samples in installing parts and applying entries. So the copy
 is now bound by the joiner and not by the protocol.

@@ -1,0 +1,78 @@
+# Fast failover against false failover
+
+The targets: 150 ms with no commits after the lock manager is killed, 700 ms when it is frozen, and no failover without cause on a
+busy host. One timeout cannot give all three, so a death and a silence are detected apart.
+
+All figures are of nine nodes on one 32-core machine that other work kept at a load average of 35 to 90. That is the busy host
+for free, and it makes every time here an upper bound. A gap is the longest wait between the answers to one client that writes a row every few
+milliseconds.
+
+## Silence
+
+The wave at 20,000 a second for 100 s, then three leaders frozen in turn with SIGSTOP:
+
+| `--silence-ms` | load at the end | new lock managers with no fault | gap when frozen, ms |
+| --- | --- | --- | --- |
+| 50 | 56 | 3 | 105, 87, 90 |
+| 100 | 35 | 0 | 174, 120, 138 |
+| 200 | 41 | 0 | 353, 325, 236 |
+| **400** | 84 | 0 | 444, 476, 465 |
+
+A timeout that could meet 150 ms for a kill fails over by itself every half minute. A hundred seconds are too few to clear 100 or 200: at
+60,000 a second on the same host we saw stalls of 154 ms with no fault. So we took 400, about the longest that meets the target for a
+freeze.
+
+Three things keep that timeout from firing wrongly. An election needs a majority's pre-votes. A node does not count time for which it
+was not running itself, so a pause of the whole host deposes nobody. And while much is in flight a second heartbeat goes on the
+control connection.
+
+## Death
+
+The kernel closes a dead process's sockets, and that starts the election. The obvious way is to let such an election override the
+others' loyalty to the leader, but then one reset connection deposes a healthy leader. Here each follower drops only its own
+loyalty. When the leader has died they all do so within a moment, so it is no slower.
+
+In the simulator that takes a few milliseconds. The first real runs took 240 to 570.
+
+| cause | how we knew | change |
+| --- | --- | --- |
+| The successor had never run a leader's code | `-Xlog:class+load` showed 170 classes, lambdas and switches loaded during the gap, over 250 ms | Each process plays a failover on a toy cluster at start-up |
+| Voters gave up on a slow winner after 40 ms, and held a second election | Two terms 55 ms apart in the logs | They wait 100 to 200 ms, doubling if it happens again |
+| Every node announced the loss and return of its leader to every other | By reading; not measured alone | That is no longer news, and gossip speeds up only after 100 ms without a leader |
+
+| on a lightly used cluster | gap after `kill -9`, ms |
+| --- | --- |
+| Before the rehearsal | 362, 324, 240, 446, 307 |
+| With it | 136, 98, 72, 118 |
+
+The rehearsal costs about a second of one core at each start, and 450 lines. An ahead-of-time class cache was the other way. We did
+not try it: it needs a training run in every build.
+
+## The kernel's share
+
+With 2 million devices the gap was longer again, and a spare socket showed why: **the connections closed 100 to 230 ms after the
+kill**. Linux frees a process's memory before it closes its files. A small program that maps and touches memory and is then killed:
+
+| memory | from kill to close, median of 5 |
+| --- | --- |
+| None | 2 ms |
+| 465 MiB in huge pages | 8 ms |
+| 465 MiB of shared memory, as ZGC's heap is | 51 ms |
+| 465 MiB in small pages | 94 ms |
+| As a full node: 465 shared, 325 small, 600 huge | 116 ms |
+| With the log's window moved to huge pages | 93 ms |
+
+So the window now takes the same huge pages as the tables. With the heap in huge pages too, the connections of a full node closed
+after 57 to 70 ms. Nothing in the protocol can see a death sooner than the kernel tells of it.
+
+## Where it stood then
+
+At a load average of 45 to 65:
+
+| fault | result |
+| --- | --- |
+| `kill -9`, lightly used | 145, 88, 104 ms |
+| `kill -9`, the wave at 60,000 a second with 2 million devices | 188, 194, 236 ms: **over the target**. The successor was registered 110 to 200 ms after the kill |
+| Frozen, under that wave | 583 ms |
+| SIGTERM, lightly used | 99, 109 ms, and nothing refused |
+| Five of nine restarted, from the fifth listening to the first commit | 760, 420, 630 ms |
