@@ -162,7 +162,7 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
                     ? null
                     : found.page().rows().getFirst().value();
         }
-        cache.put(wanted, value);
+        cache.offer(wanted, value);
         if (value == null) {
             return Writes.NONE;
         }

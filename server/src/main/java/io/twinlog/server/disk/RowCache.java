@@ -7,6 +7,7 @@ import io.twinlog.server.state.Writes;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,18 +18,21 @@ final class RowCache implements AutoCloseable {
     static final int UNKNOWN = -2;
 
     private static final int EVICTED_AT_ONCE = 64;
+    private static final int ADMITTED_ONE_IN = 8;
     /** A stored value is never empty, so an empty one says that there is no such row. */
     private static final byte[] EMPTY = {};
 
     private final MemoryStore store;
     private final long budgetBytes;
     private final ByteSink discarded = new ByteSink();
+    private final SplittableRandom admission;
     private MemoryTable rows;
     private byte @Nullable [] lastEvicted;
     private long usedBytes;
 
     RowCache(long hashSeed, long budgetBytes) {
         this.store = new MemoryStore(hashSeed);
+        this.admission = new SplittableRandom(hashSeed);
         this.budgetBytes = budgetBytes;
         this.rows = store.createHashed();
     }
@@ -49,6 +53,13 @@ final class RowCache implements AutoCloseable {
     int get(byte[] key, int keyLength, ByteSink out) {
         int length = rows.get(key, 0, keyLength, out);
         return length == MemoryTable.ABSENT ? UNKNOWN : length == 0 ? Writes.NONE : length;
+    }
+
+    /** A full cache takes only some rows: one that is read often soon gets in, and one read once rarely evicts another. */
+    void offer(byte[] key, byte @Nullable [] value) {
+        if (usedBytes < budgetBytes - budgetBytes / 16 || admission.nextInt(ADMITTED_ONE_IN) == 0) {
+            put(key, value);
+        }
     }
 
     void put(byte[] key, byte @Nullable [] value) {

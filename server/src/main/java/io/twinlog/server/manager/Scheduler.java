@@ -210,6 +210,7 @@ final class Scheduler {
             }
             transaction.call = null;
             transaction.idleEndNanos = context.clock().nowNanos() + millis(Limits.TRANSACTION_IDLE_MS);
+            waiters.noteDeadline(transaction);
         } else if (call.ending() == Command.Ending.COMMIT && locking.commitsOnDisk()) {
             forget(transaction);
             diskCommits.submit(call, locking, results);

@@ -1,5 +1,6 @@
 package io.twinlog.server.manager;
 
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -15,6 +16,8 @@ final class Waiters {
     private final long budget;
     private final Set<Transaction> waiting = new LinkedHashSet<>();
     private long bytes;
+    /** No deadline is before this. Most waits end long before theirs, so the waiters are rarely searched. */
+    private long earliestNanos = Long.MAX_VALUE;
 
     Waiters(EngineSettings settings) {
         this.budget = settings.pendingBytes();
@@ -36,6 +39,7 @@ final class Waiters {
         transaction.chargedBytes = transaction.heapBytes();
         bytes = others + transaction.chargedBytes;
         transaction.waitingFor = waitingFor;
+        noteDeadline(transaction);
         transaction.endWait();
         return waiting.size() <= MAX_WAITING && others <= (transaction.chargedBytes <= SMALL_BYTES ? 3 : 2) * budget;
     }
@@ -61,9 +65,22 @@ final class Waiters {
 
     /** Some of those whose time is up. */
     List<Transaction> overdue(long nowNanos) {
-        return waiting.stream()
-                .filter(transaction -> nowNanos >= transaction.deadlineNanos())
-                .limit(EXPIRED_AT_ONCE)
-                .toList();
+        List<Transaction> overdue = new ArrayList<>();
+        if (nowNanos >= earliestNanos) {
+            earliestNanos = Long.MAX_VALUE;
+            for (Transaction transaction : waiting) {
+                if (nowNanos >= transaction.deadlineNanos() && overdue.size() < EXPIRED_AT_ONCE) {
+                    overdue.add(transaction);
+                } else {
+                    noteDeadline(transaction);
+                }
+            }
+        }
+        return overdue;
+    }
+
+    /** To be called when a waiter's deadline has changed. */
+    void noteDeadline(Transaction transaction) {
+        earliestNanos = Math.min(earliestNanos, transaction.deadlineNanos());
     }
 }

@@ -32,6 +32,8 @@ final class RocksOptions implements AutoCloseable {
                 .setPinTopLevelIndexAndFilter(true);
         if (kind == StoreKind.TABLES) {
             tables.setFilterPolicy(filter).setPartitionFilters(true);
+            // Nearly every read passes the memtables by, and a filter is much cheaper than searching them.
+            options.setMemtableWholeKeyFiltering(true).setMemtablePrefixBloomSizeRatio(0.02);
         }
         options.setTableFormatConfig(tables)
                 .setCompressionType(
