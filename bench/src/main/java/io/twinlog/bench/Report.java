@@ -46,8 +46,8 @@ public record Report(Figures figures, long failed, long wrongAnswers, Map<String
                 .put("wrongAnswers", wrongAnswers)
                 .put("refusals", figures.refusals())
                 .put("seconds", Math.round(figures.seconds() * 100) / 100.0);
-        if (figures.besideCommitted() > 0) {
-            json.put("diskPerSecond", Math.round(figures.besideCommitted() / figures.seconds()))
+        if (figures.besidePerSecond() > 0) {
+            json.put("diskPerSecond", Math.round(figures.besidePerSecond()))
                     .put("diskP99Ms", figures.besideP99Ms())
                     .put("diskMaxGapMs", figures.besideMaxGapMs());
         }
@@ -60,9 +60,9 @@ public record Report(Figures figures, long failed, long wrongAnswers, Map<String
         notes.forEach(
                 (name, value) -> text.append(name).append(' ').append(value).append("   "));
         text.append('\n');
-        if (figures.besideCommitted() > 0) {
+        if (figures.besidePerSecond() > 0) {
             text.append("disk and mixed: %,.0f tx/s, p99 %.2f ms%n"
-                    .formatted(figures.besideCommitted() / figures.seconds(), figures.besideP99Ms()));
+                    .formatted(figures.besidePerSecond(), figures.besideP99Ms()));
         }
         return text.append(
                         "%,.0f tx/s; p50 %.2f ms, p99 %.2f ms, p99.9 %.2f ms; longest gap %.0f ms; %,d failed; %,d wrong answers"

@@ -16,6 +16,7 @@ public abstract class Call {
     long scheduledNanos;
     long finishedNanos;
     long retryNanos;
+    int refusals;
 
     @Nullable
     Failure failure;

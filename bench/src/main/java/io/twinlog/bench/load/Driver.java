@@ -67,21 +67,28 @@ public final class Driver implements AutoCloseable {
         Tally main = new Tally();
         Tally beside = new Tally();
         long secondStart = start;
+        // The main stream is measured until its own last answer, even if a slow disk keeps the other open.
+        long mainEnd = start;
+        boolean mainDone = false;
         for (boolean done = false; !done; ) {
             Waiting.sleep(POLL);
             long now = System.nanoTime();
+            mainEnd = mainDone ? mainEnd : now;
             if (stopping || now - end >= 0) {
                 end = Math.min(end, now);
                 long last = end;
                 lanes.forEach(lane -> lane.endAt(last));
-                done = lanes.stream().allMatch(Lane::isDone);
+                mainDone = lanes.stream().allMatch(lane -> lane.isBeside() || lane.isDone());
+                done = mainDone && lanes.stream().allMatch(Lane::isDone);
             }
             if (done || (now - secondStart >= SECOND_NANOS && Math.abs(end - now) > SECOND_NANOS / 10)) {
-                Tally mainSecond = gather(false, mainGaps, now);
-                Tally besideSecond = gather(true, besideGaps, now);
+                Tally mainSecond = gather(false, mainGaps, secondStart, mainEnd);
+                Tally besideSecond = gather(true, besideGaps, secondStart, now);
                 main.add(mainSecond);
                 beside.add(besideSecond);
-                eachSecond.accept(Figures.of(rate, (now - secondStart) / 1e9, mainSecond, besideSecond));
+                if (mainSecond.nanos > 0) {
+                    eachSecond.accept(Figures.of(rate, mainSecond, besideSecond));
+                }
                 secondStart = now;
                 if (hopeless.test(main)) {
                     end = Math.min(end, now);
@@ -90,11 +97,12 @@ public final class Driver implements AutoCloseable {
             }
         }
         stopping = false;
-        return Figures.of(rate, (secondStart - start) / 1e9, main, beside);
+        return Figures.of(rate, main, beside);
     }
 
-    private Tally gather(boolean beside, GapMeter gaps, long now) {
+    private Tally gather(boolean beside, GapMeter gaps, long from, long now) {
         Tally sum = new Tally();
+        sum.nanos = Math.max(0, now - from);
         for (Lane lane : lanes) {
             if (lane.isBeside() == beside) {
                 lane.moveTallyTo(sum);

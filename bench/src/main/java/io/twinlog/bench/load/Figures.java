@@ -10,7 +10,7 @@ import org.HdrHistogram.Histogram;
  * @param committed calls of the main stream that were answered
  * @param refusals attempts that failed, whether or not a later one succeeded
  * @param maxGapMs the longest time in which the main stream got no answer
- * @param besideCommitted the same for the disk and mixed transactions beside the main stream
+ * @param besidePerSecond the rate of the disk and mixed transactions beside the main stream
  */
 public record Figures(
         double rate,
@@ -23,16 +23,16 @@ public record Figures(
         double p999Ms,
         double maxMs,
         double maxGapMs,
-        long besideCommitted,
+        double besidePerSecond,
         double besideP99Ms,
         double besideMaxGapMs) {
 
-    public static final Figures NONE = of(0, 1, new Tally(), new Tally());
+    public static final Figures NONE = of(0, new Tally(), new Tally());
 
-    static Figures of(double rate, double seconds, Tally main, Tally beside) {
+    static Figures of(double rate, Tally main, Tally beside) {
         return new Figures(
                 rate,
-                seconds,
+                main.seconds(),
                 main.committed,
                 main.failed + beside.failed,
                 main.refusals + beside.refusals,
@@ -41,7 +41,7 @@ public record Figures(
                 percentileMs(main.micros, 99.9),
                 percentileMs(main.micros, 100),
                 main.maxGapNanos / 1000 / 1e3,
-                beside.committed,
+                beside.committed / beside.seconds(),
                 percentileMs(beside.micros, 99),
                 beside.maxGapNanos / 1000 / 1e3);
     }

@@ -2,9 +2,9 @@ package io.twinlog.bench.load;
 
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
-import java.util.ArrayDeque;
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -25,6 +25,7 @@ final class Lane {
 
     private static final long IDLE_NANOS = 1_000_000;
     private static final int SENDS_PER_PASS = 512;
+    private static final int DOUBLINGS = 5;
 
     final Findings wrongAnswers;
 
@@ -37,7 +38,7 @@ final class Lane {
     private final long deadlineNanos;
     private final long retryPauseNanos;
     private final Queue<Call> finished;
-    private final Queue<Call> retries = new ArrayDeque<>();
+    private final Queue<Call> retries = new PriorityQueue<>((a, b) -> Long.signum(a.retryNanos - b.retryNanos));
     private final Tally tally = new Tally();
     private final Map<ErrorCode, String> refusals = new EnumMap<>(ErrorCode.class);
     private final Thread thread;
@@ -153,7 +154,7 @@ final class Lane {
         for (Call call = finished.poll(); call != null; call = finished.poll()) {
             conclude(call, now);
         }
-        for (int i = retries.size(); i > 0 && retries.element().retryNanos - now <= 0; i--) {
+        while (!retries.isEmpty() && retries.element().retryNanos - now <= 0) {
             attempt(retries.remove(), now);
         }
         boolean behind = sendArrivals(now);
@@ -219,7 +220,7 @@ final class Lane {
     }
 
     private void retryLater(Call call, long now) {
-        call.retryNanos = now + retryPauseNanos;
+        call.retryNanos = now + Math.max(1, retryPauseNanos << Math.min(call.refusals, DOUBLINGS));
         retries.add(call);
     }
 
@@ -230,6 +231,7 @@ final class Lane {
             refusals.putIfAbsent(failure.code(), failure.getMessage());
             if (call.attemptFailed(failure.code())) {
                 retryLater(call, now);
+                call.refusals++;
             } else {
                 abandon(call);
             }

@@ -54,7 +54,7 @@ public class LoadOptions {
             names = "--threads",
             paramLabel = "N",
             description = "That generate and check. Default here: ${DEFAULT-VALUE}.")
-    public int threads = Math.clamp(Runtime.getRuntime().availableProcessors() / 8, 1, 8);
+    public int threads = Math.clamp(Runtime.getRuntime().availableProcessors() / 5, 1, 8);
 
     @Option(
             names = "--in-flight",
@@ -78,7 +78,7 @@ public class LoadOptions {
     @Option(
             names = "--retry-ms",
             paramLabel = "MS",
-            description = "The pause after a refusal. Default: ${DEFAULT-VALUE}.")
+            description = "The pause after a refusal. It doubles up to five times. Default: ${DEFAULT-VALUE}.")
     public int retryMs = 2;
 
     @Option(

@@ -5,6 +5,7 @@ import org.HdrHistogram.Histogram;
 /** The counts behind {@link Figures}. */
 final class Tally {
     final Histogram micros = new Histogram(3);
+    long nanos;
     long committed;
     long failed;
     long refusals;
@@ -12,10 +13,16 @@ final class Tally {
 
     void add(Tally other) {
         micros.add(other.micros);
+        nanos += other.nanos;
         committed += other.committed;
         failed += other.failed;
         refusals += other.refusals;
         maxGapNanos = Math.max(maxGapNanos, other.maxGapNanos);
+    }
+
+    /** Never zero. */
+    double seconds() {
+        return Math.max(1, nanos) / 1e9;
     }
 
     void clear() {

@@ -77,8 +77,7 @@ class DriverTest {
     void theSearchEndsJustBelowTheLimit(int limit) {
         Optional<Figures> best = RateSearch.search(
                 100_000,
-                rate -> Optional.of(Figures.of(rate, 1, new Tally(), new Tally()))
-                        .filter(_ -> rate <= limit));
+                rate -> Optional.of(Figures.of(rate, new Tally(), new Tally())).filter(_ -> rate <= limit));
         assertThat(best.orElseThrow().rate()).isBetween(limit / 1.04, (double) limit);
     }
 
