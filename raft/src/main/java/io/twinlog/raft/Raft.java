@@ -28,6 +28,7 @@ public final class Raft {
     private @Nullable Leader leading;
     private @Nullable Follower following;
     private boolean copying;
+    private long copiedUpTo;
     private boolean willing = true;
     private long lastActiveAt;
 
@@ -161,6 +162,19 @@ public final class Raft {
     }
 
     /**
+     * Reports that a copy, still unfinished, has reached this committed index. It can go on only from a source that has
+     * come as far, and a new leader may not know that it has.
+     *
+     * @param sourceTerm a leader of an earlier term may hold another entry at that index, and must not be told
+     */
+    public void noteCopied(long index, long sourceTerm) {
+        if (sourceTerm > term()) {
+            enterTerm(sourceTerm, host.nowNanos());
+        }
+        copiedUpTo = index;
+    }
+
+    /**
      * Goes on from a copy of the state at a committed position, which the storage already holds.
      *
      * @param sourceTerm the current term of the member that gave the copy
@@ -170,9 +184,7 @@ public final class Raft {
             throw new IllegalArgumentException("the copy at " + position + " is older than " + log.commitIndex());
         }
         stopLeading();
-        if (sourceTerm > term()) {
-            enterTerm(sourceTerm, host.nowNanos());
-        }
+        noteCopied(position.index(), sourceTerm);
         // Entries after the copy that were acknowledged must stay, if they continue it.
         List<Entry> kept =
                 log.matches(position) ? log.entriesAfter(position.index(), log.lastIndex(), Long.MAX_VALUE) : List.of();
@@ -234,7 +246,7 @@ public final class Raft {
             case Append append -> {
                 Follower follower = follow(from, now);
                 if (copying) {
-                    host.send(from, new Copying(term(), log.commitIndex()));
+                    host.send(from, new Copying(term(), Math.max(log.commitIndex(), copiedUpTo)));
                 } else {
                     follower.onAppend(append);
                 }
@@ -249,7 +261,7 @@ public final class Raft {
                 Follower follower = follow(from, now);
                 copying |= !log.matches(fetch.windowStart());
                 if (copying) {
-                    host.send(from, new Copying(term(), log.commitIndex()));
+                    host.send(from, new Copying(term(), Math.max(log.commitIndex(), copiedUpTo)));
                 } else {
                     follower.report(fetch.windowStart().index());
                 }

@@ -1,5 +1,6 @@
 package io.twinlog.simulation;
 
+import static io.twinlog.simulation.Scripts.DISK;
 import static io.twinlog.simulation.Scripts.MEMORY;
 import static io.twinlog.simulation.Scripts.connectAndCreateTables;
 import static io.twinlog.simulation.Scripts.count;
@@ -8,10 +9,14 @@ import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.client.Twinlog;
+import io.twinlog.server.cluster.ClusterSettings;
 import io.twinlog.server.cluster.ClusterSettings.Sizes;
 import io.twinlog.server.manager.EngineSettings;
 import io.twinlog.server.node.NodeSettings;
+import io.twinlog.server.port.Lane;
+import io.twinlog.simulation.world.Disk;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -21,11 +26,7 @@ class CatchUpTest {
     @ParameterizedTest
     @ValueSource(ints = {3, 9})
     void votersBeyondTheWindowCatchUpWhenNothingCanCommitWithoutThem(int seats) {
-        try (SimulatedCluster cluster = SimulatedCluster.start(
-                1,
-                seats,
-                node -> new NodeSettings(
-                        node.with(new Sizes(2000, 200, 4000, 1 << 20, 1 << 20, 1 << 20)), EngineSettings.DEFAULT))) {
+        try (SimulatedCluster cluster = SimulatedCluster.start(1, seats, CatchUpTest::withTinyWindow)) {
             Twinlog db = connectAndCreateTables(cluster);
             SimulatedNode leader = cluster.awaitLeader();
             List<SimulatedNode> followers = cluster.nodesExcept(List.of(leader));
@@ -46,6 +47,59 @@ class CatchUpTest {
     }
 
     @Test
+    void aVoterHalfWayThroughACopyStillCountsAsUp() {
+        try (SimulatedCluster cluster = SimulatedCluster.start(1, 3, CatchUpTest::withTinyWindow)) {
+            Twinlog db = connectAndCreateTables(cluster);
+            SimulatedNode leader = cluster.awaitLeader();
+            List<SimulatedNode> followers = cluster.nodesExcept(List.of(leader));
+            cluster.isolate(followers.subList(0, 1));
+            for (int i = 0; i < 300; i++) {
+                cluster.await(increment(db, "row " + i, MEMORY));
+            }
+            cluster.runFor(SECOND);
+            cluster.heal();
+            Map<String, Integer> logged = cluster.world().trace().counts();
+            assertThat(cluster.world().runUntil(() -> logged.containsKey("Copying the memory tables from {}"), SECOND))
+                    .isTrue();
+            leader.life().peers().setBlocked(Lane.BULK, true);
+            followers.getLast().kill();
+            followers.getLast().start();
+            cluster.runFor(3 * SECOND);
+            assertThat(logged).doesNotContainKey("Copied the memory tables in {} ms");
+            leader.life().peers().setBlocked(Lane.BULK, false);
+
+            cluster.awaitReady(cluster.nodes());
+            assertThat(cluster.await(count(db, "row 0", MEMORY))).isEqualTo(1);
+        }
+    }
+
+    @Test
+    void newSeatsFindEachOtherWhenOnlyTheirLogsRememberTheChange() {
+        try (SimulatedCluster cluster = SimulatedCluster.start(1, 1)) {
+            Twinlog db = connectAndCreateTables(cluster);
+            SimulatedNode founder = cluster.awaitLeader();
+            List<SimulatedNode> joiners =
+                    List.of(cluster.addJoiner(List.of(founder)), cluster.addJoiner(List.of(founder)));
+            joiners.forEach(SimulatedNode::start);
+            cluster.runFor(SECOND);
+            List<Disk.Image> tablesBefore =
+                    joiners.stream().map(node -> node.tableDisk().image()).toList();
+            assertThat(cluster.await(cluster.changeSeats(founder, cluster.nodes()))
+                            .done())
+                    .isTrue();
+            cluster.await(increment(db, "a", DISK));
+            cluster.runFor(SECOND);
+            cluster.nodes().forEach(SimulatedNode::kill);
+            for (int i = 0; i < joiners.size(); i++) {
+                joiners.get(i).tableDisk().restore(tablesBefore.get(i));
+                joiners.get(i).start();
+            }
+
+            assertThat(cluster.await(count(db, "a", DISK))).isEqualTo(1);
+        }
+    }
+
+    @Test
     void aConnectedClientOutlivesEverySeatThatItWasToldOf() {
         try (SimulatedCluster cluster = SimulatedCluster.start(1, 3)) {
             Twinlog db = connectAndCreateTables(cluster);
@@ -59,5 +113,21 @@ class CatchUpTest {
 
             assertThat(cluster.await(increment(db, "a", MEMORY)).epoch()).isEqualTo(1);
         }
+    }
+
+    private static NodeSettings withTinyWindow(ClusterSettings node) {
+        EngineSettings usual = EngineSettings.DEFAULT;
+        int copyPartBytes = 50;
+        return new NodeSettings(
+                node.with(new Sizes(2000, 200, 4000, 1 << 20, 1 << 20, 1 << 20)),
+                new EngineSettings(
+                        usual.tableBytes(),
+                        usual.cacheBytes(),
+                        usual.historyBytes(),
+                        usual.recentBytes(),
+                        usual.pendingBytes(),
+                        usual.batchBytes(),
+                        copyPartBytes,
+                        usual.sessionTimeout()));
     }
 }

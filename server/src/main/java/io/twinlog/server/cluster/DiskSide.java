@@ -218,6 +218,7 @@ final class DiskSide {
 
     private void boot(Identity found, Charter charter, DiskImage loaded) {
         context.learn(loaded.headerFor(charter).roster());
+        DiskTables.amendmentsIn(loaded.entries()).forEach(peers::foresee);
         witness.open(loaded.sightings());
         if (bootAccepted) {
             identity = found;

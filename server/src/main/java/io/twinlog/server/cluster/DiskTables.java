@@ -75,6 +75,19 @@ final class DiskTables {
         return out.toByteArray();
     }
 
+    /** The rosters that these entries propose. */
+    static List<Roster> amendmentsIn(List<Entry> entries) {
+        return entries.stream()
+                .map(Entry::payload)
+                .filter(payload -> payload != null && payload[0] == AMENDMENT)
+                .map(DiskTables::readAmendment)
+                .toList();
+    }
+
+    private static Roster readAmendment(byte[] payload) {
+        return Roster.read(new ByteSource(payload, 1, payload.length - 1));
+    }
+
     LogMark applied() {
         return applied;
     }
@@ -136,7 +149,7 @@ final class DiskTables {
         } else if (payload != null && payload[0] == ENGINE_COMMAND) {
             machine.apply(entry.index(), Arrays.copyOfRange(payload, 1, payload.length), effects);
         } else if (payload != null) {
-            amend(entry.index(), Roster.read(new ByteSource(payload, 1, payload.length - 1)), effects);
+            amend(entry.index(), readAmendment(payload), effects);
         }
     }
 

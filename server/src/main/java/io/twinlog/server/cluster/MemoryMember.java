@@ -86,6 +86,7 @@ final class MemoryMember {
                     group.raft.log().commitIndex());
         }
         if (fetch.copying()) {
+            group.raft.noteCopied(tables.applied(), fetch.sourceTerm());
             return fetch.poll();
         }
         Configuration configuration = tables.configurationAt(tables.applied());

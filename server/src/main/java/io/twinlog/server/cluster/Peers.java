@@ -15,6 +15,7 @@ final class Peers {
     private final Map<String, Peer> peers = new TreeMap<>();
     private List<String> invited = List.of();
     private long invitedUntil;
+    private @Nullable Roster foreseen;
 
     Peers(Context context) {
         this.context = context;
@@ -36,6 +37,17 @@ final class Peers {
     void invite(List<String> seats) {
         invited = seats;
         invitedUntil = context.now() + context.pace.patience();
+    }
+
+    /**
+     * Looks for the seats of a roster that is in the log, but not in the tables that a restart found. The voters that can
+     * commit it again may be among them.
+     */
+    void foresee(Roster logged) {
+        foreseen = logged;
+        Stream.of(logged.outgoing(), logged.seats(), logged.moved())
+                .flatMap(List::stream)
+                .forEach(seat -> context.meet(seat.name(), seat.address()));
     }
 
     /** The others in the roster. */
@@ -76,8 +88,18 @@ final class Peers {
         peers.values().forEach(peer -> peer.forgetUnlessOf(context.clusterId()));
     }
 
-    private List<String> seatsAndInvited() {
+    List<String> seatsAndForeseen() {
         List<String> seats = context.roster().allSeats();
+        return foreseen != null && foreseen.revision() > context.roster().revision()
+                ? Stream.concat(seats.stream(), foreseen.allSeats().stream())
+                        .distinct()
+                        .toList()
+                : seats;
+    }
+
+    private List<String> seatsAndInvited() {
+        List<String> seats = seatsAndForeseen();
+
         return context.now() < invitedUntil
                 ? Stream.concat(seats.stream(), invited.stream()).distinct().toList()
                 : seats;

@@ -331,7 +331,7 @@ final class SeatedNode implements Participant {
     }
 
     private boolean willing() {
-        return !stopping && context.roster().allSeats().contains(context.name());
+        return !stopping && peers.seatsAndForeseen().contains(context.name());
     }
 
     /** Whether this node leads a group in which a running node has yet to get its vote. */

@@ -25,7 +25,7 @@ import java.util.stream.Stream;
 public final class Epochs implements SimulatedNode.Observer {
     private static final long FOREVER = Long.MAX_VALUE;
 
-    private static final class Process {
+    private static final class NodeProcess {
         final String seat;
         final long started;
         final Map<Long, Long> upSince = new HashMap<>();
@@ -33,7 +33,7 @@ public final class Epochs implements SimulatedNode.Observer {
         long epoch;
         boolean up;
 
-        Process(String seat, long started) {
+        NodeProcess(String seat, long started) {
             this.seat = seat;
             this.started = started;
         }
@@ -44,8 +44,8 @@ public final class Epochs implements SimulatedNode.Observer {
     }
 
     private final World world;
-    private final List<Process> processes = new ArrayList<>();
-    private final Map<Life, Process> living = new LinkedHashMap<>();
+    private final List<NodeProcess> processes = new ArrayList<>();
+    private final Map<Life, NodeProcess> living = new LinkedHashMap<>();
     /** When the first node entered each epoch. */
     private final NavigableMap<Long, Long> beginnings = new TreeMap<>();
 
@@ -55,13 +55,13 @@ public final class Epochs implements SimulatedNode.Observer {
 
     @Override
     public void started(Life life) {
-        processes.add(new Process(life.machine().name(), world.now()));
+        processes.add(new NodeProcess(life.machine().name(), world.now()));
         living.put(life, processes.getLast());
     }
 
     @Override
     public void passEnded(Life life) {
-        Process process = Objects.requireNonNull(living.get(life));
+        NodeProcess process = Objects.requireNonNull(living.get(life));
         long epoch = life.node().engine().epoch();
         boolean entering = epoch != process.epoch;
         if (entering) {
@@ -128,7 +128,7 @@ public final class Epochs implements SimulatedNode.Observer {
     }
 
     /** The seats that are not up if the others make no majority, and otherwise none. */
-    private List<String> lost(Seating seating, long instant, Predicate<Process> up) {
+    private List<String> lost(Seating seating, long instant, Predicate<NodeProcess> up) {
         List<String> down = new ArrayList<>(seating.seats());
         processes.stream()
                 .filter(process -> process.aliveAt(instant))

@@ -12,17 +12,17 @@ import org.jspecify.annotations.Nullable;
 public final class Disk {
     /** What was durable at one moment. */
     public static final class Image {
-        private final TreeMap<byte[], byte[]> rows;
+        private final NavigableMap<byte[], byte[]> rows;
 
-        private Image(TreeMap<byte[], byte[]> rows) {
+        private Image(NavigableMap<byte[], byte[]> rows) {
             this.rows = new TreeMap<>(rows);
         }
     }
 
     private final World world;
     private final List<WriteBatch> unsynced = new ArrayList<>();
-    private TreeMap<byte[], byte[]> durable = noRows();
-    private TreeMap<byte[], byte[]> visible = noRows();
+    private NavigableMap<byte[], byte[]> durable = noRows();
+    private NavigableMap<byte[], byte[]> visible = noRows();
     private long longestFlush = 2 * Time.MILLISECOND;
     private long slowness;
     private long writesHungUntil;
@@ -38,7 +38,7 @@ public final class Disk {
         this.world = world;
     }
 
-    static TreeMap<byte[], byte[]> noRows() {
+    static NavigableMap<byte[], byte[]> noRows() {
         return new TreeMap<>(Arrays::compareUnsigned);
     }
 
@@ -104,7 +104,7 @@ public final class Disk {
         unsynced.clear();
     }
 
-    void replace(TreeMap<byte[], byte[]> rows) {
+    void replace(NavigableMap<byte[], byte[]> rows) {
         unsynced.clear();
         durable = rows;
         visible = new TreeMap<>(rows);

@@ -9,8 +9,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -257,7 +257,7 @@ public final class DiskStore implements Store {
         @Override
         public void finish(Runnable done) {
             checkCurrent();
-            TreeMap<byte[], byte[]> rows = Disk.noRows();
+            NavigableMap<byte[], byte[]> rows = Disk.noRows();
             for (ByteSource in = new ByteSource(image.toByteArray()); in.hasRemaining(); ) {
                 rows.put(in.readBytes(), in.readBytes());
             }

@@ -174,7 +174,7 @@ class OverloadTest extends EngineScenario {
         CompletableFuture<Void> gets = allOf(many(50, _ -> reads.getAsync(MEMORY, id("large"))));
         cluster.runFor(40 * MILLISECOND);
 
-        assertThat(process().openSockets()).allMatch(socket -> socket.otherEnd().unsentBytes() < 3 * MEBIBYTE.length);
+        assertThat(process().openSockets()).allMatch(socket -> socket.otherEnd().unsentBytes() < 3L * MEBIBYTE.length);
         await(gets);
     }
 

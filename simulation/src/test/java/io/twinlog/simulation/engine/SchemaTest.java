@@ -80,7 +80,7 @@ class SchemaTest extends EngineScenario {
             if (expected.remove("t" + (round - 1) + "_1")) {
                 calls.add(db.tables().dropAsync("t" + (round - 1) + "_1"));
             }
-            cluster.runFor(round * 700 * Time.MICROSECOND);
+            cluster.runFor(round * 700L * Time.MICROSECOND);
             failOver();
             await(allOf(calls));
         }
