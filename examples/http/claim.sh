@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Claims a client ID twice with curl. The second claim returns the owner that it displaced.
-# Usage: claim.sh http://127.0.0.1:7401
+# Usage: claim.sh http://127.0.0.1:7101
 set -euo pipefail
 node=$1
 call() { curl --silent --show-error --fail-with-body "$@"; }

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Claims a client ID under a lease, ends the lease, and watches the claim go.
 
-Usage: lease.py http://127.0.0.1:7401
+Usage: lease.py http://127.0.0.1:7101
 """
 import json
 import sys

@@ -94,6 +94,15 @@ class FailoverTest extends ScriptedTest {
     }
 
     @Test
+    void aWriteIsKeptBackFromALockManagerThatIsAlreadySilent() {
+        Twinlog db = cluster.connect().withTimeout(Duration.ofSeconds(1));
+        cluster.frozen.add(A);
+        cluster.pass(1500);
+        assertThat(failure(write(db)).outcome()).isEqualTo(Outcome.NOT_APPLIED);
+        assertThat(cluster.calls).isEmpty();
+    }
+
+    @Test
     void atTheDeadlineOnlyASentWriteIsUnknown() {
         Twinlog db = cluster.connect().withTimeout(Duration.ofSeconds(1));
         CompletableFuture<Result> sent = write(db);

@@ -64,8 +64,12 @@ final class Session {
     private void sendWhatFits() {
         Connection manager = locator.manager();
         while (manager != null && !unsent.isEmpty() && fits(unsent.getFirst())) {
-            Call call = unsent.removeFirst();
             long now = timing.now();
+            // What is kept back from a silent lock manager can still be refused cleanly, or sent to the next.
+            if (manager.suspect(now) && !isUrgent(unsent.getFirst())) {
+                return;
+            }
+            Call call = unsent.removeFirst();
             if (now >= call.terms.deadline()) {
                 call.abandon(false, "its deadline passed before it could be sent");
                 continue;
@@ -106,6 +110,7 @@ final class Session {
         if (known != null && pong.diskPosition() > known.diskPosition()) {
             known = new Request.FirstSent(known.session(), pong.diskPosition());
         }
+        sendWhatFits();
     }
 
     /** Only for the current attachment: an earlier one's refusal says nothing of the copy sent since. */

@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
 final class UnreadChanges {
     private static final long WATCH_BYTES = 16 << 20;
     private static final long CLIENT_BYTES = 64 << 20;
+    /** Past this nothing queues behind a busy listener, so that a few stalled ones cannot take the whole of the room. */
+    private static final long QUEUEING_BYTES = CLIENT_BYTES / 2;
     /** A watch whose listener keeps up gets batches this small, however far behind the others are. */
     private static final long SMALL_BYTES = 64 << 10;
 
@@ -20,7 +22,7 @@ final class UnreadChanges {
         long all = total.get();
         return own == 0
                 ? bytes <= SMALL_BYTES || all == 0 || all + bytes <= CLIENT_BYTES
-                : own + bytes <= WATCH_BYTES && all + bytes <= CLIENT_BYTES;
+                : own + bytes <= WATCH_BYTES && all + bytes <= QUEUEING_BYTES;
     }
 
     /** Watches that resume together must fit together, or most would be sent their batch only to decline it again. */
