@@ -3,6 +3,7 @@ package io.twinlog.server.locks;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Limits;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -24,8 +25,10 @@ public final class LockTable {
 
     private static final long BYTES = 96 << 20;
     private static final int SMALL_OWNER_BYTES = 16 << 10;
+    /** Up to here, an owner finds its own lock faster among its locks than among those on a row. */
+    private static final int FEW_LOCKS = 16;
 
-    private final Int2ObjectHashMap<TableLocks> tables = new Int2ObjectHashMap<>();
+    private final Int2ObjectHashMap<LockTree> tables = new Int2ObjectHashMap<>();
     private int count;
     private long bytes;
     private long searched;
@@ -41,14 +44,13 @@ public final class LockTable {
 
     /** Returns null if the lock is granted; otherwise the owner to wait for before trying again. */
     public @Nullable LockOwner acquire(LockOwner owner, int tableId, Span span, boolean exclusive) {
-        List<Lock> overlapping = overlapping(tableId, span);
-        for (Lock lock : overlapping) {
-            if (lock.owner() == owner
-                    && lock.granted()
-                    && (lock.exclusive() || !exclusive)
-                    && lock.span().covers(span)) {
-                return null;
-            }
+        boolean holdsFew = owner.held.size() <= FEW_LOCKS;
+        if (holdsFew && holds(owner, owner.held, tableId, span, exclusive)) {
+            return null;
+        }
+        List<Lock> overlapping = overlapping(tableId, span, exclusive || !holdsFew);
+        if (!holdsFew && holds(owner, overlapping, tableId, span, exclusive)) {
+            return null;
         }
         checkRoom(owner, span);
         LockOwner blocker = null;
@@ -70,8 +72,10 @@ public final class LockTable {
         if (waitersAhead >= WAITERS_AHEAD) {
             throw ErrorCode.OVERLOADED.failure(waitersAhead + " transactions already wait for the same lock");
         }
-        Lock lock = new Lock(owner, tableId, span, exclusive, blocker == null);
-        tables.computeIfAbsent(tableId, (int _) -> new TableLocks()).add(lock);
+        LockTree node =
+                tables.computeIfAbsent(tableId, (int _) -> new LockTree()).nodeFor(span);
+        Lock lock = new Lock(owner, tableId, span, exclusive, blocker == null, node);
+        node.add(lock);
         count++;
         bytes += span.lockBytes();
         if (blocker == null) {
@@ -82,6 +86,19 @@ public final class LockTable {
             owner.wanted = lock;
         }
         return blocker;
+    }
+
+    private static boolean holds(LockOwner owner, List<Lock> among, int tableId, Span span, boolean exclusive) {
+        for (Lock lock : among) {
+            if (lock.tableId() == tableId
+                    && lock.owner() == owner
+                    && lock.granted()
+                    && (lock.exclusive() || !exclusive)
+                    && lock.span().covers(span)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private void checkRoom(LockOwner owner, Span span) {
@@ -99,7 +116,7 @@ public final class LockTable {
         if (count == 0 || !tables.containsKey(tableId)) {
             return null;
         }
-        for (Lock lock : overlapping(tableId, Span.prefix(Arrays.copyOf(key, keyLength)))) {
+        for (Lock lock : overlapping(tableId, Span.prefix(Arrays.copyOf(key, keyLength)), true)) {
             if (lock.granted()) {
                 return lock.owner();
             }
@@ -130,28 +147,23 @@ public final class LockTable {
 
     /** Locks held and waited for, up to a limit. */
     public List<Lock> list(int limit) {
-        return tables.values().stream()
-                .flatMap(locks -> locks.overlapping(Span.TABLE).stream())
-                .limit(limit)
-                .toList();
+        List<Lock> all = new ArrayList<>();
+        tables.values().forEach(root -> root.findOverlapping(Span.TABLE, true, all));
+        return all.subList(0, Math.min(limit, all.size()));
     }
 
-    private List<Lock> overlapping(int tableId, Span span) {
-        TableLocks locks = tables.get(tableId);
-        if (locks == null) {
-            return List.of();
-        }
-        List<Lock> found = locks.overlapping(span);
-        searched += found.size() + (long) locks.rangeCount();
+    private List<Lock> overlapping(int tableId, Span span, boolean sharedToo) {
+        List<Lock> found = new ArrayList<>();
+        LockTree root = tables.get(tableId);
+        searched += root == null ? 0 : root.findOverlapping(span, sharedToo, found);
         return found;
     }
 
     private void remove(Lock lock) {
-        TableLocks locks = Objects.requireNonNull(tables.get(lock.tableId()));
-        locks.remove(lock);
+        lock.node.remove(lock);
         count--;
         bytes -= lock.span().lockBytes();
-        if (locks.isEmpty()) {
+        if (Objects.requireNonNull(tables.get(lock.tableId())).isEmpty()) {
             tables.remove(lock.tableId());
         }
     }

@@ -27,6 +27,19 @@ public record Span(byte[] from, byte @Nullable [] to, boolean isPrefix) {
         return 256L + 2L * from.length + (isPrefix || to == null ? 0 : to.length);
     }
 
+    /** The length of the leading whole columns that all its keys have in common. */
+    int sharedPrefixLength() {
+        if (isPrefix) {
+            return from.length;
+        }
+        int same = to == null ? 0 : Arrays.mismatch(from, to);
+        int length = 0;
+        while (length < from.length && Keys.columnEnd(from, length) <= same) {
+            length = Keys.columnEnd(from, length);
+        }
+        return length;
+    }
+
     boolean overlaps(Span other) {
         return startsBeforeEndOf(other) && other.startsBeforeEndOf(this);
     }

@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  * on the write path; so it searches the tables, a slice in each pass, for all closed leases at once.
  */
 final class LeaseSweeper {
-    private static final int ROWS_PER_PASS = 8_192;
-    private static final int KEYS_PER_DELETE = 256;
+    private static final int ROWS_PER_PASS = 2_048;
+    private static final int KEYS_PER_DELETE = 128;
     private static final int BYTES_PER_DELETE = 256 << 10;
     private static final int DELETES_IN_FLIGHT = 64;
     private static final byte[] START = {};

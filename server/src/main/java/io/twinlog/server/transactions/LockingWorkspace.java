@@ -86,7 +86,8 @@ public final class LockingWorkspace extends WritingWorkspace {
     int get(TableRef table, byte[] key, int keyLength, boolean forWrite, ByteSink out) {
         byte[] exactKey = Arrays.copyOf(key, keyLength);
         lock(table, Span.prefix(exactKey), forWrite);
-        Pending own = pendingIn(table).get(exactKey);
+        NavigableMap<byte[], Pending> written = pending.get(table);
+        Pending own = written == null ? null : written.get(exactKey);
         if (own == null) {
             return super.get(table, key, keyLength, forWrite, out);
         }
@@ -191,10 +192,12 @@ public final class LockingWorkspace extends WritingWorkspace {
     }
 
     public boolean commitsOnDisk() {
-        return schemaChange != null
-                || pending.entrySet().stream()
-                        .anyMatch(
-                                own -> own.getKey().onDisk() && !own.getValue().isEmpty());
+        for (Map.Entry<TableRef, NavigableMap<byte[], Pending>> own : pending.entrySet()) {
+            if (own.getKey().onDisk() && !own.getValue().isEmpty()) {
+                return true;
+            }
+        }
+        return schemaChange != null;
     }
 
     /** The private rows, as {@link Writes}. */
