@@ -42,7 +42,9 @@ record Roster(
     }
 
     List<String> allSeats() {
-        return seatSets().stream().flatMap(List::stream).distinct().sorted().toList();
+        return changing()
+                ? seatSets().stream().flatMap(List::stream).distinct().sorted().toList()
+                : Seat.names(seats);
     }
 
     boolean hasMajority(Predicate<String> counts) {
