@@ -47,3 +47,6 @@ reply either fits or is dropped, whichever source or attempt it came from.
   cluster needed its vote. `PartialConnectivityTest` found it.
 - *A whole copy may serve reads.* It may be seconds behind. The fault runner saw "no such table" for an old table. A node now
   serves only once it has caught up.
+- *With no disk, an entry can be acknowledged at once.* Then nothing slows the leader to the follower's speed. A follower that had missed
+  5,000 entries held 3,470 of them unapplied on its heap (`SlowFollowerTest`); with a real window that is most of 192 MiB. It now
+  withholds its acknowledgement until it has room.

@@ -19,7 +19,7 @@ final class DiskMember {
     DiskMember(Context context, DiskMachine machine, Member self, Charter charter, DiskImage image) {
         this.context = context;
         this.tables = new DiskTables(context, machine, image, image.headerFor(charter));
-        this.log = new DiskLog(context, image, this::touch, tables::congested);
+        this.log = new DiskLog(context, image, this::touch, this::congested);
         long appliedTerm = image.applied().position().term();
         Ballot ballot = image.ballot().term() < appliedTerm ? new Ballot(appliedTerm, null) : image.ballot();
         this.group = new Group(context, Group.DISK_EPOCH, self, ballot, image.log(charter), log);
@@ -76,6 +76,10 @@ final class DiskMember {
     void close() {
         log.close();
         tables.close();
+    }
+
+    private boolean congested() {
+        return tables.congested() || group.backlogged(applied());
     }
 
     private boolean mayApply() {

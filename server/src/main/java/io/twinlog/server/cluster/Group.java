@@ -144,6 +144,15 @@ final class Group implements Host {
         return !raft.needsCopy() && caughtUpAsOf != Peer.NEVER;
     }
 
+    /**
+     * Whether entries arrive faster than they are applied. Only committed ones can be waited for: the others may need our
+     * acknowledgement to become so.
+     */
+    boolean backlogged(long applied) {
+        return applied < raft.log().commitIndex()
+                && raft.log().sizeInBytes() > 2L * context.settings.sizes().inFlightBytes();
+    }
+
     boolean isVoter() {
         return raft.log().configurationAt(raft.log().commitIndex()).contains(raft.self());
     }

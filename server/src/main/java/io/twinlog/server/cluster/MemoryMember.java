@@ -20,6 +20,7 @@ final class MemoryMember {
     private final Context context;
     private final Peers peers;
     private final MemoryTables tables;
+    private final MemoryLog storage;
     private @Nullable MemoryFetch fetch;
     private boolean up;
 
@@ -29,7 +30,8 @@ final class MemoryMember {
         this.peers = peers;
         this.tables = tables;
         RaftLog log = new RaftLog(Position.START, epoch.voters(), List.of());
-        this.group = new Group(context, epoch.number(), context.process, Ballot.NONE, log, tables);
+        this.storage = new MemoryLog(tables, this::congested);
+        this.group = new Group(context, epoch.number(), context.process, Ballot.NONE, log, storage);
         this.up = epoch.voters().contains(context.process);
         if (!up) {
             // A copy is never much slower than replaying the window, and finding out whether that is possible takes
@@ -54,6 +56,9 @@ final class MemoryMember {
 
     /** Returns when it next has work. */
     long poll() {
+        if (storage.releaseAcknowledgement()) {
+            group.touch();
+        }
         group.flush();
         Raft raft = group.raft;
         if (raft.needsCopy()) {
@@ -73,7 +78,11 @@ final class MemoryMember {
         }
         raft.trim(tables.applied(), batchBytes);
         group.noteApplied(tables.applied());
-        return tables.applied() < log.commitIndex() ? 0 : group.deadline();
+        return tables.applied() < log.commitIndex() || storage.holdsAcknowledgement() ? 0 : group.deadline();
+    }
+
+    private boolean congested() {
+        return !group.raft.needsCopy() && group.backlogged(tables.applied());
     }
 
     private long copy() {

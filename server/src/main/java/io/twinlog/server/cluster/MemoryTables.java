@@ -1,10 +1,8 @@
 package io.twinlog.server.cluster;
 
-import io.twinlog.raft.Ballot;
 import io.twinlog.raft.Configuration;
 import io.twinlog.raft.Entry;
 import io.twinlog.raft.Position;
-import io.twinlog.raft.Storage;
 import io.twinlog.server.cluster.MemoryMachine.CopyPart;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,7 +13,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The memory machine of one epoch, and the window of entries that it has applied. */
-final class MemoryTables implements Storage {
+final class MemoryTables {
     private final Context context;
     private final MemoryMachine machine;
     /** Payloads only. Terms and configurations rarely change, and are kept by the index at which they begin. */
@@ -127,25 +125,9 @@ final class MemoryTables implements Storage {
         return entries;
     }
 
-    /** A voter of the memory log dies with its memory, so there is nothing to wait for. */
-    @Override
-    public void write(Ballot ballot, List<Entry> entries, Runnable durable) {
-        durable.run();
-    }
-
     /** The window holds every entry after this one. */
     long windowStart() {
         return Math.max(firstApplied, window.evictedUpTo());
-    }
-
-    @Override
-    public Position archiveStart() {
-        return positionAt(windowStart());
-    }
-
-    @Override
-    public void readArchive(long afterIndex, int maxBytes, Consumer<Archived> done) {
-        done.accept(new Archived(positionAt(afterIndex), entriesAfter(afterIndex, applied, maxBytes)));
     }
 
     void close() {
