@@ -89,6 +89,50 @@ class DisksTest {
     }
 
     @Test
+    void theOperatorsWordCondemnsADiskThatNobodyCouldExpose() {
+        ToyCluster all = agedCluster();
+        ToyNode node = all.followers().getFirst();
+        node.settings = node.settings.withDiskRestored(true);
+        expectExposed(all, node, () -> {});
+    }
+
+    @Test
+    void aLeaderWithAFullDiskHandsOverAndKeepsItsVoteForLater() {
+        ToyCluster all = agedCluster();
+        ToyNode node = all.leader();
+        node.logDisk.setFull(true);
+        all.world.runFor(SECOND);
+        all.expectAgreement(all.nodes.stream().filter(other -> other != node).toList());
+        assertThat(node.cluster.whyUnavailable()).contains("cannot write");
+
+        node.logDisk.setFull(false);
+        node.restart();
+        all.expectAgreement(all.nodes);
+        assertThat(all.logged(GIVES_UP)).isZero();
+    }
+
+    @Test
+    void aNodeOfAnotherClusterIsIgnoredAndNamed() {
+        ToyCluster all = agedCluster();
+        ToyNode node = all.followers().getFirst();
+        Runnable ownDisk = node.snapshot();
+        List<ToyNode> others = all.nodes.stream().filter(other -> other != node).toList();
+        all.nodes.forEach(ToyNode::kill);
+        all.nodes.forEach(ToyNode::wipe);
+        all.ledger = new Ledger();
+        all.nodes.forEach(ToyNode::start);
+        all.awaitReady(all.nodes);
+
+        node.kill();
+        ownDisk.run();
+        node.start();
+        all.world.runFor(5 * SECOND);
+        all.expectAgreement(others);
+        assertThat(node.cluster.whyUnavailable()).contains("of another cluster");
+        assertThat(all.logged(GIVES_UP)).isZero();
+    }
+
+    @Test
     void aDamagedDiskRejoins() {
         ToyCluster all = agedCluster();
         all.leader().tableDisk.corrupt();

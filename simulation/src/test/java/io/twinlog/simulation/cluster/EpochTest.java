@@ -3,7 +3,9 @@ package io.twinlog.simulation.cluster;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.server.cluster.ClusterSettings;
 import io.twinlog.server.cluster.OrderResult;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -84,6 +86,23 @@ class EpochTest {
         assertThat(result.done()).isFalse();
         frozen.task.resume();
         expectEpoch(1);
+    }
+
+    @Test
+    void settingsDecideWhetherRefusalOrSilenceEverCounts() {
+        ClusterSettings.Loss silenceOnly = new ClusterSettings.Loss(Duration.ZERO, Duration.ofSeconds(30));
+        for (ToyNode node : all.nodes) {
+            node.settings = node.settings.with(silenceOnly);
+            node.restart();
+            all.awaitReady(all.nodes);
+        }
+        ToyNode restarted = five.getLast();
+        four.forEach(ToyNode::kill);
+        restarted.restart();
+        all.world.runFor(28 * SECOND);
+        assertThat(restarted.epoch()).isEqualTo(1);
+        all.world.runFor(5 * SECOND);
+        assertThat(restarted.epoch()).isEqualTo(2);
     }
 
     private void expectEpoch(long epoch) {

@@ -32,6 +32,22 @@ class SeatsTest {
     }
 
     @Test
+    void losingTheNewMajorityDuringAChangeResets() {
+        List<ToyNode> old = List.copyOf(all.nodes);
+        List<ToyNode> joiners = List.of(all.addNode(), all.addNode());
+        List<ToyNode> next = List.of(old.getFirst(), joiners.getFirst(), joiners.getLast());
+        ToyNode leader = all.leader();
+        leader.task.deliver(() -> leader.cluster.changeSeats(ToyCluster.seats(next), _ -> {}));
+        assertThat(all.world.runUntil(() -> all.logged("The seats change") > 0, 5 * SECOND))
+                .isTrue();
+        joiners.forEach(ToyNode::restart);
+
+        all.await("the change to end", () -> all.logged("The seats are now") > 0, 10 * SECOND);
+        all.expectAgreement(next);
+        assertThat(next).allMatch(node -> node.epoch() == 2);
+    }
+
+    @Test
     void aDeadSeatMovesToAnotherHost() {
         ToyNode dead = all.nodes.getLast();
         dead.host.setPowered(false);
