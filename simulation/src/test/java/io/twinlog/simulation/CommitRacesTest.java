@@ -17,6 +17,7 @@ import io.twinlog.client.Steps;
 import io.twinlog.client.TableBuilder;
 import io.twinlog.client.Twinlog;
 import io.twinlog.client.TwinlogException;
+import io.twinlog.protocol.Version;
 import io.twinlog.server.port.Lane;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -52,6 +53,31 @@ class CommitRacesTest {
                 .isGreaterThan(cluster.await(mixed).version());
         assertThat(cluster.await(count(db, "a", MEMORY))).isEqualTo(2);
         assertThat(cluster.await(count(db, "a", DISK))).isEqualTo(1);
+    }
+
+    @Test
+    void askingAgainGetsNoAnswerSoonerThanAskingOnce() {
+        SimulatedClient client = cluster.clients().getFirst();
+        cluster.nodes().forEach(node -> node.logDisk().hang(3 * MOMENT, false));
+        var mixed = increment(db, "a", MEMORY, DISK);
+        cluster.runFor(MOMENT);
+        Version beforeAttach = leader.node().engine().status().applied();
+        client.openSockets().forEach(socket -> socket.sever(0));
+        assertThat(cluster.world()
+                        .runUntil(
+                                () -> !leader.node().engine().status().applied().equals(beforeAttach), MOMENT))
+                .isTrue();
+        client.task().pause();
+        holdBackMemoryLog();
+        cluster.runFor(4 * MOMENT);
+        assertThat(leader.node().engine().memory().tail().publishedDiskIndex())
+                .isGreaterThan(leader.node().engine().memory().committed().publishedDiskIndex());
+        client.task().resume();
+        cluster.runFor(MOMENT);
+
+        assertThat(mixed).isNotDone();
+        leader.life().peers().setBlocked(Lane.MEMORY_LOG, false);
+        assertThat(cluster.await(mixed).version().position()).isLessThan(Version.END_OF_EPOCH);
     }
 
     @Test
