@@ -31,6 +31,7 @@ public final class Claim extends Call {
         this.number = number;
     }
 
+    @Override
     public int broker() {
         return broker;
     }

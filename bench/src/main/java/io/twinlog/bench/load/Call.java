@@ -21,6 +21,11 @@ public abstract class Call {
     @Nullable
     Failure failure;
 
+    /** Whose client will send it, if that is known beforehand. */
+    public int broker() {
+        return 0;
+    }
+
     /** Starts an attempt, which ends in {@link #succeed} or {@link #fail}. False means that it cannot start yet. */
     protected abstract boolean send();
 

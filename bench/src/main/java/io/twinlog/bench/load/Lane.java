@@ -2,7 +2,10 @@ package io.twinlog.bench.load;
 
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
@@ -26,6 +29,7 @@ final class Lane {
     private static final long IDLE_NANOS = 1_000_000;
     private static final int SENDS_PER_PASS = 512;
     private static final int DOUBLINGS = 5;
+    private static final Comparator<Call> BY_BROKER = Comparator.comparingInt(Call::broker);
 
     final Findings wrongAnswers;
 
@@ -39,6 +43,7 @@ final class Lane {
     private final long retryPauseNanos;
     private final Queue<Call> finished;
     private final Queue<Call> retries = new PriorityQueue<>((a, b) -> Long.signum(a.retryNanos - b.retryNanos));
+    private final List<Call> due = new ArrayList<>();
     private final Tally tally = new Tally();
     private final Map<ErrorCode, String> refusals = new EnumMap<>(ErrorCode.class);
     private final Thread thread;
@@ -157,7 +162,11 @@ final class Lane {
         while (!retries.isEmpty() && retries.element().retryNanos - now <= 0) {
             attempt(retries.remove(), now);
         }
-        boolean behind = sendArrivals(now);
+        boolean behind = takeArrivals(now);
+        // A client that gets its calls one after another is woken once, and writes them together.
+        due.sort(BY_BROKER);
+        due.forEach(call -> attempt(call, now));
+        due.clear();
         sendBacklog(now);
         if (behind) {
             return 1;
@@ -173,21 +182,21 @@ final class Lane {
     }
 
     /** Returns whether more could be sent at once. */
-    private boolean sendArrivals(long now) {
-        for (int sent = 0; arrived < arrivals; sent++) {
+    private boolean takeArrivals(long now) {
+        while (arrived < arrivals) {
             long scheduled = nextNanos(now);
             boolean expired = now - scheduled > deadlineNanos;
             if (scheduled - now > 0 || (timedInFlight >= window && !expired)) {
                 return false;
             }
-            if (sent >= SENDS_PER_PASS && !expired) {
+            if (due.size() >= SENDS_PER_PASS) {
                 return true;
             }
             arrived++;
             Call call = traffic.arrive();
             if (call != null) {
                 timedInFlight++;
-                open(call, true, scheduled, now);
+                due.add(open(call, true, scheduled));
             }
         }
         return false;
@@ -200,15 +209,15 @@ final class Lane {
                 return;
             }
             backlogInFlight++;
-            open(call, false, now, now);
+            attempt(open(call, false, now), now);
         }
     }
 
-    private void open(Call call, boolean timed, long scheduled, long now) {
+    private Call open(Call call, boolean timed, long scheduled) {
         call.lane = this;
         call.timed = timed;
         call.scheduledNanos = scheduled;
-        attempt(call, now);
+        return call;
     }
 
     private void attempt(Call call, long now) {

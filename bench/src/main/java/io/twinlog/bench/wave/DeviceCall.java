@@ -56,6 +56,11 @@ final class DeviceCall extends Call {
     }
 
     @Override
+    public int broker() {
+        return broker;
+    }
+
+    @Override
     protected boolean send() {
         return traffic.send(this);
     }

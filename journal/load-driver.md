@@ -1,0 +1,40 @@
+# The load driver
+
+The driver must check every answer, for half an hour, at up to a million a second, on the machine that also runs nine nodes.
+
+## Checking as the answers come
+
+Recording the history and checking it afterwards would take a billion records. A device's answers arrive through different
+brokers, so they cannot simply be judged in order of arrival either. But a call sent after an answer arrived must have a
+later version (which is checked too). So an answer can be judged once every call on that device that was sent before it
+arrived has its own answer. Only the calls in flight are kept, and 32 bytes for each client ID. Keys are reversible
+scrambles of numbers, so no key is stored and a row in the final scan leads straight to its device.
+
+An unknown or erased outcome may hide a link of the chain. Rather than search for an order that fits, the driver stops judging
+that device for the rest of the epoch, and reports how many answers that cost. In the runs of failovers and resets it was none.
+
+The claim has a second, smaller checker that links claims by the record that each displaced, because Valkey gives no versions.
+
+Loading, and coming back after a reset or a broker's death, are one mechanism: devices start out displaced from a tenancy
+that has ended. The recovery path therefore runs, and is checked, in every run.
+
+## Keeping the load honest
+
+- A thread owns the devices with its remainder. Giving each thread its own Zipf would make several keys, each less hot, so
+  each thread draws all the hot traffic and drops what is not its own.
+- The busiest user has 8% of the admissions. If changes left it disabled, those would turn into cheap read-only denials, so
+  a user is enabled again at once.
+- A late arrival is a time on the schedule, not an object in a queue. A stall costs no memory and is still charged to
+  every call that was due in it.
+
+## Wrong guesses
+
+- Flat out first meant 16,384 calls open. That is a queue of 85 ms, which the node sheds: 6.8 million refusals for 1.5 million
+  commits, each with a stack trace in the client, and the driver's threads 74% busy. With 4,096 open (ef347c7) there were
+  almost none.
+- A fixed 2 ms pause before a retry made over a million attempts in the half second after each failover. It now doubles.
+- Most of the driver's cost at low rates is waking threads, not making or checking calls: 5.5 CPU-s for 100,000 at 60,000 a
+  second, and 1.2 at 320,000. Waking all lanes on one 0.25 ms grid was meant to cut that, and did not (5.2 before, 5.4 to 5.9 after).
+- With flushes slowed by 100 ms the wave seemed to lose a fifth of its rate and to stop for 2 s. That was the driver counting the
+  wait for the last disk commit against the main stream.
+- The demo first took its rate from the number of cores. On a busy machine it never caught up, so it now probes.
