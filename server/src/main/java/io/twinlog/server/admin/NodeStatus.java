@@ -122,7 +122,7 @@ public record NodeStatus(
     private static @Nullable LockManager lockManager(Node node, ClusterStatus cluster, EngineStatus engine) {
         String address = node.cluster().leaderAddress();
         return cluster.seats().stream()
-                .filter(seat -> seat.address().equals(address) && engine.registration() > 0)
+                .filter(seat -> seat.address().equals(address) && seat.name().equals(engine.registeredNode()))
                 .filter(seat -> engine.isLockManager() || !seat.name().equals(cluster.node()))
                 .map(seat -> new LockManager(seat.name(), address, engine.registration()))
                 .findFirst()

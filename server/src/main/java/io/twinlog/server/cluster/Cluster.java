@@ -126,6 +126,11 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
     }
 
     @Override
+    public String name() {
+        return context.name();
+    }
+
+    @Override
     public long proposeDisk(byte[] command) {
         return Objects.requireNonNull(leading().diskGroup()).propose(DiskTables.engineCommand(command));
     }

@@ -12,6 +12,9 @@ public interface Logs {
      */
     long leadership();
 
+    /** This node's name. */
+    String name();
+
     /** Appends to the disk log and returns the entry's index. Only under {@link #leadership}. Never calls back. */
     long proposeDisk(byte[] command);
 

@@ -15,6 +15,7 @@ import java.util.Map;
 public record EngineStatus(
         boolean isLockManager,
         long registration,
+        String registeredNode,
         Version applied,
         long memoryUsedBytes,
         long memoryReservedBytes,

@@ -40,6 +40,7 @@ public final class Inspector {
         return new EngineStatus(
                 manager != null,
                 memory.registration(),
+                memory.registeredNode(),
                 new Version(memory.epoch(), memory.committed().position()),
                 tables.store().usedBytes(),
                 tables.store().reservedBytes(),

@@ -53,7 +53,7 @@ final class Registrar {
             }
             ByteSink entry = new ByteSink();
             MemoryEntry.begin(entry, registration, 0);
-            MemoryEntry.register(entry, disk.settledThrough(), disk.schema());
+            MemoryEntry.register(entry, logs.name(), disk.settledThrough(), disk.schema());
             memoryIndex = logs.proposeMemory(entry.toByteArray());
         }
         return memoryIndex != 0 && appliedMemoryIndex >= memoryIndex ? registration : 0;

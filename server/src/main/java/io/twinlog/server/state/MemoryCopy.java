@@ -58,7 +58,7 @@ public final class MemoryCopy {
     public byte[] content() {
         ByteSink out = new ByteSink(rows.size() + 64).writeBoolean(first);
         if (first) {
-            state.committed().write(out.writeVarLong(state.registration()));
+            state.committed().write(out.writeVarLong(state.registration()).writeString(state.registeredNode()));
             state.outcomes().write(out);
         }
         return out.writeRaw(rows.array(), 0, rows.size()).toByteArray();
@@ -67,7 +67,8 @@ public final class MemoryCopy {
     public static void install(MemoryState state, byte[] content) {
         ByteSource in = new ByteSource(content);
         if (in.readBoolean()) {
-            state.startAt(in.readVarLong(), Cut.read(in));
+            state.register(in.readVarLong(), in.readString());
+            state.startAt(Cut.read(in));
             state.outcomes().read(in);
         }
         state.write(new Writes(in), new ByteSink());

@@ -55,8 +55,8 @@ public final class MemoryEntry {
         out.writeByte(FORMAT).writeVarLong(registration).writeVarLong(position);
     }
 
-    public static void register(ByteSink out, long diskIndex, Schema schema) {
-        out.writeByte(Kind.REGISTER.ordinal()).writeVarLong(diskIndex);
+    public static void register(ByteSink out, String node, long diskIndex, Schema schema) {
+        out.writeByte(Kind.REGISTER.ordinal()).writeString(node).writeVarLong(diskIndex);
         SchemaChange.write(new SchemaChange(schema, ""), out);
     }
 
@@ -99,6 +99,7 @@ public final class MemoryEntry {
         schemaChange = null;
         switch (kind) {
             case REGISTER -> {
+                readPayload();
                 diskIndex = in.readVarLong();
                 schemaChange = SchemaChange.read(in);
             }
@@ -186,7 +187,7 @@ public final class MemoryEntry {
         session.record(sequence, position, in.array(), payload, payloadLength);
     }
 
-    /** A confirmation's exceptions or a session's principal. */
+    /** A confirmation's exceptions, a session's principal or a registration's node. */
     byte[] payload() {
         return Arrays.copyOfRange(in.array(), payload, payload + payloadLength);
     }

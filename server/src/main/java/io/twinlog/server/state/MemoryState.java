@@ -4,6 +4,7 @@ import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.Schema;
 import io.twinlog.server.memory.MemoryTable;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,7 @@ public final class MemoryState {
     private final PublishedRows diskRows;
     private final Outcomes outcomes = new Outcomes();
     private long registration;
+    private String registeredNode = "";
     private Cut committed = Cut.START;
     private long position;
     private long publishedDiskIndex;
@@ -40,6 +42,11 @@ public final class MemoryState {
     /** Zero until the epoch's first lock manager has registered; until then there is not even a schema. */
     public long registration() {
         return registration;
+    }
+
+    /** The node that holds, or last held, the {@link #registration}. */
+    public String registeredNode() {
+        return registeredNode;
     }
 
     public MemoryTables tables() {
@@ -120,14 +127,18 @@ public final class MemoryState {
             return false;
         }
         if (registration == 0) {
-            startAt(record.registration(), new Cut(0, record.diskIndex(), start.schema()));
+            startAt(new Cut(0, record.diskIndex(), start.schema()));
         }
-        registration = record.registration();
+        register(record.registration(), new String(record.payload(), StandardCharsets.UTF_8));
         return true;
     }
 
-    void startAt(long firstRegistration, Cut start) {
-        registration = firstRegistration;
+    void register(long number, String node) {
+        registration = number;
+        registeredNode = node;
+    }
+
+    void startAt(Cut start) {
         committed = start;
         moveTailToCommitted();
         tables.createMissing(schema);
