@@ -28,7 +28,7 @@ check never ends, and a witness that comes into reach later still counts.
 
 "Every seat in reach" needs a time limit. At first it was 400 ms for all. But on a busy host a restarted node took up to a second
 to open RocksDB, while already answering beacons. When all nodes restart, the only one that knows better could have been passed over
-for being slow. A seat that answers but is still opening is now waited for, up to 5 s, because its disk may also hang.
+for being slow. A seat that answers but is still opening is now waited for, up to 4.8 s, because its disk may also hang.
 
 ## What is left
 
