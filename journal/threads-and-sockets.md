@@ -47,6 +47,17 @@ the socket, and the caller hears nothing until its deadline. Now reading stops f
 old its new calls are refused on the I/O thread, at no cost to the loop. A call that is sent again is never refused there, for
 load or for lack of rights: it may have committed, and a refusal would say that it had not.
 
+That was not enough. With a hundred connections that sent pings and read nothing, a bystander's put timed out after 5 s: the
+requests of clients that were paused held all the memory set aside for requests, for ever. Now a client that stays congested, or
+leaves a frame half sent, is closed once others wait for memory, and every connection may have a little waiting without borrowing.
+The bystander's worst call in the same flood then took 330 ms.
+
+## TLS
+
+The same rounds, one run each, in CPU a round for all threads: 934 µs in the clear, 1,337 with the JDK's TLS and 856 with BoringSSL
+for 2.5 kB; 2,067, 3,144 and 2,499 for 128 KiB. BoringSSL beating no encryption shows the size of the noise, but it was ahead of the JDK
+both times. The JDK's stays, because it is patched with the JDK and needs no native library for each platform.
+
 ## Start-up
 
 The stores open behind the first calls, while the sockets are set up. What remains is class loading, spread evenly over picocli,
