@@ -29,6 +29,7 @@ class LayeringTest {
     private static final DescribedPredicate<JavaClass> NODE_LOOP = resideInAnyPackage(Stream.of(
                     "node",
                     "cluster",
+                    "offheap",
                     "engine",
                     "manager",
                     "transactions",
@@ -159,8 +160,8 @@ class LayeringTest {
                 .that()
                 .resideInAPackage("io.twinlog.server.cluster")
                 .should()
-                .dependOnClassesThat(
-                        NODE_LOOP.and(not(resideInAnyPackage("io.twinlog.server.cluster", "io.twinlog.server.port"))))
+                .dependOnClassesThat(NODE_LOOP.and(not(resideInAnyPackage(
+                        "io.twinlog.server.cluster", "io.twinlog.server.offheap", "io.twinlog.server.port"))))
                 .check(CODE);
     }
 

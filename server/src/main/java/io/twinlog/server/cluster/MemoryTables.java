@@ -4,6 +4,7 @@ import io.twinlog.raft.Configuration;
 import io.twinlog.raft.Entry;
 import io.twinlog.raft.Position;
 import io.twinlog.server.cluster.MemoryMachine.CopyPart;
+import io.twinlog.server.offheap.ByteRing;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;

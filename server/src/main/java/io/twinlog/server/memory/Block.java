@@ -1,5 +1,7 @@
 package io.twinlog.server.memory;
 
+import io.twinlog.server.offheap.Memory;
+
 /**
  * The word that starts every block. From the low bits up it holds the kind, the size class, the
  * number of the owning table and, in a row or separator, the lengths of the key and the value.

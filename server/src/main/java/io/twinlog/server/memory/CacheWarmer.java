@@ -1,5 +1,7 @@
 package io.twinlog.server.memory;
 
+import io.twinlog.server.offheap.Memory;
+
 /**
  * Brings many places into the cache at once. Java has no prefetch instruction, and a load that misses
  * lets the processor run only a few hundred instructions ahead. So addresses are collected first, and

@@ -1,5 +1,7 @@
 package io.twinlog.server.memory;
 
+import io.twinlog.server.offheap.AddressSpace;
+import io.twinlog.server.offheap.Memory;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 

@@ -1,5 +1,8 @@
 package io.twinlog.server.memory;
 
+import io.twinlog.server.offheap.AddressSpace;
+import io.twinlog.server.offheap.Memory;
+
 /**
  * One word of an index: a block's address, and a tag by which a search can pass over the block
  * without loading it. The tag is a hash in a hash index, and a few bytes of the key in a tree.

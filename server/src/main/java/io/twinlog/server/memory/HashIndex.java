@@ -1,5 +1,6 @@
 package io.twinlog.server.memory;
 
+import io.twinlog.server.offheap.Memory;
 import java.util.Arrays;
 
 /**

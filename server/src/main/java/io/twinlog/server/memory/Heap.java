@@ -1,5 +1,8 @@
 package io.twinlog.server.memory;
 
+import io.twinlog.server.offheap.AddressSpace;
+import io.twinlog.server.offheap.ChunkSupply;
+import io.twinlog.server.offheap.Memory;
 import java.util.Arrays;
 import org.agrona.collections.IntArrayList;
 

@@ -1,5 +1,6 @@
 package io.twinlog.server.memory;
 
+import io.twinlog.server.offheap.Memory;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;

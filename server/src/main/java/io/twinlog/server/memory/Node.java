@@ -1,5 +1,7 @@
 package io.twinlog.server.memory;
 
+import io.twinlog.server.offheap.Memory;
+
 /**
  * The layout of a B+ tree node, and searches and edits within one. A leaf's entries point to rows. An
  * inner node's point to separators, and it has one child more than it has entries: child {@code i + 1}

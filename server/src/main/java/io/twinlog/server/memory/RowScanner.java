@@ -1,5 +1,6 @@
 package io.twinlog.server.memory;
 
+import io.twinlog.server.offheap.Memory;
 import org.jspecify.annotations.Nullable;
 
 /** Hands rows to a visitor, loading them a window at a time so that their cache misses overlap. */

@@ -1,5 +1,7 @@
 package io.twinlog.server.memory;
 
+import io.twinlog.server.offheap.Memory;
+
 /**
  * Searches and changes a table's sorted sets of rows. A set is known by its root: 0 when it is empty,
  * the row itself when there is one, and otherwise a B+ tree whose only leaf starts small. A change acts

@@ -1,5 +1,7 @@
 package io.twinlog.server.memory;
 
+import io.twinlog.server.offheap.Memory;
+
 /**
  * The layout of a row: header, key, value. A large value lies instead in a chain of pieces, so that no
  * block is too large to move quickly or to fit the end of a chunk. Each piece knows the cell that points

@@ -1,5 +1,7 @@
 package io.twinlog.server.memory;
 
+import io.twinlog.server.offheap.Memory;
+
 /**
  * A fixed-size part of a {@link HashIndex}, for the hashes that share their top {@code depth} bits. The
  * next bits name an entry's home slot. Entries are kept in hash order, each at or a little after its

@@ -1,6 +1,7 @@
 package io.twinlog.server.memory;
 
 import io.twinlog.protocol.ByteSink;
+import io.twinlog.server.offheap.Memory;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

@@ -2,8 +2,8 @@ package io.twinlog.server.watches;
 
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
-import io.twinlog.server.cluster.ByteRing;
 import io.twinlog.server.cluster.Logs;
+import io.twinlog.server.offheap.ByteRing;
 import org.jspecify.annotations.Nullable;
 
 /** The latest applied entries of the memory log, with the rows that they replaced. Records are numbered from one. */

@@ -1,4 +1,4 @@
-package io.twinlog.server.cluster;
+package io.twinlog.server.offheap;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;

@@ -1,4 +1,4 @@
-package io.twinlog.server.memory;
+package io.twinlog.server.offheap;
 
 import java.util.BitSet;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -11,8 +11,8 @@ import java.util.concurrent.Executors;
  * one back, can each take milliseconds, so a thread of its own does both. No answer of a table
  * depends on that thread, and nobody waits for it.
  */
-final class ChunkSupply {
-    static final ChunkSupply SHARED = new ChunkSupply();
+public final class ChunkSupply {
+    public static final ChunkSupply SHARED = new ChunkSupply();
 
     private static final int CHUNK_LIMIT = AddressSpace.chunkOf(AddressSpace.BYTES);
     private static final int STOCK_CHUNKS = 8;
@@ -26,20 +26,20 @@ final class ChunkSupply {
     private ChunkSupply() {}
 
     /** Returns a chunk of small pages, which take memory only as they are touched. */
-    int takeUntouched() {
+    public int takeUntouched() {
         int chunk = claimNumber();
         AddressSpace.commit(chunk);
         return chunk;
     }
 
     /** Returns a huge page that is ready for use. If none is, small pages spread the cost of the faults. */
-    int takeHuge() {
+    public int takeHuge() {
         Integer ready = stock.poll();
         pager.execute(this::restock);
         return ready != null ? ready : takeUntouched();
     }
 
-    void giveBack(int... chunks) {
+    public void giveBack(int... chunks) {
         pager.execute(() -> {
             for (int chunk : chunks) {
                 AddressSpace.release(chunk);

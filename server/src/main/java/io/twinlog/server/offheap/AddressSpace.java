@@ -1,4 +1,4 @@
-package io.twinlog.server.memory;
+package io.twinlog.server.offheap;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
@@ -12,12 +12,12 @@ import java.lang.invoke.MethodHandle;
  * put memory behind a chunk of it or take that away. Addresses alone cost nothing. Since a place is
  * then an offset into the range, an index entry has room for it and for a good part of a hash.
  */
-final class AddressSpace {
-    static final int BITS = 38;
-    static final long BYTES = 1L << BITS;
-    static final int CHUNK_BITS = 21;
+public final class AddressSpace {
+    public static final int BITS = 38;
+    public static final long BYTES = 1L << BITS;
+    public static final int CHUNK_BITS = 21;
     /** The size and alignment of a huge page. */
-    static final int CHUNK_BYTES = 1 << CHUNK_BITS;
+    public static final int CHUNK_BYTES = 1 << CHUNK_BITS;
 
     private static final boolean LINUX = System.getProperty("os.name").equals("Linux");
     private static final int PROT_NONE = 0;
@@ -36,11 +36,11 @@ final class AddressSpace {
 
     private AddressSpace() {}
 
-    static int chunkOf(long address) {
+    public static int chunkOf(long address) {
         return (int) (address >>> CHUNK_BITS);
     }
 
-    static long startOf(int chunk) {
+    public static long startOf(int chunk) {
         return (long) chunk << CHUNK_BITS;
     }
 

@@ -1,8 +1,7 @@
-package io.twinlog.server.cluster;
+package io.twinlog.server.offheap;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
-import io.twinlog.server.memory.Chunks;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
