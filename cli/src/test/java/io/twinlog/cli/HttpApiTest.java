@@ -256,7 +256,7 @@ class HttpApiTest {
 
     @Test
     void theExampleAlertsUseMetricsThatExist() throws IOException {
-        Matcher names = Pattern.compile("twinlog_\\w+").matcher(Files.readString(Path.of("../packaging/alerts.yml")));
+        Matcher names = Pattern.compile("twinlog_\\w+").matcher(Files.readString(Path.of("../deploy/alerts.yml")));
         List<String> exported = http.text("/metrics")
                 .lines()
                 .map(line -> line.split("[ {]", 2)[0])
