@@ -15,10 +15,12 @@ import io.twinlog.server.json.Records;
 import io.twinlog.server.node.AdminHandler;
 import io.twinlog.server.node.Node;
 import io.twinlog.server.port.ClientConnection;
+import io.twinlog.server.storage.RocksStore;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The node's side of {@link Command.Admin}. {@link Operator} is the other. */
 public final class AdminActions implements AdminHandler {
@@ -42,21 +44,29 @@ public final class AdminActions implements AdminHandler {
 
     private final Node node;
     private final Executor loop;
+    private final @Nullable BackupSource backups;
 
-    private AdminActions(Node node, Executor loop) {
+    /** @param tables null on a read replica, which serves no backups */
+    public AdminActions(Node node, Executor loop, @Nullable RocksStore tables) {
         this.node = node;
         this.loop = loop;
+        backups = tables == null ? null : new BackupSource(tables, node.cluster()::status);
     }
 
-    /** Only on the loop. */
-    public static Node install(Node node, Executor loop) {
-        node.onAdmin(new AdminActions(node, loop));
-        return node;
+    @Override
+    public void onClosed(ClientConnection connection) {
+        if (backups != null) {
+            backups.onClosed(connection);
+        }
     }
 
     @Override
     public void handle(ClientConnection connection, long sequence, Command.Admin command) {
         Failure.checkLimit(command.argument().length(), ARGUMENT_CHARS, "characters in an operator's request");
+        if (backups != null && command.action().startsWith(BackupSource.PREFIX)) {
+            backups.handle(connection, sequence, command);
+            return;
+        }
         Consumer<Json.Output> answer = result -> send(connection, sequence, result);
         Consumer<OrderResult> ordered = result -> {
             if (result.done()) {

@@ -13,13 +13,11 @@ import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.timeout.IdleStateHandler;
-import io.twinlog.server.admin.AdminActions;
 import io.twinlog.server.runtime.NodeHandle;
 import io.twinlog.server.security.Authenticator;
 import io.twinlog.server.transport.Sockets;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -62,13 +60,6 @@ public final class HttpServer implements AutoCloseable {
 
     /** Also makes the node answer operators' requests on its seat's port. */
     public static HttpServer start(InetSocketAddress address, NodeHandle node) throws IOException {
-        Executor loop = task -> {
-            var _ = node.onLoop(running -> {
-                task.run();
-                return running;
-            });
-        };
-        var _ = node.onLoop(running -> AdminActions.install(running, loop));
         HttpServer server = new HttpServer(address, node);
         Throwable failure = server.listening.awaitUninterruptibly().cause();
         if (failure != null) {

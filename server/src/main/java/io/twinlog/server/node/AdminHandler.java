@@ -7,4 +7,7 @@ import io.twinlog.server.port.ClientConnection;
 public interface AdminHandler {
     /** Sends one {@link Reply.Done} or {@link Reply.Failed} with this sequence number, or throws a {@link Failure}. */
     void handle(ClientConnection connection, long sequence, Command.Admin command);
+
+    /** Frees whatever it holds for a connection. */
+    default void onClosed(ClientConnection connection) {}
 }

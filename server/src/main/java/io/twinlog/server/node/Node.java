@@ -102,6 +102,7 @@ public final class Node implements ClientConnection.Listener, AutoCloseable {
     @Override
     public void onClosed(ClientConnection connection) {
         versions.remove(connection);
+        admin.onClosed(connection);
         engine.onClosed(connection);
     }
 

@@ -4,13 +4,13 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.SslContext;
 import io.twinlog.client.Options;
 import io.twinlog.client.Twinlog;
+import io.twinlog.server.admin.AdminActions;
 import io.twinlog.server.cluster.ClusterSettings;
 import io.twinlog.server.cluster.Seat;
 import io.twinlog.server.http.HttpServer;
 import io.twinlog.server.manager.EngineSettings;
 import io.twinlog.server.node.Node;
 import io.twinlog.server.node.NodeSettings;
-import io.twinlog.server.port.ClientConnection;
 import io.twinlog.server.port.Ports;
 import io.twinlog.server.port.Store;
 import io.twinlog.server.security.Authenticator;
@@ -89,8 +89,8 @@ public final class Server implements NodeHandle, AutoCloseable {
         own(node);
         own(loop);
         peers.deliverTo(node.peers());
-        Clients clients =
-                new Clients(loop, tableStore instanceof RocksStore tables ? withBackups(tables) : node.clients());
+        node.onAdmin(new AdminActions(node, loop, tableStore instanceof RocksStore tables ? tables : null));
+        Clients clients = new Clients(loop, node.clients());
         authenticator = settings.rootHash() == null ? Authenticator.OPEN : followCredentials(settings.rootHash());
         SeatPort.Guard guard = new SeatPort.Guard(settings.tls(), authenticator, settings.maxClients());
         own(new SeatPort(loop, peers, clients, guard)).listen(settings.listen(), ioThreads);
@@ -121,10 +121,6 @@ public final class Server implements NodeHandle, AutoCloseable {
         return new NodeSettings(
                 settings.cluster(),
                 EngineSettings.withBudgets(memory.memoryTableBytes(), memory.rowCacheBytes(), memory.watchBytes()));
-    }
-
-    private ClientConnection.Listener withBackups(RocksStore tables) {
-        return new BackupSource(node.clients(), tables, node.cluster()::status);
     }
 
     private Credentials followCredentials(String rootHash) {

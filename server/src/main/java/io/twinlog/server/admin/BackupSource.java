@@ -1,77 +1,57 @@
-package io.twinlog.server.runtime;
+package io.twinlog.server.admin;
 
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Reply;
-import io.twinlog.protocol.Request;
 import io.twinlog.server.cluster.ClusterStatus;
 import io.twinlog.server.json.Input;
 import io.twinlog.server.json.Json;
+import io.twinlog.server.node.AdminHandler;
 import io.twinlog.server.port.ClientConnection;
 import io.twinlog.server.port.Store;
 import io.twinlog.server.storage.RocksStore;
 import java.nio.charset.StandardCharsets;
 import java.util.Base64;
-import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stands before the node and answers the admin actions of a backup. A checkpoint belongs to the connection that asked
- * for it and goes when that closes, and a node holds one at a time.
+ * Answers the admin actions of a backup. A checkpoint belongs to the connection that asked for it and goes when that
+ * closes, and a node holds one at a time.
  */
-public final class BackupSource implements ClientConnection.Listener {
-    /** Answers with the last committed index of the disk log if this node is the lock manager, and otherwise zero. */
-    public static final String POSITION = "backup-position";
-    /** Takes an index that the checkpoint must include, and answers with its size in bytes. */
-    public static final String BEGIN = "backup-begin";
-    /** Takes a part's number, and answers with the part as a string of base 64, empty past the end. */
-    public static final String READ = "backup-read";
+public final class BackupSource implements AdminHandler {
+    static final String PREFIX = "backup-";
 
-    private final ClientConnection.Listener node;
+    /** Answers with the last committed index of the disk log if this node is the lock manager, and otherwise zero. */
+    public static final String POSITION = PREFIX + "position";
+    /** Takes an index that the checkpoint must include, and answers with its size in bytes. */
+    public static final String BEGIN = PREFIX + "begin";
+    /** Takes a part's number, and answers with the part as a string of base 64, empty past the end. */
+    public static final String READ = PREFIX + "read";
+
     private final RocksStore tables;
     private final Supplier<ClusterStatus> status;
     private @Nullable ClientConnection owner;
     private Store.@Nullable Checkpoint checkpoint;
 
-    BackupSource(ClientConnection.Listener node, RocksStore tables, Supplier<ClusterStatus> status) {
-        this.node = node;
+    BackupSource(RocksStore tables, Supplier<ClusterStatus> status) {
         this.tables = tables;
         this.status = status;
     }
 
     @Override
-    public void onRequests(ClientConnection connection, List<Request> requests) {
-        int passedOn = 0;
-        for (int i = 0; i < requests.size(); i++) {
-            if (requests.get(i) instanceof Request.Call call
-                    && call.command() instanceof Command.Admin admin
-                    && admin.action().startsWith("backup-")) {
-                node.onRequests(connection, requests.subList(passedOn, i));
-                passedOn = i + 1;
-                serve(connection, call.sequence(), admin);
-            }
-        }
-        node.onRequests(connection, requests.subList(passedOn, requests.size()));
-    }
-
-    private void serve(ClientConnection connection, long sequence, Command.Admin admin) {
+    public void handle(ClientConnection connection, long sequence, Command.Admin admin) {
         ClusterStatus now = status.get();
         Consumer<String> answer = json ->
                 connection.send(new Reply.Done(sequence, now.epoch(), 0, json.getBytes(StandardCharsets.US_ASCII)));
-        try {
-            Input argument = Json.parse(admin.argument());
-            switch (admin.action()) {
-                case POSITION ->
-                    answer.accept(Long.toString(leads(now) ? now.disk().commitIndex() : 0));
-                case BEGIN -> begin(connection, now, argument.integer(0, Long.MAX_VALUE), answer);
-                case READ -> read(connection, (int) argument.integer(0, Integer.MAX_VALUE), answer);
-                default -> throw ErrorCode.BAD_REQUEST.failure("there is no action " + Failure.quote(admin.action()));
-            }
-        } catch (Failure failure) {
-            connection.send(new Reply.Failed(sequence, now.epoch(), failure.code(), failure.getMessage()));
+        Input argument = Json.parse(admin.argument());
+        switch (admin.action()) {
+            case POSITION -> answer.accept(Long.toString(leads(now) ? now.disk().commitIndex() : 0));
+            case BEGIN -> begin(connection, now, argument.integer(0, Long.MAX_VALUE), answer);
+            case READ -> read(connection, (int) argument.integer(0, Integer.MAX_VALUE), answer);
+            default -> throw ErrorCode.BAD_REQUEST.failure("there is no action " + Failure.quote(admin.action()));
         }
     }
 
@@ -113,6 +93,5 @@ public final class BackupSource implements ClientConnection.Listener {
             owner = null;
             checkpoint = null;
         }
-        node.onClosed(connection);
     }
 }
