@@ -4,7 +4,7 @@ import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.Version;
 import io.twinlog.server.cluster.MemoryMachine.CopyPart;
-import io.twinlog.server.manager.Context;
+import io.twinlog.server.manager.EngineContext;
 import io.twinlog.server.manager.LockManager;
 import io.twinlog.server.memory.MemoryStore;
 import io.twinlog.server.state.MemoryCopy;
@@ -24,19 +24,19 @@ final class Applier implements AutoCloseable {
     /** The tables of earlier epochs, which are given back a little in each pass. */
     private final Deque<MemoryStore> retired = new ArrayDeque<>();
 
-    private Context context;
+    private EngineContext context;
     private long appliedIndex;
     private boolean copying;
     private long schemaRevisionSent;
 
-    Applier(Context context, Links links, Watches watches) {
+    Applier(EngineContext context, Links links, Watches watches) {
         this.context = context;
         this.links = links;
         this.watches = watches;
     }
 
     /** It is a new one after each {@link #clear}. */
-    Context context() {
+    EngineContext context() {
         return context;
     }
 

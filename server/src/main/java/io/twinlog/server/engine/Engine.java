@@ -12,9 +12,9 @@ import io.twinlog.server.cluster.MemoryMachine;
 import io.twinlog.server.disk.DiskRows;
 import io.twinlog.server.disk.Fetcher;
 import io.twinlog.server.disk.StoreReader;
-import io.twinlog.server.manager.Context;
 import io.twinlog.server.manager.Counters;
 import io.twinlog.server.manager.Effort;
+import io.twinlog.server.manager.EngineContext;
 import io.twinlog.server.manager.EngineSettings;
 import io.twinlog.server.manager.Link;
 import io.twinlog.server.manager.LockManager;
@@ -55,7 +55,7 @@ public final class Engine implements MemoryMachine, AutoCloseable {
         barrier = new ReadBarrier(logs, calls);
         watches = new Watches(logs, settings.historyBytes());
         diskSource = new DiskSource(logs, clock, new StoreReader(ports.tableStore(), disk), calls);
-        Context context = new Context(
+        EngineContext context = new EngineContext(
                 settings,
                 clock,
                 logs,
@@ -160,7 +160,7 @@ public final class Engine implements MemoryMachine, AutoCloseable {
         serveArrivals();
         long now = clock.nowNanos();
         linkInTurn = null;
-        Context context = applier.context();
+        EngineContext context = applier.context();
         context.effort().beginOwnTurn();
         role.poll();
         LockManager manager = role.manager();

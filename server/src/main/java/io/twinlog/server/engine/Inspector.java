@@ -4,7 +4,7 @@ import io.twinlog.protocol.Keys;
 import io.twinlog.protocol.Table;
 import io.twinlog.protocol.Version;
 import io.twinlog.server.locks.Lock;
-import io.twinlog.server.manager.Context;
+import io.twinlog.server.manager.EngineContext;
 import io.twinlog.server.manager.LockManager;
 import io.twinlog.server.state.MemoryState;
 import io.twinlog.server.state.MemoryTables;
@@ -19,11 +19,11 @@ import org.jspecify.annotations.Nullable;
 
 /** What an operator can see of the engine. It holds for the moment at which it is made. */
 public final class Inspector {
-    private final Context context;
+    private final EngineContext context;
     private final MemoryState memory;
     private final @Nullable LockManager manager;
 
-    Inspector(Context context, @Nullable LockManager manager) {
+    Inspector(EngineContext context, @Nullable LockManager manager) {
         this.context = context;
         this.memory = context.memory();
         this.manager = manager;

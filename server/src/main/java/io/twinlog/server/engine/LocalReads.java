@@ -8,7 +8,7 @@ import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Request;
 import io.twinlog.server.disk.Fetched;
-import io.twinlog.server.manager.Context;
+import io.twinlog.server.manager.EngineContext;
 import io.twinlog.server.manager.Link;
 import io.twinlog.server.manager.LockManager;
 import io.twinlog.server.manager.RunQueue;
@@ -60,7 +60,7 @@ final class LocalReads {
         }
     }
 
-    private final Context context;
+    private final EngineContext context;
     private final ReadBarrier barrier;
     private final Watches watches;
     private final Workspace workspace;
@@ -77,7 +77,7 @@ final class LocalReads {
 
     private long nextExpiryNanos;
 
-    LocalReads(Context context, ReadBarrier barrier, Watches watches) {
+    LocalReads(EngineContext context, ReadBarrier barrier, Watches watches) {
         this.context = context;
         this.barrier = barrier;
         this.watches = watches;

@@ -46,7 +46,7 @@ final class DiskCommits {
         }
     }
 
-    private final Context context;
+    private final EngineContext context;
     private final long registration;
     private final Sequencer sequencer;
     private final LockTable locks;
@@ -58,7 +58,7 @@ final class DiskCommits {
     private long unpublishedBytes;
     private long reservedBytes;
 
-    DiskCommits(Context context, long registration, Sequencer sequencer, LockTable locks) {
+    DiskCommits(EngineContext context, long registration, Sequencer sequencer, LockTable locks) {
         this.context = context;
         this.registration = registration;
         this.sequencer = sequencer;

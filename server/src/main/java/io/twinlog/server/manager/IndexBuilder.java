@@ -18,7 +18,7 @@ final class IndexBuilder {
     private static final Logger LOG = LoggerFactory.getLogger(IndexBuilder.class);
     private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-    private final Context context;
+    private final EngineContext context;
     private final Scheduler scheduler;
     private long idleAtRevision = -1;
     private boolean running;
@@ -28,7 +28,7 @@ final class IndexBuilder {
     /** Null while pages are left; then empty, or why the build failed. */
     private @Nullable String verdict;
 
-    IndexBuilder(Context context, Scheduler scheduler) {
+    IndexBuilder(EngineContext context, Scheduler scheduler) {
         this.context = context;
         this.scheduler = scheduler;
     }

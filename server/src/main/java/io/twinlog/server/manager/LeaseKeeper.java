@@ -36,7 +36,7 @@ final class LeaseKeeper {
     /** @param atNanos in {@link #runningNanos} */
     private record Deadline(long atNanos, long number, int graces) {}
 
-    private final Context context;
+    private final EngineContext context;
     private final Sequencer sequencer;
     private final Scheduler scheduler;
     private final LeaseSweeper sweeper;
@@ -50,7 +50,7 @@ final class LeaseKeeper {
     private long runningNanos;
     private long lastTickNanos;
 
-    LeaseKeeper(Context context, Sequencer sequencer, Scheduler scheduler) {
+    LeaseKeeper(EngineContext context, Sequencer sequencer, Scheduler scheduler) {
         this.context = context;
         this.sequencer = sequencer;
         this.scheduler = scheduler;

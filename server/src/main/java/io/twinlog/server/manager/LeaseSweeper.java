@@ -31,7 +31,7 @@ final class LeaseSweeper {
         boolean failed;
     }
 
-    private final Context context;
+    private final EngineContext context;
     private final Scheduler scheduler;
     private final List<Long> next = new ArrayList<>();
     private final Deque<Long> emptied = new ArrayDeque<>();
@@ -44,7 +44,7 @@ final class LeaseSweeper {
     private int rowsSeen;
     private long bytesFound;
 
-    LeaseSweeper(Context context, Scheduler scheduler) {
+    LeaseSweeper(EngineContext context, Scheduler scheduler) {
         this.context = context;
         this.scheduler = scheduler;
     }

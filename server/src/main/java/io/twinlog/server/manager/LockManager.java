@@ -30,7 +30,7 @@ public final class LockManager {
         void onCommitted(long index, byte[] entry, byte[] undo, int undoLength);
     }
 
-    private final Context context;
+    private final EngineContext context;
     private final long registration;
     private final LockTable locks = new LockTable();
     private final Lookahead lookahead;
@@ -38,7 +38,7 @@ public final class LockManager {
     private final DiskCommits diskCommits;
     private final Settler settler;
     private final Scheduler scheduler;
-    private final Clients clients;
+    private final SessionKeeper sessions;
     private final Resends resends;
     private final LeaseKeeper leases;
     private final IndexBuilder indexes;
@@ -46,7 +46,7 @@ public final class LockManager {
     private long nextExpiryNanos;
 
     /** Publishes what earlier registrations committed on disk and left unpublished, before it grants any lock. */
-    public LockManager(Context context, long registration) {
+    public LockManager(EngineContext context, long registration) {
         this.context = context;
         this.registration = registration;
         lookahead = new Lookahead(context.memory(), context.diskRows());
@@ -55,7 +55,7 @@ public final class LockManager {
         diskCommits.publish();
         settler = new Settler(context, registration);
         scheduler = new Scheduler(context, sequencer, locks, diskCommits);
-        clients = new Clients(context, registration, sequencer, scheduler);
+        sessions = new SessionKeeper(context, registration, sequencer, scheduler);
         resends = new Resends(context, sequencer, diskCommits);
         leases = new LeaseKeeper(context, sequencer, scheduler);
         indexes = new IndexBuilder(context, scheduler);
@@ -66,17 +66,17 @@ public final class LockManager {
     }
 
     public void attach(Link link, Request.Attach attach) {
-        clients.attach(link, attach);
+        sessions.attach(link, attach);
     }
 
     public void detach(Link link) {
-        clients.unbind(link);
+        sessions.unbind(link);
     }
 
     public void confirm(Link link, Request.Confirm confirm) {
         Client client = link.client;
         if (client != null && client.session != null) {
-            clients.confirm(client, confirm);
+            sessions.confirm(client, confirm);
         }
     }
 
@@ -110,7 +110,7 @@ public final class LockManager {
                 return;
             }
             checkEpoch(request, context.memory().epoch());
-            if ((sequencer.isFull() || !clients.hasRoomForOutcome(session))
+            if ((sequencer.isFull() || !sessions.hasRoomForOutcome(session))
                     && !(command instanceof Command.RenewLease)) {
                 throw ErrorCode.OVERLOADED.failure(
                         "too many results wait for the memory log, or for their clients to confirm them");
@@ -191,7 +191,7 @@ public final class LockManager {
             nextExpiryNanos = nowNanos + EXPIRY_PERIOD_NANOS;
             scheduler.expire(nowNanos);
         }
-        long wait = Math.min(clients.poll(nowNanos), leases.poll(nowNanos));
+        long wait = Math.min(sessions.poll(nowNanos), leases.poll(nowNanos));
         indexes.poll(nowNanos);
         scheduler.queue().runSome();
         diskCommits.propose();
@@ -213,7 +213,7 @@ public final class LockManager {
     /** Undoes all that is not committed and answers nobody: clients ask the next lock manager. */
     public void stop() {
         sequencer.rollBack();
-        clients.dropAll();
+        sessions.dropAll();
         scheduler.waiters().abandonFetches();
     }
 

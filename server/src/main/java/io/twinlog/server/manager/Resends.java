@@ -16,11 +16,11 @@ import org.slf4j.LoggerFactory;
 final class Resends {
     private static final Logger LOG = LoggerFactory.getLogger(Resends.class);
 
-    private final Context context;
+    private final EngineContext context;
     private final Sequencer sequencer;
     private final DiskCommits diskCommits;
 
-    Resends(Context context, Sequencer sequencer, DiskCommits diskCommits) {
+    Resends(EngineContext context, Sequencer sequencer, DiskCommits diskCommits) {
         this.context = context;
         this.sequencer = sequencer;
         this.diskCommits = diskCommits;

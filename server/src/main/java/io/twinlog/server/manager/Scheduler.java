@@ -39,7 +39,7 @@ final class Scheduler {
 
     private static final long OWN_WORK_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
-    private final Context context;
+    private final EngineContext context;
     private final Sequencer sequencer;
     private final LockTable locks;
     private final DiskCommits diskCommits;
@@ -49,7 +49,7 @@ final class Scheduler {
     private final RunQueue queue;
     private long serial;
 
-    Scheduler(Context context, Sequencer sequencer, LockTable locks, DiskCommits diskCommits) {
+    Scheduler(EngineContext context, Sequencer sequencer, LockTable locks, DiskCommits diskCommits) {
         this.context = context;
         this.sequencer = sequencer;
         this.locks = locks;
@@ -191,7 +191,9 @@ final class Scheduler {
                 && !diskCommits.hasRoomFor(workspace.writtenBytes(), result.size())) {
             return ErrorCode.OVERLOADED.failure("too many disk commits are waiting for the disks");
         }
-        if (call.client() != null && workspace.hasWritten() && !Clients.hasRoomForResult(context, result.size())) {
+        if (call.client() != null
+                && workspace.hasWritten()
+                && !SessionKeeper.hasRoomForResult(context, result.size())) {
             return ErrorCode.OVERLOADED.failure("too many results wait for their clients to confirm them");
         }
         return null;

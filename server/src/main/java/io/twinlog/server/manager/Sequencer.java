@@ -39,7 +39,7 @@ final class Sequencer {
     /** An entry that was proposed, with the rows that it replaced and the state after it. */
     record Proposed(long index, byte[] entry, byte[] undo, Cut after, Batch batch) {}
 
-    private final Context context;
+    private final EngineContext context;
     private final MemoryState memory;
     private final long registration;
     private final ByteSink entry = new ByteSink(4096);
@@ -50,7 +50,7 @@ final class Sequencer {
     private long proposedBytes;
     private long heldBytes;
 
-    Sequencer(Context context, long registration) {
+    Sequencer(EngineContext context, long registration) {
         this.context = context;
         this.memory = context.memory();
         this.registration = registration;

@@ -19,7 +19,7 @@ final class Settler {
     /** More than this is soon in the way of the next large commit. */
     private static final long FEW_OUTCOME_BYTES = 1 << 20;
 
-    private final Context context;
+    private final EngineContext context;
     private final long registration;
     /** Outcomes whose client has no session, and since when. It may yet come back: a reset ends every session. */
     private Map<CallId, Long> orphans = new HashMap<>();
@@ -27,7 +27,7 @@ final class Settler {
     private long lastIndex;
     private long lastNanos;
 
-    Settler(Context context, long registration) {
+    Settler(EngineContext context, long registration) {
         this.context = context;
         this.registration = registration;
     }

@@ -31,7 +31,7 @@ final class Compactor {
     }
 
     private final Heap heap;
-    private final IntFunction<@Nullable Table> liveTable;
+    private final IntFunction<@Nullable AbstractTable> liveTable;
     private Pass pass = Pass.NONE;
     private boolean droppedGoNext;
     private int chunk = Heap.NO_CHUNK;
@@ -42,7 +42,7 @@ final class Compactor {
     private long bytesOwed;
 
     /** @param liveTable gives the table with a number, or null if it has been dropped */
-    Compactor(Heap heap, IntFunction<@Nullable Table> liveTable) {
+    Compactor(Heap heap, IntFunction<@Nullable AbstractTable> liveTable) {
         this.heap = heap;
         this.liveTable = liveTable;
     }
@@ -137,7 +137,7 @@ final class Compactor {
         }
         int owner = Block.owner(block);
         int bytes = Block.bytes(block);
-        Table table = liveTable.apply(owner);
+        AbstractTable table = liveTable.apply(owner);
         if (table == null) {
             droppedBytes -= bytes;
             heap.free(block);

@@ -9,13 +9,13 @@ import java.util.Arrays;
  * rehashed as a whole.
  */
 final class HashIndex {
-    static final int HASH_LIMIT = 1 << Entry.TAG_BITS;
+    static final int HASH_LIMIT = 1 << TaggedAddress.TAG_BITS;
 
     /** At this depth every hash has a home of its own. */
-    private static final int MAX_DEPTH = Entry.TAG_BITS - Segment.HOME_BITS;
+    private static final int MAX_DEPTH = TaggedAddress.TAG_BITS - Segment.HOME_BITS;
 
     private static final int DEPTH_BITS = 5;
-    private static final long ONE_ENTRY = Entry.of(1 << DEPTH_BITS, 0);
+    private static final long ONE_ENTRY = TaggedAddress.of(1 << DEPTH_BITS, 0);
     private static final int SPLIT_AT = Segment.HOME_SLOTS * 3 / 4;
     private static final int MERGED_LIMIT = Segment.HOME_SLOTS * 3 / 8;
     /** A merge fails if the entries are bunched, so it is not tried at every delete. */
@@ -24,12 +24,12 @@ final class HashIndex {
     private final Heap heap;
     private final int owner;
     /**
-     * Each element is an {@link Entry} of a segment. Its tag holds the depth and, in the first of the
+     * Each element is an {@link TaggedAddress} of a segment. Its tag holds the depth and, in the first of the
      * segment's elements, the number of entries above that.
      */
     private long[] directory = new long[1];
 
-    private int directoryShift = Entry.TAG_BITS;
+    private int directoryShift = TaggedAddress.TAG_BITS;
 
     HashIndex(Heap heap, int owner) {
         this.heap = heap;
@@ -50,14 +50,14 @@ final class HashIndex {
     /** The hash's block, or 0, given the slot that {@link #seek} gave. */
     static long blockAt(long slot, int hash) {
         long entry = Memory.getLong(slot);
-        return Entry.tag(entry) == hash ? Entry.block(entry) : 0;
+        return TaggedAddress.tag(entry) == hash ? TaggedAddress.block(entry) : 0;
     }
 
     /** Adds a hash that is absent, at the slot that {@link #seek} gave. */
     void insert(long slot, int hash, long block) {
         int depth = depthOf(hash);
         if ((countOf(hash) < SPLIT_AT || depth == MAX_DEPTH)
-                && Segment.insert(segmentOf(hash), depth, slot, Entry.of(hash, block))) {
+                && Segment.insert(segmentOf(hash), depth, slot, TaggedAddress.of(hash, block))) {
             directory[countIndex(hash)] += ONE_ENTRY;
         } else {
             split(segmentOf(hash), depth);
@@ -82,7 +82,7 @@ final class HashIndex {
     }
 
     long segmentOf(int hash) {
-        return Entry.block(directory[hash >>> directoryShift]);
+        return TaggedAddress.block(directory[hash >>> directoryShift]);
     }
 
     /** The first hash of the next segment, or {@link #HASH_LIMIT}. */
@@ -129,7 +129,7 @@ final class HashIndex {
 
     private void install(long segment, int depth, int count) {
         int first = Segment.firstHash(segment) >>> directoryShift;
-        Arrays.fill(directory, first, first + (span(depth) >>> directoryShift), Entry.of(depth, segment));
+        Arrays.fill(directory, first, first + (span(depth) >>> directoryShift), TaggedAddress.of(depth, segment));
         directory[first] += count * ONE_ENTRY;
     }
 
@@ -143,11 +143,11 @@ final class HashIndex {
     }
 
     private int depthOf(int hash) {
-        return Entry.tag(directory[hash >>> directoryShift]) & ((1 << DEPTH_BITS) - 1);
+        return TaggedAddress.tag(directory[hash >>> directoryShift]) & ((1 << DEPTH_BITS) - 1);
     }
 
     private int countOf(int hash) {
-        return Entry.tag(directory[countIndex(hash)]) >>> DEPTH_BITS;
+        return TaggedAddress.tag(directory[countIndex(hash)]) >>> DEPTH_BITS;
     }
 
     private int countIndex(int hash) {

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
  * A table with one sorted set for each hash of a first key column. Most sets are a single row. Groups
  * whose hashes are equal simply share a set, so the table's order is by hash and then by key.
  */
-final class HashedTable extends Table {
+final class HashedTable extends AbstractTable {
     private final KeyedHash hasher;
     private final GroupLength groupLength;
     private final HashIndex index;
@@ -21,7 +21,7 @@ final class HashedTable extends Table {
 
     @Override
     int hash(byte[] key, int offset, int length) {
-        return Entry.tag(hasher.hash(key, offset, groupLength.of(key, offset, length)));
+        return TaggedAddress.tag(hasher.hash(key, offset, groupLength.of(key, offset, length)));
     }
 
     @Override
@@ -37,7 +37,7 @@ final class HashedTable extends Table {
         } else if (newRoot == 0) {
             index.remove(lastSlot, hash);
         } else {
-            Entry.repoint(lastSlot, newRoot);
+            TaggedAddress.repoint(lastSlot, newRoot);
         }
     }
 
@@ -69,6 +69,6 @@ final class HashedTable extends Table {
     }
 
     void queueSlot(int hash, CacheWarmer warmer) {
-        warmer.addRange(index.homeSlot(hash), Segment.PROBE_SLOTS * Entry.BYTES);
+        warmer.addRange(index.homeSlot(hash), Segment.PROBE_SLOTS * TaggedAddress.BYTES);
     }
 }

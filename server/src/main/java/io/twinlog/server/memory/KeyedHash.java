@@ -27,14 +27,14 @@ final class KeyedHash {
         long state = start;
         int end = offset + length;
         for (int at = offset; at + STEP_BYTES < end; at += STEP_BYTES) {
-            state = fold(Keys.word(bytes, at) ^ wordSecret, Keys.word(bytes, at + Long.BYTES) ^ state);
+            state = fold(KeyOrder.word(bytes, at) ^ wordSecret, KeyOrder.word(bytes, at + Long.BYTES) ^ state);
         }
         // The last two words may overlap earlier ones, or each other.
         if (length >= Long.BYTES) {
-            long first = Keys.word(bytes, Math.max(offset, end - STEP_BYTES));
-            state = fold(first ^ wordSecret, Keys.word(bytes, end - Long.BYTES) ^ state);
+            long first = KeyOrder.word(bytes, Math.max(offset, end - STEP_BYTES));
+            state = fold(first ^ wordSecret, KeyOrder.word(bytes, end - Long.BYTES) ^ state);
         } else {
-            state = fold(Keys.word(bytes, offset, length) ^ wordSecret, state);
+            state = fold(KeyOrder.word(bytes, offset, length) ^ wordSecret, state);
         }
         return fold(state, length ^ lengthSecret) * finalSecret;
     }

@@ -3,7 +3,7 @@ package io.twinlog.server.memory;
 import org.jspecify.annotations.Nullable;
 
 /** A table whose rows are all in one sorted set. */
-final class OrderedTable extends Table {
+final class OrderedTable extends AbstractTable {
     private long root;
 
     OrderedTable(TableSet set, int owner) {

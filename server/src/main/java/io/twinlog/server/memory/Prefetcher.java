@@ -51,7 +51,7 @@ final class Prefetcher {
         }
         warmer.load();
         for (int i = 0; i < count; i++) {
-            Table table = tableOf(i);
+            AbstractTable table = tableOf(i);
             nodes[i] = table == null ? 0 : table.root(hashes[i]);
             if (nodes[i] != 0 && table instanceof HashedTable) {
                 warmer.addBlock(nodes[i]);
@@ -72,20 +72,21 @@ final class Prefetcher {
                 continue;
             }
             any = true;
-            if (Node.isLeaf(node)) {
-                Node.queueCandidates(node, keys, i * MAX_KEY_BYTES, keyLengths[i], MAX_ROWS_PER_KEY, warmer);
+            if (TreeNode.isLeaf(node)) {
+                TreeNode.queueCandidates(node, keys, i * MAX_KEY_BYTES, keyLengths[i], MAX_ROWS_PER_KEY, warmer);
             } else {
-                nodes[i] = Node.child(node, Node.countUpTo(Node.search(node, keys, i * MAX_KEY_BYTES, keyLengths[i])));
+                nodes[i] = TreeNode.child(
+                        node, TreeNode.countUpTo(TreeNode.search(node, keys, i * MAX_KEY_BYTES, keyLengths[i])));
                 // The levels above these two are small enough to stay in the cache.
-                if (Node.height(node) <= 2) {
-                    warmer.addRange(nodes[i], Node.bytes(Node.height(node) - 1, Node.FULL_CAPACITY));
+                if (TreeNode.height(node) <= 2) {
+                    warmer.addRange(nodes[i], TreeNode.bytes(TreeNode.height(node) - 1, TreeNode.FULL_CAPACITY));
                 }
             }
         }
         return any;
     }
 
-    private @Nullable Table tableOf(int index) {
+    private @Nullable AbstractTable tableOf(int index) {
         return tables.live(owners[index]);
     }
 }

@@ -22,19 +22,20 @@ final class RowScanner {
             return true;
         }
         if (Block.kind(root) == Block.ROW) {
-            boolean below = from != null && Keys.compare(from, 0, from.length, root) >= (fromExcluded ? 0 : 1);
-            boolean above = to != null && Keys.compare(to, 0, to.length, root) <= 0;
+            boolean below = from != null && KeyOrder.compare(from, 0, from.length, root) >= (fromExcluded ? 0 : 1);
+            boolean above = to != null && KeyOrder.compare(to, 0, to.length, root) <= 0;
             return below || above || visit(root, visitor);
         }
-        int fromPlace = from == null ? ~0 : Node.search(root, from, 0, from.length);
-        int end = to == null ? Node.count(root) : Node.countBelow(Node.search(root, to, 0, to.length));
-        if (Node.isLeaf(root)) {
-            int first = fromExcluded ? Node.countUpTo(fromPlace) : Node.countBelow(fromPlace);
-            return scanEntries(Node.entryCell(root, first), Node.entryCell(root, end), visitor);
+        int fromPlace = from == null ? ~0 : TreeNode.search(root, from, 0, from.length);
+        int end = to == null ? TreeNode.count(root) : TreeNode.countBelow(TreeNode.search(root, to, 0, to.length));
+        if (TreeNode.isLeaf(root)) {
+            int first = fromExcluded ? TreeNode.countUpTo(fromPlace) : TreeNode.countBelow(fromPlace);
+            return scanEntries(TreeNode.entryCell(root, first), TreeNode.entryCell(root, end), visitor);
         }
-        int first = Node.countUpTo(fromPlace);
+        int first = TreeNode.countUpTo(fromPlace);
         for (int i = first; i <= end; i++) {
-            if (!scanTree(Node.child(root, i), i == first ? from : null, fromExcluded, i == end ? to : null, visitor)) {
+            if (!scanTree(
+                    TreeNode.child(root, i), i == first ? from : null, fromExcluded, i == end ? to : null, visitor)) {
                 return false;
             }
         }
@@ -44,11 +45,11 @@ final class RowScanner {
     /** Visits every row under a run of a leaf's entries or of a segment's slots, some of which may be empty. */
     boolean scanEntries(long firstCell, long endCell, RowVisitor visitor) {
         long warmEnd = firstCell;
-        for (long cell = firstCell; cell < endCell; cell += Entry.BYTES) {
+        for (long cell = firstCell; cell < endCell; cell += TaggedAddress.BYTES) {
             if (cell == warmEnd) {
                 warmEnd = warmWindow(cell, endCell);
             }
-            long block = Entry.block(Memory.getLong(cell));
+            long block = TaggedAddress.block(Memory.getLong(cell));
             if (block == 0) {
                 continue;
             }
@@ -63,8 +64,8 @@ final class RowScanner {
 
     private long warmWindow(long firstCell, long endCell) {
         long cell = firstCell;
-        for (int queued = 0; queued < WINDOW && cell < endCell; cell += Entry.BYTES) {
-            long block = Entry.block(Memory.getLong(cell));
+        for (int queued = 0; queued < WINDOW && cell < endCell; cell += TaggedAddress.BYTES) {
+            long block = TaggedAddress.block(Memory.getLong(cell));
             if (block != 0) {
                 warmer.addBlock(block);
                 queued++;

@@ -13,10 +13,10 @@ final class RowTrees {
 
     private static final int SMALLEST_CAPACITY = 4;
     private static final int GROWTH_FACTOR = 4;
-    private static final int MERGE_BELOW = Node.FULL_CAPACITY / 4;
-    private static final int MERGED_LIMIT = Node.FULL_CAPACITY * 3 / 4;
+    private static final int MERGE_BELOW = TreeNode.FULL_CAPACITY / 4;
+    private static final int MERGED_LIMIT = TreeNode.FULL_CAPACITY * 3 / 4;
     /** Keys that arrive in order leave nodes this full, instead of half. */
-    private static final int KEPT_ON_APPEND = Node.FULL_CAPACITY * 7 / 8;
+    private static final int KEPT_ON_APPEND = TreeNode.FULL_CAPACITY * 7 / 8;
 
     private final Heap heap;
     private final int owner;
@@ -34,7 +34,7 @@ final class RowTrees {
             return 0;
         }
         if (Block.kind(root) == Block.ROW) {
-            int order = Keys.compare(key, offset, length, root);
+            int order = KeyOrder.compare(key, offset, length, root);
             pathIndexes[0] = order > 0 ? 1 : 0;
             return order == 0 ? root : 0;
         }
@@ -47,12 +47,12 @@ final class RowTrees {
             return row;
         }
         if (Block.kind(root) == Block.ROW) {
-            pathNodes[0] = Node.create(heap, owner, 0, SMALLEST_CAPACITY);
-            Node.insert(pathNodes[0], 0, root, 0);
+            pathNodes[0] = TreeNode.create(heap, owner, 0, SMALLEST_CAPACITY);
+            TreeNode.insert(pathNodes[0], 0, root, 0);
             return insertAt(pathNodes[0], 0, row, 0);
         }
-        int capacity = Node.capacity(root);
-        if (capacity < Node.FULL_CAPACITY && Node.count(root) == capacity) {
+        int capacity = TreeNode.capacity(root);
+        if (capacity < TreeNode.FULL_CAPACITY && TreeNode.count(root) == capacity) {
             pathNodes[0] = resize(root, capacity * GROWTH_FACTOR);
             return insertAt(pathNodes[0], 0, row, 0);
         }
@@ -64,7 +64,7 @@ final class RowTrees {
         if (Block.kind(root) == Block.ROW) {
             return row;
         }
-        Entry.repoint(Node.entryCell(pathNodes[0], pathIndexes[0]), row);
+        TaggedAddress.repoint(TreeNode.entryCell(pathNodes[0], pathIndexes[0]), row);
         return root;
     }
 
@@ -73,12 +73,12 @@ final class RowTrees {
         if (Block.kind(root) == Block.ROW) {
             return 0;
         }
-        Node.removeEntry(pathNodes[0], pathIndexes[0]);
-        if (Node.count(pathNodes[0]) >= MERGE_BELOW) {
+        TreeNode.removeEntry(pathNodes[0], pathIndexes[0]);
+        if (TreeNode.count(pathNodes[0]) >= MERGE_BELOW) {
             return root;
         }
-        boolean empty = Node.count(pathNodes[0]) == 0;
-        for (int height = 0; height < Node.height(root); height++) {
+        boolean empty = TreeNode.count(pathNodes[0]) == 0;
+        for (int height = 0; height < TreeNode.height(root); height++) {
             if (empty) {
                 empty = removeEmpty(height);
             } else if (!mergeWithNeighbour(height)) {
@@ -93,16 +93,16 @@ final class RowTrees {
         if (root == block) {
             return copy;
         }
-        for (int height = 0; height <= Node.height(root); height++) {
+        for (int height = 0; height <= TreeNode.height(root); height++) {
             long node = pathNodes[height];
             int index = pathIndexes[height];
-            if (height > 0 && Node.child(node, index) == block) {
-                Node.setChild(node, index, copy);
+            if (height > 0 && TreeNode.child(node, index) == block) {
+                TreeNode.setChild(node, index, copy);
                 return root;
             }
             int entry = height == 0 ? index : index - 1;
-            if (entry >= 0 && entry < Node.count(node) && Node.keyBlock(node, entry) == block) {
-                Entry.repoint(Node.entryCell(node, entry), copy);
+            if (entry >= 0 && entry < TreeNode.count(node) && TreeNode.keyBlock(node, entry) == block) {
+                TaggedAddress.repoint(TreeNode.entryCell(node, entry), copy);
                 return root;
             }
         }
@@ -114,53 +114,53 @@ final class RowTrees {
         if (Block.kind(block) != Block.NODE) {
             return block;
         }
-        return Node.isLeaf(block) ? Node.keyBlock(block, 0) : keyLeadingTo(Node.child(block, 0));
+        return TreeNode.isLeaf(block) ? TreeNode.keyBlock(block, 0) : keyLeadingTo(TreeNode.child(block, 0));
     }
 
     private long descend(long root, byte[] key, int offset, int length) {
         long node = root;
-        for (int height = Node.height(root); ; height--) {
-            int found = Node.search(node, key, offset, length);
+        for (int height = TreeNode.height(root); ; height--) {
+            int found = TreeNode.search(node, key, offset, length);
             pathNodes[height] = node;
             if (height == 0) {
-                pathIndexes[0] = Node.countBelow(found);
-                return found >= 0 ? Node.keyBlock(node, found) : 0;
+                pathIndexes[0] = TreeNode.countBelow(found);
+                return found >= 0 ? TreeNode.keyBlock(node, found) : 0;
             }
-            pathIndexes[height] = Node.countUpTo(found);
-            node = Node.child(node, pathIndexes[height]);
+            pathIndexes[height] = TreeNode.countUpTo(found);
+            node = TreeNode.child(node, pathIndexes[height]);
         }
     }
 
     private long insertAt(long root, int height, long keyBlock, long rightChild) {
         long node = pathNodes[height];
-        if (Node.count(node) == Node.FULL_CAPACITY) {
+        if (TreeNode.count(node) == TreeNode.FULL_CAPACITY) {
             return splitAndInsert(root, height, keyBlock, rightChild);
         }
-        Node.insert(node, pathIndexes[height], keyBlock, rightChild);
+        TreeNode.insert(node, pathIndexes[height], keyBlock, rightChild);
         return root;
     }
 
     private long splitAndInsert(long root, int height, long keyBlock, long rightChild) {
         long node = pathNodes[height];
         int index = pathIndexes[height];
-        int kept = index == Node.FULL_CAPACITY ? KEPT_ON_APPEND : Node.FULL_CAPACITY / 2;
+        int kept = index == TreeNode.FULL_CAPACITY ? KEPT_ON_APPEND : TreeNode.FULL_CAPACITY / 2;
         // A leaf sends up a copy of the dividing key, and an inner node the separator itself.
-        long separator = height == 0 ? copyKey(Node.keyBlock(node, kept)) : Node.keyBlock(node, kept);
+        long separator = height == 0 ? copyKey(TreeNode.keyBlock(node, kept)) : TreeNode.keyBlock(node, kept);
         int firstMoved = height == 0 ? kept : kept + 1;
-        long right = Node.create(heap, owner, height, Node.FULL_CAPACITY);
-        Node.copyTail(node, firstMoved, right);
-        Node.keepFirst(node, kept);
+        long right = TreeNode.create(heap, owner, height, TreeNode.FULL_CAPACITY);
+        TreeNode.copyTail(node, firstMoved, right);
+        TreeNode.keepFirst(node, kept);
         if (index <= kept) {
-            Node.insert(node, index, keyBlock, rightChild);
+            TreeNode.insert(node, index, keyBlock, rightChild);
         } else {
-            Node.insert(right, index - firstMoved, keyBlock, rightChild);
+            TreeNode.insert(right, index - firstMoved, keyBlock, rightChild);
         }
         if (node != root) {
             return insertAt(root, height + 1, separator, right);
         }
-        long newRoot = Node.create(heap, owner, height + 1, Node.FULL_CAPACITY);
-        Node.setChild(newRoot, 0, node);
-        Node.insert(newRoot, 0, separator, right);
+        long newRoot = TreeNode.create(heap, owner, height + 1, TreeNode.FULL_CAPACITY);
+        TreeNode.setChild(newRoot, 0, node);
+        TreeNode.insert(newRoot, 0, separator, right);
         return newRoot;
     }
 
@@ -168,32 +168,32 @@ final class RowTrees {
     private boolean removeEmpty(int height) {
         long parent = pathNodes[height + 1];
         heap.free(pathNodes[height]);
-        if (Node.count(parent) == 0) {
+        if (TreeNode.count(parent) == 0) {
             return true;
         }
-        heap.free(Node.removeChild(parent, pathIndexes[height + 1]));
+        heap.free(TreeNode.removeChild(parent, pathIndexes[height + 1]));
         return false;
     }
 
     /** Entries never shift between neighbours: that would need a new separator, and a delete could then take space. */
     private boolean mergeWithNeighbour(int height) {
         int index = pathIndexes[height + 1];
-        return Node.count(pathNodes[height]) < MERGE_BELOW
+        return TreeNode.count(pathNodes[height]) < MERGE_BELOW
                 && (merge(pathNodes[height + 1], index) || merge(pathNodes[height + 1], index + 1));
     }
 
     private boolean merge(long parent, int rightIndex) {
-        if (rightIndex < 1 || rightIndex > Node.count(parent)) {
+        if (rightIndex < 1 || rightIndex > TreeNode.count(parent)) {
             return false;
         }
-        long left = Node.child(parent, rightIndex - 1);
-        long right = Node.child(parent, rightIndex);
-        if (Node.count(left) + Node.count(right) >= MERGED_LIMIT) {
+        long left = TreeNode.child(parent, rightIndex - 1);
+        long right = TreeNode.child(parent, rightIndex);
+        if (TreeNode.count(left) + TreeNode.count(right) >= MERGED_LIMIT) {
             return false;
         }
-        long separator = Node.removeChild(parent, rightIndex);
-        Node.absorb(left, separator, right);
-        if (Node.isLeaf(left)) {
+        long separator = TreeNode.removeChild(parent, rightIndex);
+        TreeNode.absorb(left, separator, right);
+        if (TreeNode.isLeaf(left)) {
             heap.free(separator);
         }
         heap.free(right);
@@ -201,27 +201,27 @@ final class RowTrees {
     }
 
     private long shrink(long root) {
-        int count = Node.count(root);
-        if (!Node.isLeaf(root)) {
+        int count = TreeNode.count(root);
+        if (!TreeNode.isLeaf(root)) {
             if (count > 0) {
                 return root;
             }
-            long onlyChild = Node.child(root, 0);
+            long onlyChild = TreeNode.child(root, 0);
             heap.free(root);
             return shrink(onlyChild);
         }
         if (count == 1) {
-            long onlyRow = Node.keyBlock(root, 0);
+            long onlyRow = TreeNode.keyBlock(root, 0);
             heap.free(root);
             return onlyRow;
         }
-        int smaller = Node.capacity(root) / GROWTH_FACTOR;
+        int smaller = TreeNode.capacity(root) / GROWTH_FACTOR;
         return count <= smaller / 2 ? resize(root, smaller) : root;
     }
 
     private long resize(long leaf, int capacity) {
-        long resized = Node.create(heap, owner, 0, capacity);
-        Node.copyTail(leaf, 0, resized);
+        long resized = TreeNode.create(heap, owner, 0, capacity);
+        TreeNode.copyTail(leaf, 0, resized);
         heap.free(leaf);
         return resized;
     }

@@ -20,7 +20,7 @@ final class Segment {
     /** The last few slots are always empty, and end every probe. */
     private static final int SLOT_COUNT = HOME_SLOTS + MAX_DISPLACEMENT + PROBE_SLOTS;
 
-    private static final int BYTES = SLOTS + SLOT_COUNT * Entry.BYTES;
+    private static final int BYTES = SLOTS + SLOT_COUNT * TaggedAddress.BYTES;
 
     private Segment() {}
 
@@ -44,8 +44,8 @@ final class Segment {
     }
 
     static long homeSlot(long segment, int depth, int hash) {
-        int home = (hash >>> (Entry.TAG_BITS - HOME_BITS - depth)) & (HOME_SLOTS - 1);
-        return firstSlot(segment) + (long) home * Entry.BYTES;
+        int home = (hash >>> (TaggedAddress.TAG_BITS - HOME_BITS - depth)) & (HOME_SLOTS - 1);
+        return firstSlot(segment) + (long) home * TaggedAddress.BYTES;
     }
 
     /** The slot that holds the hash, or where it belongs. */
@@ -56,10 +56,10 @@ final class Segment {
         do {
             lower = 0;
             for (int i = 0; i < PROBE_SLOTS; i++) {
-                long entry = Memory.getLong(slot + (long) i * Entry.BYTES);
-                lower += (int) (((Entry.tag(entry) - hash) & -Entry.block(entry)) >>> 63);
+                long entry = Memory.getLong(slot + (long) i * TaggedAddress.BYTES);
+                lower += (int) (((TaggedAddress.tag(entry) - hash) & -TaggedAddress.block(entry)) >>> 63);
             }
-            slot += (long) lower * Entry.BYTES;
+            slot += (long) lower * TaggedAddress.BYTES;
         } while (lower == PROBE_SLOTS);
         return slot;
     }
@@ -67,14 +67,14 @@ final class Segment {
     /** Pushes later entries along to make room. Changes nothing and returns false if one would go too far. */
     static boolean insert(long segment, int depth, long slot, long entry) {
         long end = slot;
-        for (long pushed = entry; pushed != 0; end += Entry.BYTES) {
-            if (end - homeSlot(segment, depth, Entry.tag(pushed)) > MAX_DISPLACEMENT * Entry.BYTES) {
+        for (long pushed = entry; pushed != 0; end += TaggedAddress.BYTES) {
+            if (end - homeSlot(segment, depth, TaggedAddress.tag(pushed)) > MAX_DISPLACEMENT * TaggedAddress.BYTES) {
                 return false;
             }
             pushed = Memory.getLong(end);
         }
-        for (long at = end - Entry.BYTES; at > slot; at -= Entry.BYTES) {
-            Memory.putLong(at, Memory.getLong(at - Entry.BYTES));
+        for (long at = end - TaggedAddress.BYTES; at > slot; at -= TaggedAddress.BYTES) {
+            Memory.putLong(at, Memory.getLong(at - TaggedAddress.BYTES));
         }
         Memory.putLong(slot, entry);
         return true;
@@ -83,11 +83,11 @@ final class Segment {
     /** Pulls later entries back towards their homes, so that a delete leaves no trace. */
     static void remove(long segment, int depth, long slot) {
         long gap = slot;
-        long next = Memory.getLong(gap + Entry.BYTES);
-        while (next != 0 && homeSlot(segment, depth, Entry.tag(next)) <= gap) {
+        long next = Memory.getLong(gap + TaggedAddress.BYTES);
+        while (next != 0 && homeSlot(segment, depth, TaggedAddress.tag(next)) <= gap) {
             Memory.putLong(gap, next);
-            gap += Entry.BYTES;
-            next = Memory.getLong(gap + Entry.BYTES);
+            gap += TaggedAddress.BYTES;
+            next = Memory.getLong(gap + TaggedAddress.BYTES);
         }
         Memory.putLong(gap, 0);
     }
@@ -97,19 +97,19 @@ final class Segment {
      * Returns their number, or -1 if one would be further from home than the limit.
      */
     static int append(long source, long target, int targetDepth, int displacementLimit) {
-        int suffixBits = Entry.TAG_BITS - targetDepth;
+        int suffixBits = TaggedAddress.TAG_BITS - targetDepth;
         int prefix = firstHash(target) >>> suffixBits;
         int copied = 0;
         long free = firstSlot(target);
-        for (long slot = firstSlot(source); slot < endOfSlots(source); slot += Entry.BYTES) {
+        for (long slot = firstSlot(source); slot < endOfSlots(source); slot += TaggedAddress.BYTES) {
             long entry = Memory.getLong(slot);
-            if (entry != 0 && Entry.tag(entry) >>> suffixBits == prefix) {
-                long home = homeSlot(target, targetDepth, Entry.tag(entry));
+            if (entry != 0 && TaggedAddress.tag(entry) >>> suffixBits == prefix) {
+                long home = homeSlot(target, targetDepth, TaggedAddress.tag(entry));
                 free = Math.max(free, home);
                 while (Memory.getLong(free) != 0) {
-                    free += Entry.BYTES;
+                    free += TaggedAddress.BYTES;
                 }
-                if (free - home > (long) displacementLimit * Entry.BYTES) {
+                if (free - home > (long) displacementLimit * TaggedAddress.BYTES) {
                     return -1;
                 }
                 Memory.putLong(free, entry);

@@ -15,12 +15,12 @@ final class TableSet {
     /** One for each level of nesting, since a visitor may start another scan. */
     private final List<RowScanner> scanners = new ArrayList<>();
 
-    private @Nullable Table[] tables = new Table[0];
+    private @Nullable AbstractTable[] tables = new AbstractTable[0];
     private int runningScans;
     private boolean closed;
 
     /** Makes a table with a number that no block carries. */
-    Table add(IntFunction<Table> constructor) {
+    AbstractTable add(IntFunction<AbstractTable> constructor) {
         if (closed) {
             throw new IllegalStateException("the memory store is closed");
         }
@@ -35,13 +35,13 @@ final class TableSet {
             tables = Arrays.copyOf(tables, 2 * owner + 1);
             heap.admit(tables.length - 1);
         }
-        Table table = constructor.apply(owner);
+        AbstractTable table = constructor.apply(owner);
         tables[owner] = table;
         return table;
     }
 
     void drop(MemoryTable table) {
-        if (!(table instanceof Table own && own.owner < tables.length && tables[own.owner] == own)) {
+        if (!(table instanceof AbstractTable own && own.owner < tables.length && tables[own.owner] == own)) {
             throw new IllegalArgumentException("the table is not one of this store's, or was dropped before");
         }
         own.retire();
@@ -51,17 +51,17 @@ final class TableSet {
 
     /** Makes every table refuse further use. */
     void close() {
-        for (Table table : tables) {
+        for (AbstractTable table : tables) {
             if (table != null) {
                 table.retire();
             }
         }
-        tables = new Table[0];
+        tables = new AbstractTable[0];
         closed = true;
     }
 
     @Nullable
-    Table live(int owner) {
+    AbstractTable live(int owner) {
         return tables[owner];
     }
 

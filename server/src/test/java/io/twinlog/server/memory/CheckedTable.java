@@ -42,8 +42,8 @@ final class CheckedTable {
         KeyedHash hasher = new KeyedHash(hashSeed);
         Comparator<byte[]> byHash = Comparator.comparingInt(key -> switch (kind) {
             case ORDERED -> 0;
-            case HASHED_BY_GROUP -> Entry.tag(hasher.hash(key, 0, GROUP.of(key, 0, key.length)));
-            case HASHED_BY_KEY -> Entry.tag(hasher.hash(key, 0, key.length));
+            case HASHED_BY_GROUP -> TaggedAddress.tag(hasher.hash(key, 0, GROUP.of(key, 0, key.length)));
+            case HASHED_BY_KEY -> TaggedAddress.tag(hasher.hash(key, 0, key.length));
         });
         this.model = new TreeMap<>(byHash.thenComparing(Arrays::compareUnsigned));
     }

@@ -37,7 +37,7 @@ class KeyedHashTest {
             int[] tags = IntStream.range(0, KEYS)
                     .map(i -> tag(hasher, keys.apply(i)))
                     .toArray();
-            for (int shift : new int[] {0, 10, Entry.TAG_BITS - 10}) {
+            for (int shift : new int[] {0, 10, TaggedAddress.TAG_BITS - 10}) {
                 int[] counts = new int[1024];
                 Arrays.stream(tags).forEach(tag -> counts[(tag >>> shift) % counts.length]++);
                 double mean = (double) KEYS / counts.length;
@@ -85,6 +85,6 @@ class KeyedHashTest {
     }
 
     private static int tag(KeyedHash hasher, byte[] key) {
-        return Entry.tag(hasher.hash(key, 0, key.length));
+        return TaggedAddress.tag(hasher.hash(key, 0, key.length));
     }
 }

@@ -6,10 +6,10 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 
 /** Compares keys as unsigned bytes, a word at a time. */
-final class Keys {
+final class KeyOrder {
     private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
-    private Keys() {}
+    private KeyOrder() {}
 
     /** Compares a key with that of a row or separator. */
     static int compare(byte[] key, int offset, int length, long block) {

@@ -7,7 +7,7 @@ import io.twinlog.server.offheap.Memory;
  * One word of an index: a block's address, and a tag by which a search can pass over the block
  * without loading it. The tag is a hash in a hash index, and a few bytes of the key in a tree.
  */
-final class Entry {
+final class TaggedAddress {
     static final int BYTES = Long.BYTES;
 
     private static final int ALIGNMENT_BITS = 3;
@@ -15,7 +15,7 @@ final class Entry {
 
     static final int TAG_BITS = Long.SIZE - ADDRESS_BITS;
 
-    private Entry() {}
+    private TaggedAddress() {}
 
     static long of(int tag, long block) {
         return (long) tag << ADDRESS_BITS | block >>> ALIGNMENT_BITS;

@@ -7,7 +7,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** What both kinds of table do alike. Each keeps its rows in sorted sets, and picks a key's set by a hash. */
-abstract sealed class Table implements MemoryTable permits OrderedTable, HashedTable {
+abstract sealed class AbstractTable implements MemoryTable permits OrderedTable, HashedTable {
     final int owner;
 
     private final TableSet set;
@@ -18,7 +18,7 @@ abstract sealed class Table implements MemoryTable permits OrderedTable, HashedT
     private int runningScans;
     private boolean retired;
 
-    Table(TableSet set, int owner) {
+    AbstractTable(TableSet set, int owner) {
         this.set = set;
         this.owner = owner;
         this.rows = new Rows(set.heap, owner);

@@ -11,7 +11,7 @@ import io.twinlog.server.offheap.Memory;
  * So a search loads a key only when tags tie. In an inner node the pointer to the child on a separator's right
  * is tagged with the bits after those, since text keys spend many bits on little.
  */
-final class Node {
+final class TreeNode {
     static final int FULL_CAPACITY = 64;
 
     private static final int STRIDE = 8;
@@ -22,9 +22,9 @@ final class Node {
     private static final int PREFIX = PREFIX_LENGTH + Short.BYTES;
     private static final int MAX_PREFIX_BYTES = 48;
     private static final int ENTRIES = PREFIX + MAX_PREFIX_BYTES;
-    private static final int CHILDREN = ENTRIES + FULL_CAPACITY * Entry.BYTES;
+    private static final int CHILDREN = ENTRIES + FULL_CAPACITY * TaggedAddress.BYTES;
 
-    private Node() {}
+    private TreeNode() {}
 
     /** Makes an empty node. A leaf has height 0, and only a leaf may have less than the full capacity. */
     static long create(Heap heap, int owner, int height, int capacity) {
@@ -37,7 +37,7 @@ final class Node {
     }
 
     static int bytes(int height, int capacity) {
-        return height == 0 ? ENTRIES + capacity * Entry.BYTES : CHILDREN + (FULL_CAPACITY + 1) * Long.BYTES;
+        return height == 0 ? ENTRIES + capacity * TaggedAddress.BYTES : CHILDREN + (FULL_CAPACITY + 1) * Long.BYTES;
     }
 
     static int count(long node) {
@@ -57,32 +57,32 @@ final class Node {
     }
 
     static long entryCell(long node, int index) {
-        return node + ENTRIES + (long) index * Entry.BYTES;
+        return node + ENTRIES + (long) index * TaggedAddress.BYTES;
     }
 
     /** The row or separator of an entry. */
     static long keyBlock(long node, int index) {
-        return Entry.block(Memory.getLong(entryCell(node, index)));
+        return TaggedAddress.block(Memory.getLong(entryCell(node, index)));
     }
 
     static long child(long node, int index) {
-        return Entry.block(Memory.getLong(childCell(node, index)));
+        return TaggedAddress.block(Memory.getLong(childCell(node, index)));
     }
 
     static void setChild(long node, int index, long child) {
-        Entry.repoint(childCell(node, index), child);
+        TaggedAddress.repoint(childCell(node, index), child);
     }
 
     /** Returns the index of the key's entry, or the complement ({@code ~}) of the index that it would get. */
     static int search(long node, byte[] key, int offset, int length) {
         int count = count(node);
         int prefixLength = prefixLength(node);
-        int order = Keys.compareBytes(key, offset, node + PREFIX, Math.min(length, prefixLength));
+        int order = KeyOrder.compareBytes(key, offset, node + PREFIX, Math.min(length, prefixLength));
         if (order != 0 || length < prefixLength) {
             return order > 0 ? ~count : ~0;
         }
-        long word = Keys.word(key, offset + prefixLength, length - prefixLength);
-        int tag = Entry.tag(word);
+        long word = KeyOrder.word(key, offset + prefixLength, length - prefixLength);
+        int tag = TaggedAddress.tag(word);
         int low = firstTagAtLeast(node, count, tag);
         int high = low;
         while (high < count && tag(node, high) == tag) {
@@ -90,9 +90,9 @@ final class Node {
         }
         while (low < high) {
             int middle = (low + high) >>> 1;
-            order = isLeaf(node) ? 0 : secondTag(word) - Entry.tag(Memory.getLong(childCell(node, middle + 1)));
+            order = isLeaf(node) ? 0 : secondTag(word) - TaggedAddress.tag(Memory.getLong(childCell(node, middle + 1)));
             if (order == 0) {
-                order = Keys.compare(key, offset, length, keyBlock(node, middle));
+                order = KeyOrder.compare(key, offset, length, keyBlock(node, middle));
             }
             if (order == 0) {
                 return middle;
@@ -119,12 +119,12 @@ final class Node {
     static void queueCandidates(long leaf, byte[] key, int offset, int length, int limit, CacheWarmer warmer) {
         int count = count(leaf);
         int skipped = Math.min(length, prefixLength(leaf));
-        if (Keys.compareBytes(key, offset, leaf + PREFIX, skipped) != 0) {
+        if (KeyOrder.compareBytes(key, offset, leaf + PREFIX, skipped) != 0) {
             return;
         }
-        long word = Keys.word(key, offset + skipped, length - skipped);
-        int highestTag = Entry.tag(word | ~Keys.mask(length - skipped));
-        int first = firstTagAtLeast(leaf, count, Entry.tag(word));
+        long word = KeyOrder.word(key, offset + skipped, length - skipped);
+        int highestTag = TaggedAddress.tag(word | ~KeyOrder.mask(length - skipped));
+        int first = firstTagAtLeast(leaf, count, TaggedAddress.tag(word));
         for (int i = first; i < Math.min(count, first + limit) && tag(leaf, i) <= highestTag; i++) {
             warmer.addBlock(keyBlock(leaf, i));
         }
@@ -133,7 +133,7 @@ final class Node {
     /** Adds an entry to a node that has room. An inner node also gains the child to the right of it. */
     static void insert(long node, int index, long keyBlock, long rightChild) {
         int count = count(node);
-        Memory.copy(entryCell(node, index), entryCell(node, index + 1), (long) (count - index) * Entry.BYTES);
+        Memory.copy(entryCell(node, index), entryCell(node, index + 1), (long) (count - index) * TaggedAddress.BYTES);
         if (!isLeaf(node)) {
             Memory.copy(childCell(node, index + 1), childCell(node, index + 2), (long) (count - index) * Long.BYTES);
             setChild(node, index + 1, rightChild);
@@ -142,17 +142,17 @@ final class Node {
         int prefixLength = prefixLength(node);
         if (count > 0
                 && Block.keyLength(keyBlock) >= prefixLength
-                && Keys.commonLength(Block.keyAddress(keyBlock), node + PREFIX, prefixLength) == prefixLength) {
+                && KeyOrder.commonLength(Block.keyAddress(keyBlock), node + PREFIX, prefixLength) == prefixLength) {
             setEntry(node, index, keyBlock, prefixLength);
         } else {
-            Memory.putLong(entryCell(node, index), Entry.of(0, keyBlock));
+            Memory.putLong(entryCell(node, index), TaggedAddress.of(0, keyBlock));
             retag(node, sharedLength(node));
         }
     }
 
     static void removeEntry(long node, int index) {
         int count = count(node) - 1;
-        Memory.copy(entryCell(node, index + 1), entryCell(node, index), (long) (count - index) * Entry.BYTES);
+        Memory.copy(entryCell(node, index + 1), entryCell(node, index), (long) (count - index) * TaggedAddress.BYTES);
         setCount(node, count);
     }
 
@@ -169,7 +169,7 @@ final class Node {
     static void copyTail(long source, int first, long target) {
         int count = count(source) - first;
         Memory.copy(source + PREFIX_LENGTH, target + PREFIX_LENGTH, ENTRIES - PREFIX_LENGTH);
-        Memory.copy(entryCell(source, first), entryCell(target, 0), (long) count * Entry.BYTES);
+        Memory.copy(entryCell(source, first), entryCell(target, 0), (long) count * TaggedAddress.BYTES);
         if (!isLeaf(source)) {
             Memory.copy(childCell(source, first), childCell(target, 0), (count + 1L) * Long.BYTES);
         }
@@ -189,10 +189,10 @@ final class Node {
     static void absorb(long node, long separator, long right) {
         int count = count(node);
         if (!isLeaf(node)) {
-            Memory.putLong(entryCell(node, count++), Entry.of(0, separator));
+            Memory.putLong(entryCell(node, count++), TaggedAddress.of(0, separator));
             Memory.copy(childCell(right, 0), childCell(node, count), (count(right) + 1L) * Long.BYTES);
         }
-        Memory.copy(entryCell(right, 0), entryCell(node, count), (long) count(right) * Entry.BYTES);
+        Memory.copy(entryCell(right, 0), entryCell(node, count), (long) count(right) * TaggedAddress.BYTES);
         setCount(node, count + count(right));
         retag(node, sharedLength(node));
     }
@@ -219,7 +219,7 @@ final class Node {
         long first = keyBlock(node, 0);
         long last = keyBlock(node, count(node) - 1);
         int limit = Math.min(MAX_PREFIX_BYTES, Math.min(Block.keyLength(first), Block.keyLength(last)));
-        return Keys.commonLength(Block.keyAddress(first), Block.keyAddress(last), limit);
+        return KeyOrder.commonLength(Block.keyAddress(first), Block.keyAddress(last), limit);
     }
 
     private static void retag(long node, int prefixLength) {
@@ -231,19 +231,19 @@ final class Node {
     }
 
     private static void setEntry(long node, int index, long keyBlock, int prefixLength) {
-        long word = Keys.word(Block.keyAddress(keyBlock) + prefixLength, Block.keyLength(keyBlock) - prefixLength);
-        Memory.putLong(entryCell(node, index), Entry.of(Entry.tag(word), keyBlock));
+        long word = KeyOrder.word(Block.keyAddress(keyBlock) + prefixLength, Block.keyLength(keyBlock) - prefixLength);
+        Memory.putLong(entryCell(node, index), TaggedAddress.of(TaggedAddress.tag(word), keyBlock));
         if (!isLeaf(node)) {
-            Memory.putLong(childCell(node, index + 1), Entry.of(secondTag(word), child(node, index + 1)));
+            Memory.putLong(childCell(node, index + 1), TaggedAddress.of(secondTag(word), child(node, index + 1)));
         }
     }
 
     private static int secondTag(long word) {
-        return Entry.tag(word << Entry.TAG_BITS);
+        return TaggedAddress.tag(word << TaggedAddress.TAG_BITS);
     }
 
     private static int tag(long node, int index) {
-        return Entry.tag(Memory.getLong(entryCell(node, index)));
+        return TaggedAddress.tag(Memory.getLong(entryCell(node, index)));
     }
 
     private static int prefixLength(long node) {

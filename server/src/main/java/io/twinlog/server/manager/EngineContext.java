@@ -8,7 +8,7 @@ import io.twinlog.server.state.DiskState;
 import io.twinlog.server.state.MemoryState;
 
 /** What the parts of a lock manager share with the rest of the node. */
-public record Context(
+public record EngineContext(
         EngineSettings settings,
         Clock clock,
         Logs logs,
@@ -19,7 +19,7 @@ public record Context(
         Effort effort,
         Counters counters) {
 
-    public Context with(MemoryState newMemory) {
-        return new Context(settings, clock, logs, newMemory, disk, diskRows, fetcher, effort, counters);
+    public EngineContext with(MemoryState newMemory) {
+        return new EngineContext(settings, clock, logs, newMemory, disk, diskRows, fetcher, effort, counters);
     }
 }

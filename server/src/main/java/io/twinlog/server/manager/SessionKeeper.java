@@ -16,22 +16,22 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Binds each client's session to one connection at a time, and drops the sessions of clients that are gone. */
-final class Clients {
-    private static final Logger LOG = LoggerFactory.getLogger(Clients.class);
+final class SessionKeeper {
+    private static final Logger LOG = LoggerFactory.getLogger(SessionKeeper.class);
     private static final int MAX_SESSIONS = 100_000;
     private static final int CONFIRM_EXCEPTIONS = 4_096;
     private static final long SWEEP_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
     /** A client with no more than this unconfirmed is served even when others have filled the budget. */
     private static final int SMALL_BACKLOG_BYTES = 16 << 10;
 
-    private final Context context;
+    private final EngineContext context;
     private final long registration;
     private final Sequencer sequencer;
     private final Scheduler scheduler;
     private final Map<Long, Client> clients = new LinkedHashMap<>();
     private long nextSweepNanos;
 
-    Clients(Context context, long registration, Sequencer sequencer, Scheduler scheduler) {
+    SessionKeeper(EngineContext context, long registration, Sequencer sequencer, Scheduler scheduler) {
         this.context = context;
         this.registration = registration;
         this.sequencer = sequencer;
@@ -122,7 +122,7 @@ final class Clients {
     }
 
     /** Asked at the commit, when the size is known. Large results stop well before small ones, and cannot crowd them out. */
-    static boolean hasRoomForResult(Context context, int bytes) {
+    static boolean hasRoomForResult(EngineContext context, int bytes) {
         return context.memory().outcomes().unconfirmedBytes()
                 <= (bytes <= SMALL_BACKLOG_BYTES ? 4 : 1) * context.settings().pendingBytes();
     }
