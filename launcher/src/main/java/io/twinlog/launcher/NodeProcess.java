@@ -48,9 +48,6 @@ final class NodeProcess {
         if (spec.flags().stream().noneMatch(flag -> flag.startsWith("--seats"))) {
             arguments.addAll(List.of("--seats", seats));
         }
-        if (spec.listen() != null) {
-            arguments.addAll(List.of("--listen", spec.listen()));
-        }
         arguments.addAll(spec.flags());
         List<String> jvmFlags = new ArrayList<>(Jvm.serverFlags(crowded));
         jvmFlags.addAll(spec.jvmFlags());

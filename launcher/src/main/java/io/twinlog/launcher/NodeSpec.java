@@ -2,13 +2,11 @@ package io.twinlog.launcher;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * How to run one node.
  *
  * @param seat the HOST:PORT at which peers and clients reach it
- * @param listen where it listens, if that is not its seat's address
  * @param prefix a command that runs the node by {@code exec}, such as {@code taskset -c 0,1}
  * @param jvmFlags added after the usual ones, so they win
  * @param flags added to those of {@code twinlog server}; a {@code --seats} here replaces the cluster's list
@@ -18,7 +16,6 @@ public record NodeSpec(
         String rack,
         String seat,
         String http,
-        @Nullable String listen,
         List<String> prefix,
         List<String> jvmFlags,
         List<String> flags) {
@@ -30,7 +27,7 @@ public record NodeSpec(
     }
 
     public static NodeSpec of(String name, String rack, String seat, String http) {
-        return new NodeSpec(name, rack, seat, http, null, List.of(), List.of(), List.of());
+        return new NodeSpec(name, rack, seat, http, List.of(), List.of(), List.of());
     }
 
     /** Nodes n1, n2… on loopback, in up to three racks r1 to r3. Each takes two ports: its seat's, then HTTP. */
@@ -49,19 +46,15 @@ public record NodeSpec(
         return onLoopback(count, FreePorts.find(2 * count));
     }
 
-    public NodeSpec withListen(String address) {
-        return new NodeSpec(name, rack, seat, http, address, prefix, jvmFlags, flags);
-    }
-
     public NodeSpec withPrefix(List<String> command) {
-        return new NodeSpec(name, rack, seat, http, listen, command, jvmFlags, flags);
+        return new NodeSpec(name, rack, seat, http, command, jvmFlags, flags);
     }
 
     public NodeSpec withJvmFlags(List<String> newFlags) {
-        return new NodeSpec(name, rack, seat, http, listen, prefix, newFlags, flags);
+        return new NodeSpec(name, rack, seat, http, prefix, newFlags, flags);
     }
 
     public NodeSpec withFlags(List<String> newFlags) {
-        return new NodeSpec(name, rack, seat, http, listen, prefix, jvmFlags, newFlags);
+        return new NodeSpec(name, rack, seat, http, prefix, jvmFlags, newFlags);
     }
 }

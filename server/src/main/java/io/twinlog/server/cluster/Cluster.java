@@ -140,7 +140,7 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
         return Objects.requireNonNull(leading().memoryGroup()).propose(entry);
     }
 
-    @Override
+    /** The index of the last memory entry appended here, Raft's own included. */
     public long lastMemoryIndex() {
         Group group = participant instanceof SeatedNode node ? node.memoryGroup() : null;
         return Math.max(tables.applied(), group == null ? 0 : group.raft.log().lastIndex());

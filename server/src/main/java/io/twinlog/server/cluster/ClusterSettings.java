@@ -59,10 +59,6 @@ public record ClusterSettings(
         public Sizes withDiskLogBytes(long bytes) {
             return new Sizes(windowBytes, appendBytes, inFlightBytes, bytes, tableFlushBytes, checkpointBytesPerSecond);
         }
-
-        public Sizes withCheckpointBytesPerSecond(long rate) {
-            return new Sizes(windowBytes, appendBytes, inFlightBytes, diskLogBytes, tableFlushBytes, rate);
-        }
     }
 
     public ClusterSettings {

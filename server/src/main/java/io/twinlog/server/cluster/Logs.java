@@ -21,9 +21,6 @@ public interface Logs {
     /** Appends to the memory log and returns the entry's index. Only under {@link #leadership}. Never calls back. */
     long proposeMemory(byte[] entry);
 
-    /** The index of the last memory entry appended here, Raft's own included. */
-    long lastMemoryIndex();
-
     /** An applied entry of the memory log, if the window still has it. */
     byte @Nullable [] memoryEntry(long index);
 

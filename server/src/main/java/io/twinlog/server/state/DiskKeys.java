@@ -1,7 +1,6 @@
 package io.twinlog.server.state;
 
 import io.twinlog.protocol.ByteSink;
-import io.twinlog.protocol.ByteSource;
 import io.twinlog.server.port.StoreKeys;
 import java.util.Arrays;
 
@@ -32,10 +31,6 @@ public final class DiskKeys {
 
     public static byte[] tableStart(int tableId) {
         return row(tableId, new byte[0]);
-    }
-
-    public static int tableIdOf(byte[] rowKey) {
-        return new ByteSource(rowKey, 1, Integer.BYTES).readInt();
     }
 
     /** The row's own key, without its table. */

@@ -89,8 +89,4 @@ public final class World {
     public long fingerprint() {
         return fingerprint;
     }
-
-    public long eventCount() {
-        return scheduled;
-    }
 }
