@@ -137,10 +137,10 @@ final class Database implements AutoCloseable {
         }
     }
 
-    /** Flushes, then links the live files into a new folder. */
+    /** Flushes, then links the live files into a new folder. RocksDB asks for an absolute path. */
     void checkpoint(Path folder) throws IOException {
         try (Checkpoint checkpoint = Checkpoint.create(rocks)) {
-            checkpoint.createCheckpoint(folder.toString());
+            checkpoint.createCheckpoint(folder.toAbsolutePath().toString());
         } catch (RocksDBException e) {
             throw DamageException.from(e);
         }

@@ -33,7 +33,12 @@ public final class Folders {
         syncParent(to);
     }
 
+    /** Each new folder's name is in its parent, so every level that is made needs a sync of its own. */
     static void create(Path folder) throws IOException {
+        Path parent = folder.toAbsolutePath().getParent();
+        if (parent != null && Files.notExists(parent)) {
+            create(parent);
+        }
         Files.createDirectories(folder);
         syncParent(folder);
     }
