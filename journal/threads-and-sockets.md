@@ -39,6 +39,8 @@ the traffic instead took an idle follower of nine from 109 wake-ups a second to 
 
 An idle follower still used 3.6% of a core on the loaded machine, against a target of 2%: 2.0% on the loop, about a third of that decoding
 and reviewing its peers' beacons, and 0.8% for ZGC's director thread, which wakes at least 100 times a second whatever happens.
+With the parallel collector, and the later work on the cluster layer, an idle follower took 1.8% and the leader 3.0%, 12 s after a
+wave. About one point of each was still the compiler.
 
 ## Overload
 
@@ -57,6 +59,15 @@ The bystander's worst call in the same flood then took 330 ms.
 The same rounds, one run each, in CPU a round for all threads: 934 µs in the clear, 1,337 with the JDK's TLS and 856 with BoringSSL
 for 2.5 kB; 2,067, 3,144 and 2,499 for 128 KiB. BoringSSL beating no encryption shows the size of the noise, but it was ahead of the JDK
 both times. The JDK's stays, because it is patched with the JDK and needs no native library for each platform.
+
+On nine nodes, `bench wave --peak --devices 300000`, with TLS and a credential against neither, alternately, 15 s each. Other work held
+the 32 cores at a load of 66 to 137, and the first pair ran on an earlier commit, so only the direction and rough size mean anything.
+
+| pair | plain, tx/s | TLS, tx/s | server CPU-s for 100,000, plain | TLS |
+| --- | --- | --- | --- | --- |
+| 1 | 168,000 | 147,000 | 2.6 | 3.2 |
+| 2 | 163,000 | 102,000 | 2.7 | 3.5 |
+| 3 | 143,000 | 106,000 | 2.2 | 3.5 |
 
 ## Start-up
 
