@@ -21,7 +21,7 @@ each. Two alternating runs of 3 s each, on 32 cores that other work kept at a lo
 | | 128 KiB | 398 to 487 | 1,336 to 1,639 | 160 to 177 |
 
 Every socket on the loop is cheapest for small entries, but 200 MB/s in entries of 128 KiB would need 120% of the loop for
-sending alone. (That variant is one line in `Peers`: the control lane's writer for the memory lane too.) The mixed layout has
+sending alone. (That variant is one line in `TcpPeerNetwork`: the control lane's writer for the memory lane too.) The mixed layout has
 the lowest latency at both sizes and leaves the loop nearly as free as the usual one. It works because connections go one way:
 a follower takes an append and answers it on one thread, with one wake-up. Netty 4.2's `ManualIoEventLoop` lets the loop sleep in
 `epoll` itself, and a connection moves there only after its handshakes, so TLS set-up never runs on it.

@@ -17,13 +17,13 @@ final class IncomingPeer extends FrameReader {
 
     private static final int BYTES_PER_READ = 256 << 10;
 
-    private final Peers peers;
+    private final TcpPeerNetwork peers;
     private final Loop loop;
     private final Runnable onOpen;
     private @Nullable PeerHello hello;
     private long receiptSentAt;
 
-    IncomingPeer(Channel channel, Peers peers, Loop loop, Runnable onOpen) {
+    IncomingPeer(Channel channel, TcpPeerNetwork peers, Loop loop, Runnable onOpen) {
         super(channel);
         this.peers = peers;
         this.loop = loop;

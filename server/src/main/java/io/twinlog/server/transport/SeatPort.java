@@ -33,7 +33,7 @@ public final class SeatPort implements AutoCloseable {
     public record Guard(@Nullable Tls tls, Authenticator authenticator, int maxClients) {}
 
     private final Loop loop;
-    private final Peers peers;
+    private final TcpPeerNetwork peers;
     private final Clients clients;
     private final Guard guard;
     private final CloseOnError errors = new CloseOnError();
@@ -41,7 +41,7 @@ public final class SeatPort implements AutoCloseable {
     private final SequencedSet<Channel> unknown = new LinkedHashSet<>();
     private @Nullable Channel listener;
 
-    public SeatPort(Loop loop, Peers peers, Clients clients, Guard guard) {
+    public SeatPort(Loop loop, TcpPeerNetwork peers, Clients clients, Guard guard) {
         this.loop = loop;
         this.peers = peers;
         this.clients = clients;

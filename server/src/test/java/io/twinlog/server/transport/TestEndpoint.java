@@ -31,7 +31,7 @@ final class TestEndpoint implements PeerNetwork.Listener, ClientConnection.Liste
     volatile BiConsumer<ClientConnection, Request> onRequest = (_, _) -> {};
 
     private final EventLoopGroup ioThreads = Sockets.threads("test-io", 2);
-    private final Peers peers;
+    private final TcpPeerNetwork peers;
     private final SeatPort seat;
 
     TestEndpoint() throws IOException {
@@ -39,7 +39,7 @@ final class TestEndpoint implements PeerNetwork.Listener, ClientConnection.Liste
     }
 
     TestEndpoint(int wantedPort, SeatPort.Guard guard) throws IOException {
-        peers = new Peers(loop, guard.tls());
+        peers = new TcpPeerNetwork(loop, guard.tls());
         peers.deliverTo(this);
         Clients clients = new Clients(loop, this);
         seat = new SeatPort(loop, peers, clients, guard);

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * The {@link PeerNetwork} over TCP. Each connection carries messages one way, on one lane. The loop writes the control
  * lane itself. The others can carry a gigabyte a second from a leader, so they have threads of their own.
  */
-public final class Peers implements PeerNetwork, AutoCloseable {
+public final class TcpPeerNetwork implements PeerNetwork, AutoCloseable {
     private static final Lane[] LANES = Lane.values();
 
     private final Loop loop;
@@ -33,7 +33,7 @@ public final class Peers implements PeerNetwork, AutoCloseable {
     private final Map<Long, Channel> incoming = new HashMap<>();
     private PeerLink.@Nullable Shared shared;
 
-    public Peers(Loop loop, @Nullable Tls tls) {
+    public TcpPeerNetwork(Loop loop, @Nullable Tls tls) {
         this.loop = loop;
         this.dialer = new Dialer(tls);
         int memoryThreads = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, tls == null ? 2 : 4);

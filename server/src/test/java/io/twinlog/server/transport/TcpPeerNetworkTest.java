@@ -21,14 +21,14 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-class PeersTest {
+class TcpPeerNetworkTest {
     @AutoClose
     private final TestEndpoint sender;
 
     @AutoClose
     private final TestEndpoint receiver;
 
-    PeersTest() throws IOException {
+    TcpPeerNetworkTest() throws IOException {
         sender = new TestEndpoint();
         receiver = new TestEndpoint();
     }
