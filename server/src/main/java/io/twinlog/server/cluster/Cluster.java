@@ -33,7 +33,7 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
 
     private final Context context;
     private final MemoryMachine memoryMachine;
-    private final MemoryTables tables;
+    private final EpochTables tables;
     private final Participant participant;
     private final MemorySource source;
     private long warnAt;
@@ -43,7 +43,7 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
     public Cluster(ClusterSettings settings, Ports ports, DiskMachine diskMachine, MemoryMachine memoryMachine) {
         this.context = new Context(settings, ports);
         this.memoryMachine = memoryMachine;
-        this.tables = new MemoryTables(context, memoryMachine);
+        this.tables = new EpochTables(context, memoryMachine);
         this.participant =
                 settings.replica() ? new ReadReplica(context, tables) : new SeatedNode(context, tables, diskMachine);
         this.source = new MemorySource(context, tables, participant);

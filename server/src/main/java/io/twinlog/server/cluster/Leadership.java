@@ -31,7 +31,7 @@ final class Leadership {
     }
 
     /** Begins a stretch once both logs are led here and fully applied. Returns whether it did. */
-    boolean begin(DiskMember disk, MemoryMember memory, MemoryTables tables) {
+    boolean begin(DiskMember disk, MemoryMember memory, EpochTables tables) {
         Raft diskRaft = disk.group.raft;
         Raft memoryRaft = memory.group.raft;
         boolean begins = number(disk) == 0

@@ -19,7 +19,7 @@ final class MemoryFetch {
     private static final Logger LOG = LoggerFactory.getLogger(MemoryFetch.class);
 
     private final Context context;
-    private final MemoryTables tables;
+    private final EpochTables tables;
     private final Supplier<@Nullable String> chooseSource;
     private final long atLeast;
     private @Nullable String source;
@@ -33,7 +33,7 @@ final class MemoryFetch {
 
     /** @param atLeast the lowest index at which a copy is of use */
     MemoryFetch(
-            Context context, MemoryTables tables, Supplier<@Nullable String> chooseSource, Place from, long atLeast) {
+            Context context, EpochTables tables, Supplier<@Nullable String> chooseSource, Place from, long atLeast) {
         this.context = context;
         this.tables = tables;
         this.chooseSource = chooseSource;

@@ -11,12 +11,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Raft's storage for the memory log. Its voter dies with its memory, so a write has nothing to wait for but room. */
 final class MemoryLog implements Storage {
-    private final MemoryTables tables;
+    private final EpochTables tables;
     private final BooleanSupplier congested;
     private @Nullable Runnable heldAcknowledgement;
 
     /** @param congested while true, nothing more is acknowledged, which is what stops the leader from filling our heap */
-    MemoryLog(MemoryTables tables, BooleanSupplier congested) {
+    MemoryLog(EpochTables tables, BooleanSupplier congested) {
         this.tables = tables;
         this.congested = congested;
     }

@@ -19,13 +19,13 @@ final class MemoryMember {
     final Group group;
     private final Context context;
     private final Peers peers;
-    private final MemoryTables tables;
+    private final EpochTables tables;
     private final MemoryLog storage;
     private @Nullable MemoryFetch fetch;
     private boolean up;
 
     /** The tables must be about to begin the epoch. */
-    MemoryMember(Context context, Peers peers, MemoryTables tables, Epoch epoch) {
+    MemoryMember(Context context, Peers peers, EpochTables tables, Epoch epoch) {
         this.context = context;
         this.peers = peers;
         this.tables = tables;

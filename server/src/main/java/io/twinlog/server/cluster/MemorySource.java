@@ -32,13 +32,13 @@ final class MemorySource {
     private static final int MAX_STREAMS = 64;
 
     private final Context context;
-    private final MemoryTables tables;
+    private final EpochTables tables;
     private final Origin origin;
     private final Map<String, PullStream> streams = new LinkedHashMap<>();
     /** When each replica that this node feeds last pulled. */
     private final Map<String, Long> replicas = new TreeMap<>();
 
-    MemorySource(Context context, MemoryTables tables, Origin origin) {
+    MemorySource(Context context, EpochTables tables, Origin origin) {
         this.context = context;
         this.tables = tables;
         this.origin = origin;

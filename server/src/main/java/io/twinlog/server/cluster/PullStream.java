@@ -24,7 +24,7 @@ final class PullStream {
     private static final long NO_WORK = Long.MAX_VALUE;
 
     private final Context context;
-    private final MemoryTables tables;
+    private final EpochTables tables;
     private final MemorySource.Origin origin;
     private final String asker;
     private final Pull first;
@@ -39,7 +39,7 @@ final class PullStream {
     private @Nullable CopyPart part;
     private boolean ended;
 
-    PullStream(Context context, MemoryTables tables, MemorySource.Origin origin, String asker, Pull pull) {
+    PullStream(Context context, EpochTables tables, MemorySource.Origin origin, String asker, Pull pull) {
         this.context = context;
         this.tables = tables;
         this.origin = origin;

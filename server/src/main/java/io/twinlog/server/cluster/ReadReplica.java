@@ -15,14 +15,14 @@ final class ReadReplica implements Participant {
     private record Upstream(long applied, String lockManager, List<String> path) {}
 
     private final Context context;
-    private final MemoryTables tables;
+    private final EpochTables tables;
     private MemoryFetch fetch;
     private @Nullable Upstream last;
     private long pulledAt = Peer.NEVER;
     /** Whether it has been level with its source since its tables were last dropped. */
     private boolean caughtUp;
 
-    ReadReplica(Context context, MemoryTables tables) {
+    ReadReplica(Context context, EpochTables tables) {
         this.context = context;
         this.tables = tables;
         this.fetch = newFetch();

@@ -28,7 +28,7 @@ final class SeatedNode implements Participant {
     final DiskSide disk;
     final Orders orders;
     private final Context context;
-    private final MemoryTables tables;
+    private final EpochTables tables;
     private final Gossip gossip;
     private final Voters voters;
     private final LossEvidence evidence;
@@ -42,7 +42,7 @@ final class SeatedNode implements Participant {
     private long stopBy;
     private @Nullable Runnable handedOver;
 
-    SeatedNode(Context context, MemoryTables tables, DiskMachine diskMachine) {
+    SeatedNode(Context context, EpochTables tables, DiskMachine diskMachine) {
         this.context = context;
         this.tables = tables;
         this.peers = new Peers(context);

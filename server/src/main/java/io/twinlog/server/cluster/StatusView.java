@@ -18,9 +18,9 @@ import org.jspecify.annotations.Nullable;
 final class StatusView {
     private final Context context;
     private final SeatedNode node;
-    private final MemoryTables tables;
+    private final EpochTables tables;
 
-    StatusView(Context context, SeatedNode node, MemoryTables tables) {
+    StatusView(Context context, SeatedNode node, EpochTables tables) {
         this.context = context;
         this.node = node;
         this.tables = tables;

@@ -6,7 +6,7 @@
  *   <li>The way in: {@code Cluster}, which is a {@code SeatedNode} or a {@code ReadReplica}. Both share a {@code Context}.
  *   <li>The disk log: {@code DiskSide} takes a disk through {@code Founding} and its {@code BootCheck} to a {@code
  *       DiskMember}, which joins a {@code Group} to its {@code DiskLog} and {@code DiskTables}.
- *   <li>The memory log: a {@code MemoryMember} joins a {@code Group} to the {@code MemoryTables}. Copies go from a {@code
+ *   <li>The memory log: a {@code MemoryMember} joins a {@code Group} to the {@code EpochTables}. Copies go from a {@code
  *       MemorySource} to a {@code MemoryFetch}.
  *   <li>Knowing the others: {@code Gossip} sends a {@code Report} and keeps each {@code Peer}; {@code Witness} remembers
  *       their disks.

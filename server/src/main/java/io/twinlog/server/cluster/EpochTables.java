@@ -14,7 +14,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The memory machine of one epoch, and the window of entries that it has applied. */
-final class MemoryTables {
+final class EpochTables {
     private final Context context;
     private final MemoryMachine machine;
     /** Payloads only. Terms and configurations rarely change, and are kept by the index at which they begin. */
@@ -29,7 +29,7 @@ final class MemoryTables {
     private boolean whole;
     private int generation;
 
-    MemoryTables(Context context, MemoryMachine machine) {
+    EpochTables(Context context, MemoryMachine machine) {
         this.context = context;
         this.machine = machine;
         this.window = new ByteRing(context.settings.sizes().windowBytes());
