@@ -3,7 +3,7 @@ package io.twinlog.raft;
 /** A member's ballot and log, and how much of them has reached the disk. */
 final class DurableState {
     final RaftLog log;
-    final Storage storage;
+    final LogStorage storage;
     private Ballot ballot;
     private Ballot durableBallot;
     private long durableIndex;
@@ -12,7 +12,7 @@ final class DurableState {
 
     private boolean writing;
 
-    DurableState(Ballot ballot, RaftLog log, Storage storage) {
+    DurableState(Ballot ballot, RaftLog log, LogStorage storage) {
         this.ballot = ballot;
         this.durableBallot = ballot;
         this.log = log;

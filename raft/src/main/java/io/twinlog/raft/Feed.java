@@ -21,7 +21,7 @@ final class Feed {
 
     private final long term;
     private final RaftLog log;
-    private final Storage storage;
+    private final LogStorage storage;
     private final Host host;
     private final Tuning tuning;
     private final ArrayDeque<InFlight> inFlight = new ArrayDeque<>();

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * One member of a Raft group, and the only place where its role changes.
  *
  * <p>One thread feeds it messages and proposals, and calls {@link #flush} after each batch of them, after each callback
- * of its {@link Storage} and at {@link #nextDeadline}. It then reads the committed entries from {@link #log}.
+ * of its {@link LogStorage} and at {@link #nextDeadline}. It then reads the committed entries from {@link #log}.
  */
 public final class Raft {
     private final Member self;
@@ -33,7 +33,7 @@ public final class Raft {
     private long lastActiveAt;
 
     /** The ballot and the whole log must already be in the storage. */
-    public Raft(Member self, Ballot ballot, RaftLog log, Storage storage, Host host, Tuning tuning) {
+    public Raft(Member self, Ballot ballot, RaftLog log, LogStorage storage, Host host, Tuning tuning) {
         this.self = self;
         this.state = new DurableState(ballot, log, storage);
         this.log = log;

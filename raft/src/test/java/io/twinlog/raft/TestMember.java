@@ -6,7 +6,7 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /** One member of a {@link TestGroup}, with a disk that loses its outstanding write in a crash. */
-final class TestMember implements Host, Storage {
+final class TestMember implements Host, LogStorage {
     final Member id;
     Raft raft;
     boolean running;

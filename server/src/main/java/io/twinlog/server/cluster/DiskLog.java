@@ -3,8 +3,8 @@ package io.twinlog.server.cluster;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.raft.Ballot;
 import io.twinlog.raft.Entry;
+import io.twinlog.raft.LogStorage;
 import io.twinlog.raft.Position;
-import io.twinlog.raft.Storage;
 import io.twinlog.server.port.Store;
 import io.twinlog.server.port.WriteBatch;
 import java.util.ArrayDeque;
@@ -17,7 +17,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The disk log's entries and ballot in the log store. */
-final class DiskLog implements Storage {
+final class DiskLog implements LogStorage {
     private static final Logger LOG = LoggerFactory.getLogger(DiskLog.class);
     private static final int ARCHIVE_ROWS = 10_000;
     private static final int SLOW_FOR_STALLS = 10;

@@ -2,12 +2,12 @@ package io.twinlog.server.cluster;
 
 import io.twinlog.raft.Ballot;
 import io.twinlog.raft.Host;
+import io.twinlog.raft.LogStorage;
 import io.twinlog.raft.Member;
 import io.twinlog.raft.Message;
 import io.twinlog.raft.Progress;
 import io.twinlog.raft.Raft;
 import io.twinlog.raft.RaftLog;
-import io.twinlog.raft.Storage;
 import io.twinlog.server.cluster.PeerMessage.Consensus;
 import io.twinlog.server.port.Lane;
 import java.util.Objects;
@@ -42,7 +42,7 @@ final class Group implements Host {
     private long targetSetAt;
     private long caughtUpAsOf = Peer.NEVER;
 
-    Group(Context context, long epoch, Member self, Ballot ballot, RaftLog log, Storage storage) {
+    Group(Context context, long epoch, Member self, Ballot ballot, RaftLog log, LogStorage storage) {
         this.context = context;
         this.epoch = epoch;
         this.relays = FanOut.RELAY && epoch != DISK_EPOCH ? new Relays(context) : null;

@@ -2,15 +2,15 @@ package io.twinlog.server.cluster;
 
 import io.twinlog.raft.Ballot;
 import io.twinlog.raft.Entry;
+import io.twinlog.raft.LogStorage;
 import io.twinlog.raft.Position;
-import io.twinlog.raft.Storage;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Raft's storage for the memory log. Its voter dies with its memory, so a write has nothing to wait for but room. */
-final class MemoryLog implements Storage {
+final class MemoryLog implements LogStorage {
     private final EpochTables tables;
     private final BooleanSupplier congested;
     private @Nullable Runnable heldAcknowledgement;

@@ -4,9 +4,9 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /** A member's disk. Callbacks run on the thread that drives {@link Raft}, which should then flush again. */
-public interface Storage {
+public interface LogStorage {
     /** For a member whose id dies with its process, so that memory is as durable as it needs. */
-    Storage NONE = new Storage() {
+    LogStorage NONE = new LogStorage() {
         @Override
         public void write(Ballot ballot, List<Entry> entries, Runnable durable) {
             durable.run();
