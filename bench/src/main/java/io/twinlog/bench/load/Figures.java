@@ -40,10 +40,10 @@ public record Figures(
                 percentileMs(main.micros, 99),
                 percentileMs(main.micros, 99.9),
                 percentileMs(main.micros, 100),
-                main.maxGapNanos / 1000 / 1e3,
+                Math.floorDiv(main.maxGapNanos, 1000) / 1e3,
                 beside.committed / beside.seconds(),
                 percentileMs(beside.micros, 99),
-                beside.maxGapNanos / 1000 / 1e3);
+                Math.floorDiv(beside.maxGapNanos, 1000) / 1e3);
     }
 
     private static double percentileMs(Histogram micros, double percentile) {
