@@ -1,0 +1,102 @@
+# Fault testing on real processes
+
+## The problem
+
+The simulator runs the node's logic, and none of its threads, sockets, RocksDB or JVM. The promises have to hold on those
+too, at 60,000 transactions a second, and a judge that shares code with the store would share its mistakes.
+
+## Choices
+
+**Two loads, not one.** The wave checks its own answers cheaply, but only along each client ID's chain. A general checker
+needs the whole history in memory. So the wave supplies the pressure, and beside it 16 actors fight over 12 rows at a few
+hundred transactions a second, which is where cycles would show.
+
+**Deletes in a list-append history.** Lists give the order of writes only while they grow. Leaving deletes out would have left
+out tombstones, absent-key locks and index removal. Every write returns the old row, so a delete names the list that it ended,
+and a row's lives are ordered by the versions at which they were seen. A read that finds nothing does not say which gap it saw,
+so it is placed between the earliest and latest states that versions and real time allow. Index reads that pass over a row
+use the same rule.
+
+**A graph, not a replay.** Replaying in version order is simpler, but unknown outcomes, failed conditions and commits that a reset
+overtook have no exact version, and those are the cases that matter. Versions are edges in the graph instead. Real time and versions go
+through chains of anonymous nodes, which keeps the edges linear. `SerialStoreTest` guards both ways: 3,000 histories of a correct
+map, in which one call in five gets a random verdict, raise no alarm, and 200 of a map that drops writes are all caught. With a history of
+more than 2 million operations, the three took 9.5 s together.
+
+**Cuts.** Only the last of these was built.
+
+| way | why or why not |
+| --- | --- |
+| A relay before each node | It accepts connections for a dead process, so refusals, which count as evidence, would have to be imitated. TCP's backoff is never seen |
+| nftables in namespaces | Right, but one more package |
+| A wrong neighbour entry in namespaces | Silent, one direction at a time, closed ports still refuse, and inside a user namespace it needs no root and cannot touch the host |
+
+## What was run
+
+"Full" is 60,000 transactions a second over 2 million devices. The *shared machine* has 32 cores and ran at a load of 40 to 95 from other work, so its times say little.
+The *separate machines* are VMs with 3 to 6 cores, on a tunnelled network with round trips of 2 to 9 ms under load.
+No run of an unmodified store had a wrong answer or an anomaly.
+
+| commit | where | what | result |
+| --- | --- | --- | --- |
+| `272e07a` | Shared, 9 nodes, 5,000/s | Every scenario but the churn | 32 of 34 passed; see findings 1 and 3 |
+| `325e4ce` | Shared, 9 nodes, full | `copies`, `lock-manager`, three of `power` | 10 passed. After `power-loss-twice` the wave did not catch up in two minutes, which ended the run |
+| `5b98de3` | Shared, 9 nodes, 5,000/s | `clocks`, `disks`, `network`, `seats` | 17 of 17 passed |
+| `70f9e78` | Nine VMs, each with a whole cluster of 5 or 9 nodes, 5,000/s | All groups but `clocks` and the churn, in several orders | 317 of 317 passed: 96 resets, 1.25 million recorded transactions |
+| `70f9e78` | One 8-core VM, 5 nodes, full | `lock-manager`, `power` | 15 of 15 passed |
+| `70f9e78` | Two cores | `short`, as in CI | Passed in 137 s |
+
+### Nine separate machines, full size
+
+The runner recorded with `--connect`. A power cut here drops writes that were not synced. The lock holders of the `lock-manager`
+scenarios are not part of such a run, though interactive transactions are.
+
+| commit | faults | result |
+| --- | --- | --- |
+| `efd49a1` | Lock manager cut off and powered off; frozen; clocks set apart by up to 8 days; five lose power and return together, or only one returns, or six more go during the recovery; then, at 8 ms and 0.2% loss between racks, the lock manager killed and all nine powered off | 29.1 million wave and 64,745 recorded transactions, 5 resets, nothing failed. No commit for 541 ms (cut off) and 568 ms (frozen) |
+| `5f4daf5` | All at 8 ms and 0.5% loss: five return one by one; four stay silent until declared lost; lock manager killed; frozen; all nine powered off | 20.1 million and 40,117, 3 resets, nothing failed |
+
+To see that this test can fail, `fsync` and `fdatasync` were replaced by functions that do nothing, and all nine were powered off under a small
+load. The wave reported 3,805 wrong answers and the checker 229 anomalies, among them a `LOST_WRITE` with a witness of two transactions.
+
+### Thirty minutes of churn
+
+`d149d49`, nine separate machines, full size, `--fresh-ids --drift-seconds 600`, recorded with `--connect`: 108 million transactions, none failed, no election.
+
+| most resident memory, MiB | first 10 minutes | second | third |
+| --- | --- | --- | --- |
+| Lock manager | 1,812 | 1,868 | 1,875 |
+| The follower that served a copy after 20 minutes | 1,632 | 1,543 | 1,703 |
+| Highest of the others | 1,655 | 1,584 | 1,627 |
+
+The restarted node took one copy and was ready in 8.9 s. The longest pause of disk commits in a second had a median of 17 ms. Once,
+**all commits paused for 1,018 ms**; no other pause passed 80 ms. There was no election, which points at the driver or its links, but the cause was
+not found, and it is over the scenario's limit of a second. The `churn` scenario itself has run only for a minute, at 2,000 a second, where it
+failed as not level (497 then 572 MB), long before the log's window could fill.
+
+### Size
+
+Both runs gave each of 3.9 million client IDs its own user, and offered 60,000 a second. **Both missed that rate**, so calls failed at their deadlines.
+
+| commit | nodes and disk tables | committed a second | most resident |
+| --- | --- | --- | --- |
+| `efd49a1` | Nine 3-core machines with 15 GB each; they had 24 GB free | 13,000 to 30,000 | 1,740 MiB |
+| `70f9e78` | One node with 39 GiB, on the shared machine | 27,120 | 1,769 MiB |
+
+In the first, a node was wiped under that load and was ready again in 99 s. Three nodes of 40 GB did not fit any disk to hand.
+
+## What it found
+
+1. **A restarted node served reads while it replayed.** A read aimed at it got a final "no such table" for a table that was older
+   than the crash. The history was consistent, since a stale read may be old. It showed only because the workload treats every
+   error that no fault explains as a failure. Fixed in `6c6d05a` and `b28fd52`.
+2. **A finished copy was thrown away.** At full size a node copied the memory tables for 45 s, and then again for 25 s, because a
+   heartbeat named the wrong start of the window. The scenario passed; the node's log showed it. Fixed in `6c6d05a`. Copies also waited a round trip for each part, until `48682f2`.
+3. **The runner's own mistakes.** `disk-source-dies` could not work, since a joiner in a short run replays the whole disk log and takes no checkpoint;
+   nodes now run with a short log. `memory-source-dies` misread a log line. `clock-jumps` would have passed had no clock moved, so it
+   now looks for the dates in the logs. A run with `--connect` in which 23 million calls failed was called passed, until `d98465f`.
+4. **A backlog drains slowly.** On machines whose peak is 100,000 a second, the wave worked off an outage at 65,000 to 90,000, while the
+   lock manager refused up to 300,000 retries a second. A 12 s outage then took a minute or more to clear. The retries are the suspect; that was not tested.
+
+The guess was that the first runs would be full of anomalies. There were none. What real processes added to the simulator was about catching
+up and about load, and it was found by expectations other than the checker's.
