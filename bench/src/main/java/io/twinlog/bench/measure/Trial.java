@@ -144,7 +144,7 @@ public final class Trial implements AutoCloseable {
     }
 
     void noteMillis(String name, long fromNanos, long toNanos) {
-        note(name, (double) ((toNanos - fromNanos) / 1_000_000));
+        note(name, (double) Math.floorDiv(toNanos - fromNanos, 1_000_000));
     }
 
     public Map<String, Number> notes() {
