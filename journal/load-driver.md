@@ -35,6 +35,21 @@ that has ended. The recovery path therefore runs, and is checked, in every run.
 - A fixed 2 ms pause before a retry made over a million attempts in the half second after each failover. It now doubles.
 - Most of the driver's cost at low rates is waking threads, not making or checking calls: 5.5 CPU-s for 100,000 at 60,000 a
   second, and 1.2 at 320,000. Waking all lanes on one 0.25 ms grid was meant to cut that, and did not (5.2 before, 5.4 to 5.9 after).
+- Claims on one key first stopped at 113,000 a second, which looked like the store's limit. One lane owns that key, and it woke a
+  client's thread for nearly every call. Sending each broker's calls together (a44b14a) gave 356,000.
 - With flushes slowed by 100 ms the wave seemed to lose a fifth of its rate and to stop for 2 s. That was the driver counting the
   wait for the last disk commit against the main stream.
 - The demo first took its rate from the number of cores. On a busy machine it never caught up, so it now probes.
+
+## Tuning the peers
+
+SOFAJRaft's peak depends on its collector, since its rows and log are on the heap. One run each, nine nodes:
+
+| Collector | Connections a broker, calls open | Flat out, claims a second | p99 at 60,000, ms | CPU-s for 100,000 |
+| --- | --- | --- | --- | --- |
+| ZGC | 2, 4,096 | 189,000 | 12.8 | 13.7 |
+| G1, huge pages (kept, for the highest peak) | 2, 4,096 | 263,000 | 95 | 7.5 |
+| Parallel, huge pages, 3 GB young | 4, 12,000 | 234,000 | 41 | 3.6 |
+
+An earlier harness, which is not in this repository, had it at 279,000 to 333,000 with a p99 of 6 ms at 60,000. This one has not
+matched that, so ratios against it flatter Twinlog.

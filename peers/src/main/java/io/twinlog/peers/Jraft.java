@@ -24,12 +24,11 @@ import java.util.stream.Stream;
 /** The client of {@link JraftServer}: SOFAJRaft with its log in memory, and up to 256 claims in an entry. */
 final class Jraft implements ClaimStore {
     private static final int BATCH = 256;
-    private static final int CONNECTIONS_PER_BROKER = Integer.getInteger("jraft.connections", 2);
+    private static final int CONNECTIONS_PER_BROKER = 2;
 
     /** Its rows and log are on the heap, so it gets far more memory than a Twinlog node. */
     private static final List<String> JVM_FLAGS =
-            List.of(System.getProperty("jraft.jvm", "-Xms4g,-Xmx6g,-XX:+UseZGC,-XX:ConcGCThreads=3")
-                    .split(","));
+            List.of("-Xms6g", "-Xmx6g", "-XX:+UseG1GC", "-XX:+UseTransparentHugePages", "-XX:ParallelGCThreads=4");
 
     private final int leaderPort;
     private final List<Batcher> brokers;
