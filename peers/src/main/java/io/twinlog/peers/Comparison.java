@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.function.Consumer;
 import java.util.stream.DoubleStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -106,9 +107,10 @@ public final class Comparison implements Callable<Integer> {
 
     private Report measure(Peer peer) {
         Duration length = Duration.ofSeconds(seconds);
+        Consumer<String> progress = System.out::println;
         try (Scratch scratch = new Scratch(parent)) {
             Peer.Running running = peer.start(scratch, nodes, options);
-            try (Claims claims = Claims.load(options, running.store(), System.out::println)) {
+            try (Claims claims = Claims.load(options, running.store(), progress)) {
                 Driver driver = claims.driver();
                 driver.run(Driver.FLAT_OUT, length.dividedBy(2), _ -> {});
                 double cpuBefore = Usage.cpuSeconds(running.processes());

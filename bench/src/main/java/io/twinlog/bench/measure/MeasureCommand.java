@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -121,10 +122,11 @@ public final class MeasureCommand implements Callable<Integer> {
     }
 
     private int measure(LocalCluster cluster) {
-        try (Trial trial = new Trial(cluster, run, options, System.out::println)) {
+        Consumer<String> progress = System.out::println;
+        try (Trial trial = new Trial(cluster, run, options, progress)) {
             long registration = trial.registration();
             Figures figures = measurement.scenario.apply(trial);
-            Report report = Report.afterChecking(trial.workload(), figures, System.out::println);
+            Report report = Report.afterChecking(trial.workload(), figures, progress);
             trial.note("failovers", (double) (trial.registration() - registration));
             trial.note("nodesRunning", trial.cluster.handles().size());
             trial.note("peakMegabytes", (double) trial.cluster.handles().stream()

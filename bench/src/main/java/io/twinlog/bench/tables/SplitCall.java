@@ -65,6 +65,6 @@ final class SplitCall {
     }
 
     static int shardOf(byte[] key, int shards) {
-        return (int) ((hash(key) >>> 32) * shards >>> 32);
+        return (int) (((hash(key) >>> 32) * shards) >>> 32);
     }
 }

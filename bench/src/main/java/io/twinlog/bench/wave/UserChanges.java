@@ -132,7 +132,7 @@ final class UserChanges {
         protected boolean attemptFailed(ErrorCode code) {
             if (code.outcome() == Outcome.UNKNOWN) {
                 update.revisions().unknown(user);
-                if (update == setEnabled) {
+                if (update.equals(setEnabled)) {
                     suspensions.lost(user);
                 }
             }
