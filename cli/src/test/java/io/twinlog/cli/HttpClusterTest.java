@@ -8,6 +8,7 @@ import io.twinlog.launcher.LocalCluster;
 import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -87,6 +88,27 @@ class HttpClusterTest {
                     .isOne();
             assertThat(watch.limit(2).map(event -> event.at("/row/v").asInt())).containsExactly(1, 2);
         }
+    }
+
+    @Test
+    void aStoppingNodeRefusesNewRequestsAndGivesTheOthersTheirTime() throws InterruptedException {
+        http.send("PUT", "/v1/tables/held", TABLE.formatted("int64")).ok();
+        http.tx(PUT.formatted("held", 1)).ok();
+        Http other = new Http(cluster.node(follower).http());
+        cluster.pause(manager, third);
+        var held = CompletableFuture.supplyAsync(() -> other.tx(PUT.formatted("held", 2)), Thread::startVirtualThread);
+        Thread.sleep(300);
+        // This opens the connection that is still there when the node no longer listens.
+        Http.Reply status = http.get("/v1/status");
+
+        var stopped = CompletableFuture.runAsync(() -> cluster.stop(follower), Thread::startVirtualThread);
+        while (status.status() == 200) {
+            status = http.get("/v1/status");
+        }
+
+        stopped.join();
+        assertThat(status.refused(503, "unavailable")).contains("stopping");
+        assertThat(held.join().body().at("/error/message").asText()).contains("in time");
     }
 
     @Test

@@ -9,13 +9,14 @@ import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.prometheus.metrics.model.snapshots.Unit;
 import io.twinlog.client.TwinlogException;
 import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Failure;
 import io.twinlog.server.json.Problem;
 import io.twinlog.server.runtime.NodeHandle;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,7 +28,7 @@ final class Dispatcher {
     private final NodeHandle node;
     private final Capacity capacity;
     private final Router router = new Router();
-    private final LongAdder unanswered = new LongAdder();
+    private final AtomicInteger unanswered = new AtomicInteger();
     private final Histogram latency = Histogram.builder()
             .name("twinlog_http_request_seconds")
             .help("From the end of an HTTP request to its answer")
@@ -36,6 +37,7 @@ final class Dispatcher {
             .classicExponentialUpperBounds(0.000_25, 4, 8)
             .withoutExemplars()
             .build();
+    private volatile boolean stopping;
 
     Dispatcher(NodeHandle node, Gateways gateways, Capacity capacity) {
         this.node = node;
@@ -45,19 +47,24 @@ final class Dispatcher {
         StaticFiles.addTo(router);
     }
 
+    /** A request that began now might be cut off with its outcome unknown. A refusal can be sent to another node. */
+    void refuseNewRequests() {
+        stopping = true;
+    }
+
     boolean idle() {
-        return unanswered.sum() == 0;
+        return unanswered.get() == 0;
     }
 
     /** Takes over the request's body. The result never fails. */
     CompletableFuture<Answer> dispatch(RequestCollector.Complete request) {
         long start = System.nanoTime();
-        unanswered.increment();
+        unanswered.incrementAndGet();
         return capacity.run(request.body().readableBytes(), () -> route(request))
                 .exceptionallyCompose(this::explain)
                 .thenApply(answer -> {
                     request.dropBody();
-                    unanswered.decrement();
+                    unanswered.decrementAndGet();
                     int status = answer instanceof Answer.Whole whole ? whole.status() : 200;
                     latency.labelValues(Integer.toString(status))
                             .observe(Unit.nanosToSeconds(System.nanoTime() - start));
@@ -66,6 +73,9 @@ final class Dispatcher {
     }
 
     private CompletableFuture<Answer> route(RequestCollector.Complete request) {
+        if (stopping) {
+            return CompletableFuture.failedFuture(new Failure(ErrorCode.UNAVAILABLE, "this node is stopping"));
+        }
         HttpRequest head = request.head();
         HttpMethod method = head.method().equals(HttpMethod.HEAD) ? HttpMethod.GET : head.method();
         Router.Match match = router.match(method.name(), head.uri(), token(head), ByteBufUtil.getBytes(request.body()));

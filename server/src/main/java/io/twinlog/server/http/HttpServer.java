@@ -27,6 +27,9 @@ public final class HttpServer implements AutoCloseable {
     private static final int CONNECTIONS = 10_000;
     private static final int HEAD_BYTES = 16 << 10;
     private static final int IDLE_SECONDS = 120;
+    /** Longer than the default timeout of a request. */
+    private static final int DRAIN_SECONDS = 5;
+
     private static final int THREADS = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
 
     private final NodeHandle node;
@@ -100,11 +103,12 @@ public final class HttpServer implements AutoCloseable {
         }
     }
 
-    /** Gives the requests in flight a second to be answered. */
+    /** Refuses new requests, and gives those in flight some time to be answered. */
     @Override
     public void close() {
+        dispatcher.refuseNewRequests();
         listening.channel().close().awaitUninterruptibly();
-        long deadline = System.nanoTime() + TimeUnit.SECONDS.toNanos(1);
+        long deadline = System.nanoTime() + TimeUnit.SECONDS.toNanos(DRAIN_SECONDS);
         while (!dispatcher.idle() && System.nanoTime() < deadline) {
             LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(1));
         }
