@@ -10,15 +10,9 @@ import java.util.List;
 
 /** A leader's pipeline to one follower. It sends ahead of the acknowledgements, and rewinds when one is refused. */
 final class Feed {
-    private record InFlight(long lastIndex, long bytes, long sentAt) {}
-
-    /** A new round trip counts for one part in this many. */
-    private static final int SMOOTHING = 8;
+    private record InFlight(long lastIndex, long bytes) {}
 
     final Member member;
-    /** Whether it waits for the next of the {@link Rounds}. */
-    boolean deferred;
-
     private final long term;
     private final RaftLog log;
     private final LogStorage storage;
@@ -33,7 +27,6 @@ final class Feed {
     private long sentCommit;
     private long acknowledged;
     private long heardAt;
-    private long roundTripNanos;
     private int attempt;
     private boolean copying;
     private boolean reading;
@@ -74,9 +67,7 @@ final class Feed {
     void onAccepted(Accepted reply) {
         acknowledged = Math.max(acknowledged, reply.durable());
         while (!inFlight.isEmpty() && inFlight.getFirst().lastIndex() <= acknowledged) {
-            InFlight answered = inFlight.removeFirst();
-            inFlightBytes -= answered.bytes();
-            roundTripNanos += (heardAt - answered.sentAt() - roundTripNanos) / SMOOTHING;
+            inFlightBytes -= inFlight.removeFirst().bytes();
         }
         if (copying ? reply.matched() >= oldest().index() : reply.matched() > sentIndex) {
             copying = false;
@@ -114,20 +105,6 @@ final class Feed {
 
     boolean lacksCommit() {
         return !copying && sentCommit < Math.min(log.commitIndex(), sentIndex);
-    }
-
-    boolean lacksEntries() {
-        return !copying && sentIndex < log.lastIndex();
-    }
-
-    /** How long it usually takes to acknowledge, or how long it has now kept us waiting if that is longer. */
-    long delayNanos(long now) {
-        if (copying) {
-            return Long.MAX_VALUE;
-        }
-        return Math.max(
-                roundTripNanos,
-                inFlight.isEmpty() ? 0 : now - inFlight.getFirst().sentAt());
     }
 
     void sendCommit() {
@@ -169,7 +146,7 @@ final class Feed {
             }
             lastSent = entries.getLast().position();
             sentIndex = lastSent.index();
-            inFlight.addLast(new InFlight(sentIndex, bytes, host.nowNanos()));
+            inFlight.addLast(new InFlight(sentIndex, bytes));
             inFlightBytes += bytes;
         }
         sentCommit = log.commitIndex();

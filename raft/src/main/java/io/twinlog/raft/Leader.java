@@ -21,11 +21,9 @@ final class Leader {
     private final Host host;
     private final Tuning tuning;
     private final Map<Member, Feed> feeds = new LinkedHashMap<>();
-    private final Rounds rounds;
     private final long firstIndex;
     private long heartbeatAt;
     private long commitNoticeAt = NEVER;
-    private boolean roundWanted;
     private @Nullable Member successor;
     private boolean successorTold;
     private long handOverUntil;
@@ -37,7 +35,6 @@ final class Leader {
         this.log = state.log;
         this.host = host;
         this.tuning = tuning;
-        this.rounds = new Rounds(self, tuning.roundNanos());
         log.configuration().members().forEach(this::feed);
         log.configurationAt(log.commitIndex()).members().forEach(this::feed);
         heartbeatAt = host.nowNanos() + tuning.heartbeatNanos();
@@ -165,18 +162,9 @@ final class Leader {
     void flush(long now) {
         boolean commitUnsent = false;
         boolean noticeDue = now >= commitNoticeAt;
-        boolean round = tuning.roundNanos() > 0 && now >= rounds.nextAt() && anyLacks();
-        if (round) {
-            rounds.begin(feeds.values(), log.configuration(), now);
-        }
-        roundWanted = false;
         for (Feed feed : feeds.values()) {
-            if (feed.deferred && !round) {
-                roundWanted |= feed.lacksEntries() || feed.lacksCommit();
-                continue;
-            }
             feed.sendEntries();
-            if ((noticeDue || feed.deferred) && feed.lacksCommit()) {
+            if (noticeDue && feed.lacksCommit()) {
                 feed.sendCommit();
             }
             commitUnsent |= feed.lacksCommit();
@@ -190,12 +178,8 @@ final class Leader {
         continueHandOver(now);
     }
 
-    private boolean anyLacks() {
-        return feeds.values().stream().anyMatch(feed -> feed.lacksEntries() || feed.lacksCommit());
-    }
-
     long nextDeadline() {
-        return Math.min(Math.min(heartbeatAt, commitNoticeAt), roundWanted ? rounds.nextAt() : NEVER);
+        return Math.min(heartbeatAt, commitNoticeAt);
     }
 
     void close() {

@@ -22,7 +22,7 @@ final class TestGroup {
 
     private record Link(Member from, Member to) {}
 
-    final Tuning tuning = new Tuning(100 * MS, 400 * MS, 10 * MS, MS, 0, 200, 1000);
+    final Tuning tuning = new Tuning(100 * MS, 400 * MS, 10 * MS, MS, 200, 1000);
     final SplittableRandom random;
     final List<TestMember> members = new ArrayList<>();
     final List<Entry> committed = new ArrayList<>();

@@ -27,8 +27,6 @@ final class Group implements Host {
     final Raft raft;
     private final Context context;
     private final long epoch;
-    private final @Nullable Relays relays;
-    private final @Nullable Compression compression;
     private boolean flushDue = true;
     private long deadline;
     private @Nullable Member announcedLeader;
@@ -45,27 +43,14 @@ final class Group implements Host {
     Group(Context context, long epoch, Member self, Ballot ballot, RaftLog log, LogStorage storage) {
         this.context = context;
         this.epoch = epoch;
-        this.relays = FanOut.RELAY && epoch != DISK_EPOCH ? new Relays(context) : null;
-        this.compression = FanOut.LZ4 && epoch != DISK_EPOCH ? new Compression() : null;
-        this.raft = new Raft(
-                self,
-                ballot,
-                log,
-                storage,
-                this,
-                context.pace.tuning(context.settings.sizes(), epoch == DISK_EPOCH ? 0 : FanOut.ROUND_NANOS));
+        this.raft = new Raft(self, ballot, log, storage, this, context.pace.tuning(context.settings.sizes()));
     }
 
     void receive(String from, Consensus consensus) {
         if (consensus.epoch() != epoch || consensus.toId() != raft.self().id()) {
             return;
         }
-        if (relays != null) {
-            relays.remember(from, consensus);
-        }
-        raft.receive(
-                new Member(from, consensus.fromId()),
-                compression == null ? consensus.message() : compression.unpack(consensus.message()));
+        raft.receive(new Member(from, consensus.fromId()), consensus.message());
         if (consensus.message() instanceof Message.Append append
                 && append.term() == raft.term()
                 && !append.mayOvertake()
@@ -73,12 +58,6 @@ final class Group implements Host {
             leaderCommit = Math.max(leaderCommit, append.commit());
         }
         flushDue = true;
-    }
-
-    void forward(String from, PeerMessage.Forward forward) {
-        if (relays != null && forward.consensus().epoch() == epoch) {
-            relays.forward(from, forward);
-        }
     }
 
     void seatDisconnected(String seat) {
@@ -99,9 +78,6 @@ final class Group implements Host {
     void flush() {
         if (flushDue || context.now() >= deadline) {
             flushDue = false;
-            if (relays != null && relays.pairingDue()) {
-                relays.pair(raft.progress());
-            }
             raft.flush();
             deadline = raft.nextDeadline();
             announceLeader();
@@ -189,13 +165,8 @@ final class Group implements Host {
 
     @Override
     public void send(Member to, Message message) {
-        Consensus consensus = new Consensus(
-                epoch, raft.self().id(), to.id(), compression == null ? message : compression.pack(message));
-        if (relays != null && laneOf(message) == Lane.MEMORY_LOG) {
-            relays.send(to.seat(), consensus);
-        } else {
-            context.send(to.seat(), laneOf(message), consensus);
-        }
+        context.send(
+                to.seat(), laneOf(message), new Consensus(epoch, raft.self().id(), to.id(), message));
     }
 
     /** A leader's messages keep their order on the log's own lane. Votes and answers are small, and never queue. */

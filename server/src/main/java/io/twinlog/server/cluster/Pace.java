@@ -28,8 +28,7 @@ record Pace(long silence) {
         return silence / 400;
     }
 
-    Tuning tuning(ClusterSettings.Sizes sizes, long round) {
-        return new Tuning(
-                heartbeat(), silence, silence / 40, notice(), round, sizes.appendBytes(), sizes.inFlightBytes());
+    Tuning tuning(ClusterSettings.Sizes sizes) {
+        return new Tuning(heartbeat(), silence, silence / 40, notice(), sizes.appendBytes(), sizes.inFlightBytes());
     }
 }

@@ -38,7 +38,6 @@ final class PeerCodec {
     private static final int CHANGE_SEATS = 10;
     private static final int ORDER_REPLY = 11;
     private static final int WARM_UP = 12;
-    private static final int FORWARD = 99;
 
     private PeerCodec() {}
 
@@ -52,13 +51,6 @@ final class PeerCodec {
                         .writeLong(m.fromId())
                         .writeLong(m.toId());
                 RaftCodec.write(m.message(), parts);
-            }
-            case PeerMessage.Forward m -> {
-                out.writeByte(FORWARD).writeString(m.toSeat()).writeVarLong(m.omitted());
-                out.writeVarLong(m.consensus().epoch())
-                        .writeLong(m.consensus().fromId())
-                        .writeLong(m.consensus().toId());
-                RaftCodec.write(m.consensus().message(), parts);
             }
             case Beacon m -> {
                 out.writeByte(BEACON).writeString(m.fromAddress()).writeString(m.toSeat());
@@ -141,11 +133,6 @@ final class PeerCodec {
         int kind = in.readByte();
         return switch (kind) {
             case CONSENSUS -> new Consensus(in.readVarLong(), in.readLong(), in.readLong(), RaftCodec.readMessage(in));
-            case FORWARD ->
-                new PeerMessage.Forward(
-                        in.readString(),
-                        in.readVarInt(),
-                        new Consensus(in.readVarLong(), in.readLong(), in.readLong(), RaftCodec.readMessage(in)));
             case BEACON ->
                 new Beacon(
                         readAddress(in),

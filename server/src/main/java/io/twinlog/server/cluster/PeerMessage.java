@@ -13,9 +13,6 @@ sealed interface PeerMessage {
     /** A Raft message: of the memory log in the given epoch, or of the disk log if that is zero. */
     record Consensus(long epoch, long fromId, long toId, Message message) implements PeerMessage {}
 
-    /** For the receiver to pass on, with so many entries put back that it was just sent itself. */
-    record Forward(String toSeat, int omitted, Consensus consensus) implements PeerMessage {}
-
     /**
      * A node's report on itself. It doubles as a poll: the report was made after the receiver's own clock read {@code
      * echoAt}, if the receiver is the process {@code echoProcess}.

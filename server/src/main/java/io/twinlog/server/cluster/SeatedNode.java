@@ -89,7 +89,6 @@ final class SeatedNode implements Participant {
                     group.receive(from, consensus);
                 }
             }
-            case PeerMessage.Forward forward when memory != null -> memory.group.forward(from, forward);
             case Beacon beacon -> {
                 gossip.onBeacon(from, beacon);
                 // The epoch's first election may be right behind the news of it.
