@@ -1,0 +1,77 @@
+# How the memory log reaches eight followers
+
+**Result.** The leader sends every entry straight to every follower. Nothing else was clearly better unless the leader's link
+was full, and then relays doubled the rate. The price is a known limit: nine voters cost the leader 1,660 B a wave transaction,
+which is 0.8 Gbit/s at 60,000 a second. **A 1 Gbit/s link ends near 75,000 a second**, and a 10 Gbit/s link near 750,000.
+
+## The problem
+
+Two costs showed in the first whole clusters. The leader's traffic grows with the followers. And at 60,000 a second the nine nodes
+used 14 CPU-seconds for 100,000 transactions, against 2.2 flat out, mostly to wake up for tiny entries.
+
+## The options
+
+All four ran in the real server, behind a switch: added in `f63ac93`, removed in `30d12e9`.
+
+| option | how | how finished |
+| --- | --- | --- |
+| direct | Every entry to every follower | The product |
+| relays | Followers are paired. One passes the leader's messages on to the other, who answers the leader itself. Both go back to direct when either is silent for 200 ms. | Prototype: never run under faults |
+| LZ4 | Each entry is compressed once, on the loop | Prototype: never run under faults |
+| thrifty | The five quickest followers, a majority and one spare, get every entry at once. The other three get one message every 4 ms. | Passed 1,159 simulator seeds |
+
+## On separate machines
+
+Nine virtual machines of six AMD EPYC cores, and one for the driver. Their network is tunnelled: a round trip takes 2 ms or more,
+and the tunnel's CPU is not counted. `bench wave` ran for 10 s after 9 s of warm-up, with 100,000 devices and 10,000 users. Each set of
+machines ran all four options in turn, half of the sets in reverse. No run had a wrong answer or a failed call.
+
+| | direct | relays | LZ4 | thrifty |
+| --- | --- | --- | --- | --- |
+| leader's bytes to nodes, a transaction | 1,660 | 850 | 1,190 | 1,660 |
+| **No limit** (four runs) | | | | |
+| flat out, thousand a second | 181 to 202 | 185 to 203 | 186 to 199 | 169 to 203 |
+| at 60,000: p50, ms | 4.0 to 4.8 | 3.9 to 6.1 | 3.8 to 6.5 | 4.2 to 5.5 |
+| p99, ms | 8.8 to 12 | 8.0 to 73 | 6.5 to 15 | 7.2 to 12 |
+| CPU-seconds for 100,000 | 4.3 to 4.6 | 4.4 to 4.8 | 4.3 to 4.6 | 4.1 to 4.3 |
+| **Three racks, 3 ms round trip** (two runs) | | | | |
+| flat out | 165, 189 | 169, 205 | 186, 199 | 168, 189 |
+| at 60,000: p50 | 8.3, 5.8 | 7.1, 6.3 | 7.1, 5.4 | 7.7, 6.1 |
+| p99 | 15, 11 | 14, 14 | 12, 8.6 | 13, 10 |
+| **Every node capped at 500 Mbit/s** (two runs) | | | | |
+| flat out | 37, 37 | **73, 73** | 52, 52 | 37, 37 |
+| at 30,000: p99 | 15, 11 | 11, 11 | 9.9, 11 | **61, 43** |
+
+Racks 1 ms apart could not be made on this network. The uncapped peaks are weak evidence: within one run the rate moved
+between 97,000 and 290,000 a second, and the cause was not found.
+
+## On one machine
+
+A quiet machine of eight cores ran all nine nodes and the driver at 10,000 a second, where nearly all the cost is in messages.
+
+| three or four runs | direct | relays | LZ4 | thrifty |
+| --- | --- | --- | --- | --- |
+| p50, ms | 1.33 to 1.43 | 1.51 to 3.25 | 1.08 to 1.67 | 1.00 to 1.13 |
+| CPU-seconds for 100,000 | 41.9 to 42.6 | 39.6 to 44.3 | 42.4 to 43.2 | 39.7 to 41.6 |
+
+The 32-core machine was at a load of 60 to 80, and told nothing: at 60,000 a second every option used 7.5 to 11 CPU-seconds,
+and two runs of one option differed by up to 27%. The options were never compared on 32 quiet cores.
+
+## Why direct
+
+- **Relays** win only on a full link. They were slower on loopback. A commit without an extra hop needs all four relays, and a
+  dead relay silences its partner too, so losing a rack of three relays would stop commits until they are bypassed.
+- **LZ4** saves 28% of the bytes, on the benchmark's regular names. In the engine alone it took 0.36 µs a transaction against the
+  engine's 2.85 µs, on the thread that is the limit. On the writer threads it would spare the loop; that was not built.
+- **Thrifty** came closest: about 4% less CPU, and 0.3 ms off the median where cores were short. Against that, p99 was four times worse on a link
+  that was 80% full, probably from its bursts, and by design three nodes serve reads and watches up to 4 ms later.
+
+Relays are the thing to bring back for links under 2 Gbit/s. A second prototype, never committed, let the number of relays vary. In network
+namespaces capped at 300 Mbit/s (one run each, on the loaded machine) it gave 21,100 a second direct, 38,300 with four relays and 48,100 with two.
+
+## A wrong guess
+
+Deferring three followers of eight was expected to save about a third of the wake-ups, and much of the CPU. It saved 4%. The likely reason:
+the sequencer proposes a small entry whenever fewer than two are in flight, so a cheaper round is simply run more often. The leader's loop
+went from 54% busy to 60% in those runs. By the same rule the cost at 60,000 a second follows the round trip: about 4.4 CPU-seconds
+across the slow network, against 14 on quiet loopback. To save that CPU, propose fewer entries, and pay in latency.
