@@ -197,7 +197,8 @@ public final class SeededRun {
     private void finish() {
         world.trace().note("* the clients stop");
         CompletableFuture<Boolean> finished = new CompletableFuture<>();
-        CompletableFuture<Boolean> churned = churn.finish();
+        // A bulk write that waits can fill a tiny budget, and the workload's last reads must not be refused.
+        cluster.await(churn.finish());
         workload.finish(() -> finished.complete(true));
         bursts.end();
         world.runUntil(finished::isDone, 300 * SECOND);
@@ -205,7 +206,7 @@ public final class SeededRun {
             throw new AssertionError("workload: " + String.join("\n", workload.problems()));
         }
         cluster.await(finished);
-        cluster.await(churned);
+
         cluster.awaitReady(operator.inService());
         epochs.check(operator.seatings(), history);
         Report report = Checker.check(history);

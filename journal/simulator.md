@@ -1,0 +1,112 @@
+# The simulator, and whether it has teeth
+
+## The problem
+
+Most of the protocol's rules matter only when a fault lands between two particular messages. Real processes give few
+such chances, and never the same one twice. The simulator has to give very many, replay each,
+and be shown to notice when a rule is gone.
+
+## Choices
+
+- **The whole node and the real client, not a model.** Three of the five defects below lay between two parts that each
+  passed their own tests: the engine and the copy, the roster and the client, the log and the tables.
+- **Bursts, not steady load.** A seed lasts about 6 simulated seconds, so that timeouts happen, and has about 185
+  recorded transactions. Spread evenly, almost none would be in flight when a fault strikes. Steady load was not built.
+- **The truth about resets comes from inside.** "Up" is defined by what a node knows, so the simulator reads it after
+  every pass. Judging by when a node was seen ready, as a real run must, would excuse a reset in any quick rolling restart.
+- **Schema changes are checked against a plain map**, replayed in version order, since every answer carries a version.
+  That is simpler than a search for cycles, and exact. It gives up on a table after an answer that has no exact place.
+
+A seed costs about 0.15 s of a core on a crowded machine. About 30% of that is the cluster layer's review and gossip.
+
+## What it found
+
+| Found by | Defect | Fix |
+| --- | --- | --- |
+| 1 seed in the first 1,300 | A lock manager gives a copy only once its tail commits. When the voter that needed the copy was also needed for the majority, both waited for ever. Three nodes, one behind, one crash: enough | b2cb5a4 |
+| 1 in the next 2,600 | A client heard the list of seats only when it connected, and was lost once those seats were gone | b2cb5a4 |
+| 6 in 16,000 | A stale read on a node that was behind said for good that a table did not exist | b28fd52 |
+| 1 in 26,000 | A voter half way through a copy had applied more than a new leader knew to be committed. No source had come as far, and nothing could commit without that voter | 0a78a19 |
+| 1 in 26,000 | New seats restarted before their tables were flushed. Their logs named them as voters, their roster did not, and they never looked for each other | 0a78a19 |
+
+Four were stalls or lost clients and one a wrong error. No seed has shown a lost write or a cycle in the real code. Each has a
+scripted test (`CatchUpTest`, `CommitRacesTest`) but the fourth, whose fix was checked by replaying its seed.
+
+Failures that were the simulator's own:
+
+- It corrupted a disk before any cluster existed. Such a disk cannot show that it never had a cluster, and rightly blocks founding.
+- With a disk log of 340 bytes and checkpoints at 59 KB/s, no copy could keep up with the load. The load now thins out
+  after 5 s of healing, so seeds do not show that a copy finishes under full load; that is left to real processes.
+- It told the checker of only the first instant at which a majority was lost, and the checker wanted a later one.
+- The last reads ran beside a bulk write that had filled a 10 KB budget, and were refused.
+
+## Wrong guess: passing seeds meant something
+
+The first version passed all but 5 of its first 3,900 seeds. Then 51 breakages were tried, one at a time in a scratch copy,
+against seeds 0 to 399, and 19 went unnoticed, among them acknowledging a disk commit before its publish had committed.
+The faults were rarely aimed: a leader seldom failed with work in flight, all clients stayed with a deposed leader so
+nobody wrote behind its back, and no restart followed another closely.
+
+So faults now start a burst of their own and follow one another; ambushes pick a few kinds of log line for each seed; there are
+three plots (a doomed leader, a deposed leader, the fastest possible rolling restart); and leased writes hold locks.
+Seeds then caught 7 of those 19 and lost one that they had caught by luck. Scripted tests were written for the rest.
+Random faults still do not reach the millisecond in which seats are changing in one log and not yet in the other.
+
+## Each rule, broken
+
+Measured at fa91daa, where seeds 0 to 399 pass unchanged. "Seed" is the lowest of those that failed. The scripted tests were
+run, some at 58588e4, only for breakages that the seeds missed at first or now. A seed number holds only for its commit.
+
+| Rule, and how it was broken | Seed | Scripted test |
+| --- | --- | --- |
+| Votes consult the voter's configuration | none | `aNewVoterVotesBeforeItsOwnLogNamesIt` |
+| Appends consult it | 182, no progress | |
+| Voters are swapped in one step, with no joint consensus | 66, no reset after a lost majority | |
+| A voter takes a copy though its log could join | 5, no progress | |
+| A voter that is copying counts as down | 203, reset without cause | `aVoterHalfWayThroughACopyStillCountsAsUp` |
+| A reset does not end the registration | 70, a node throws | |
+| Nor the leader's tenure | 66, no progress | |
+| An epoch starts from a later disk position; from zero | 5; 1, reads never succeed | |
+| A reset leaves the outbox | 1, versions go back | |
+| One report of "not up" counts for all time | 76, reset without cause | `oldNewsOfOneRestartIsNotAddedToTheNext` |
+| Joiners do not count as up; nor does anyone that the roster names | none | `caughtUpJoinersCountAsUpBeforeTheMemoryGroupHasThem` |
+| Only the loss of the new seats resets; only of the old; a reset ignores the old | none | `whileSeatsChangeLosingEitherMajorityResets` |
+| Locks are granted 5 ms before old commits are published; earlier in the same pass | 3; 318, a node throws | |
+| The disk state takes any registration | 70, a node throws | |
+| The memory state takes an older registration | none | none: see below |
+| One-shot writes ignore locks; shared locks; ranges | 0, lost write; 0, wrong range; 4, real-time order | |
+| They ignore the lock on a lease | 3, wrong leased rows | `anEndWaitsForATransactionThatWritesUnderTheLease` |
+| Disk rows are read newer than what is published; older | 48, half applied; 55, phantom | |
+| A disk commit does not wait for the memory log's tail | 47, doubled effect | |
+| The outbox is emptied before the publish has committed | 82, lost write | |
+| Locks go at the proposal; a committing transaction is wounded | 0; 0, wrong rows | |
+| A commit is acknowledged before its publish has committed | 56, a watch disagrees | `aMixedCommitThatWasNeverPublished…` |
+| A closed lease takes writes | 2, write under an ended lease | |
+| Its rows are deleted without a second look | 50, lease ended early | `aRowTakenOverWhileItsDeleteWaitsStays` |
+| Or without locks | none | the same |
+| A failed condition is answered at once | none | `aLockManagerThatCannotReachAMajority…` |
+| A read is answered at once | 13, wrong rows | |
+| An idle lock manager reads without a round; tells a follower its position without one | none | `aLockManagerThatCannotReachAMajority…` |
+| A function's exception is passed on at once | none | `aFunctionsOwnExceptionWaitsUntilWhatItReadIsConfirmed` |
+| A resent commit gets the current epoch | 20, row from an older epoch | |
+| It is answered before its publish has committed | none | `askingAgainGetsNoAnswerSoonerThanAskingOnce` |
+| An attach is answered before the log has it; an old connection's calls still run | 1, a node throws; 206, no progress | |
+| A call whose record was dropped runs again | 65, doubled effect | `theOutcomeIsUnknownOnceItsRecordIsDropped` |
+| An erased call is refused as not applied; runs again | 13; 13, wrong leased rows | |
+| The disk log is not synced; an old disk passes | 14; 57, no progress | |
+| There is never a reset; silence is evidence | 1, no progress; 17, reset without cause | |
+| A schema change takes no table lock | 0, a dropped table is written | |
+| A finished copy drops the acknowledged entries after it | none | none: see below |
+
+One failure is not counted: with the follower's round removed, seed 29 failed, but from the simulator's own mistake with the last reads.
+
+Two breakages pass both the seeds and the scripted tests:
+
+- **The memory state's check of the registration** is moot here. Only a node that leads both logs proposes, it stops before
+  it applies anyone else's entry, and Raft never puts an older leader's entry after a newer one's. It stays as a cheap guard.
+- **Keeping acknowledged entries after a copy** matters only if the copy is older than the voter's own log. A voter copies
+  only when its log cannot reach the leader's window, so the source would have to be further behind still. Whether that can
+  lose a write was not shown either way.
+
+"A node that the reset names is up before it has heard so" is nearly moot too: the beacon that asks carries the roster, so
+whoever answers has heard. Only the joiners' half of that rule is caught.
