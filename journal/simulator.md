@@ -8,7 +8,7 @@ and be shown to notice when a rule is gone.
 
 ## Choices
 
-- **The whole node and the real client, not a model.** Three of the five defects below lay between two parts that each
+- **The whole node and the real client, not a model.** Most of the defects below lay between two parts that each
   passed their own tests: the engine and the copy, the roster and the client, the log and the tables.
 - **Bursts, not steady load.** A seed lasts about 6 simulated seconds, so that timeouts happen, and has about 185
   recorded transactions. Spread evenly, almost none would be in flight when a fault strikes. Steady load was not built.
@@ -28,8 +28,10 @@ A seed costs about 0.15 s of a core on a crowded machine. About 30% of that is t
 | 6 in 16,000 | A stale read on a node that was behind said for good that a table did not exist | b28fd52 |
 | 1 in 26,000 | A voter half way through a copy had applied more than a new leader knew to be committed. No source had come as far, and nothing could commit without that voter | 0a78a19 |
 | 1 in 26,000 | New seats restarted before their tables were flushed. Their logs named them as voters, their roster did not, and they never looked for each other | 0a78a19 |
+| 1 in 101,000 | An interactive transaction deleted an absent disk row and wrote memory rows, so it committed in memory alone, and was seen. A reset took its reply. The client reasoned that a disk commit leaves a record, found none, and ran the function again in the new epoch. It now reports `erased` whenever a memory table was written | the commit that added this row |
 
-Four were stalls or lost clients and one a wrong error. No seed has shown a lost write or a cycle in the real code. Each has a
+Four were stalls or lost clients, one a wrong error, and one a function that took effect twice. That last one came at the very
+end of a run of 101,000 seeds, so defects as rare may well remain. Each has a
 scripted test (`CatchUpTest`, `CommitRacesTest`) but the fourth, whose fix was checked by replaying its seed.
 
 Failures that were the simulator's own:

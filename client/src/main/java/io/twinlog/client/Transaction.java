@@ -176,11 +176,14 @@ public final class Transaction {
         return latest == null ? null : sendUnsent(Ending.ROLL_BACK);
     }
 
-    /** A disk commit leaves a record that outlives a reset, so with no record this one did not commit. */
+    /**
+     * A disk commit leaves a record that outlives a reset, so with no record this one did not commit. That holds only if
+     * it writes no memory table: its disk steps may have changed nothing, and then it committed in memory alone.
+     */
     boolean resetProvesNotApplied(Schema schema) {
-        return writtenTables.isEmpty()
-                || writtenTables.stream()
-                        .flatMap(name -> schema.find(name).stream())
-                        .anyMatch(table -> table.definition().storage() == Storage.DISK);
+        return writtenTables.stream()
+                .allMatch(name -> schema.find(name)
+                        .filter(table -> table.definition().storage() == Storage.DISK)
+                        .isPresent());
     }
 }

@@ -21,6 +21,7 @@ import io.twinlog.protocol.Version;
 import io.twinlog.server.port.Lane;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -78,6 +79,27 @@ class CommitRacesTest {
         assertThat(mixed).isNotDone();
         leader.life().peers().setBlocked(Lane.MEMORY_LOG, false);
         assertThat(cluster.await(mixed).version().position()).isLessThan(Version.END_OF_EPOCH);
+    }
+
+    @Test
+    void aFunctionWhoseDiskWriteChangedNothingIsNotRunAgainAfterAReset() {
+        AtomicInteger attempts = new AtomicInteger();
+        var call = db.transactAsync(tx -> {
+            attempts.incrementAndGet();
+            tx.delete(DISK, with("id", "absent"));
+            tx.add(MEMORY, with("id", "a"), "count", 1);
+            return CompletableFuture.completedFuture(true);
+        });
+        cluster.network()
+                .cutOneWay(leader.host(), cluster.clients().getFirst().task().host());
+        assertThat(cluster.await(count(attachedClient(), "a", MEMORY))).isEqualTo(1);
+        cluster.nodes().forEach(SimulatedNode::cutPower);
+        cluster.clients().getFirst().openSockets().forEach(socket -> socket.sever(0));
+        cluster.heal();
+        cluster.nodes().forEach(SimulatedNode::start);
+
+        assertThatThrownBy(() -> cluster.await(call)).isInstanceOf(TwinlogException.Erased.class);
+        assertThat(attempts).hasValue(1);
     }
 
     @Test
