@@ -162,6 +162,14 @@ public final class Raft {
     }
 
     /**
+     * Gives up a copy that has changed nothing yet. A later leader's log may reach further back than that of the one who
+     * asked for the copy; if not, it asks again.
+     */
+    public void abandonCopy() {
+        copying = false;
+    }
+
+    /**
      * Reports that a copy, still unfinished, has reached this committed index. It can go on only from a source that has
      * come as far, and a new leader may not know that it has.
      *

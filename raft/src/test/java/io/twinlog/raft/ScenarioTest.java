@@ -126,6 +126,26 @@ class ScenarioTest {
         assertThat(behind.applied).isEqualTo(group.committed.size());
     }
 
+    @Test
+    void anAbandonedCopyIsAskedForAgainOnlyByALeaderWhoseLogIsTooShort() {
+        TestMember behind = followers.getFirst();
+        group.isolate(behind);
+        proposeMany();
+        leader.step(() -> leader.compact(true));
+        group.heal();
+        group.run(300 * MS);
+        behind.step(() -> behind.raft.abandonCopy());
+        group.run(300 * MS);
+        assertThat(behind.raft.needsCopy()).isTrue();
+
+        group.isolate(leader);
+        group.run(2000 * MS);
+        behind.step(() -> behind.raft.abandonCopy());
+        group.run(300 * MS);
+        assertThat(behind.raft.needsCopy()).isFalse();
+        assertThat(behind.applied).isEqualTo(group.committed.size());
+    }
+
     private void proposeMany() {
         for (int i = 0; i < 50; i++) {
             group.propose(leader);

@@ -265,6 +265,8 @@ final class DiskSide {
             fetch.installation().abandon();
             fetch = null;
             fetchAgainAt = context.now() + context.pace.heartbeat();
+            // No source may be ahead of us, and none can get ahead if the majority needs us.
+            running.group.raft.abandonCopy();
         }
         if (fetch == null) {
             if (context.now() < fetchAgainAt) {
