@@ -72,8 +72,13 @@ load. The wave reported 3,805 wrong answers and the checker 229 anomalies, among
 
 The restarted node took one copy and was ready in 8.9 s. The longest pause of disk commits in a second had a median of 17 ms. Once,
 **all commits paused for 1,018 ms**; no other pause passed 80 ms. There was no election, which points at the driver or its links, but the cause was
-not found, and it is over the scenario's limit of a second. The `churn` scenario itself has run only for a minute, at 2,000 a second, where it
+not found, and it is over the scenario's limit of a second. The `churn` scenario itself first ran for only a minute, at 2,000 a second, where it
 failed as not level (497 then 572 MB), long before the log's window could fill.
+
+It then ran in full and passed, at `d5b4dd5` with the parallel collector, on the shared machine at a raised priority
+(`churn --fresh-ids --drift-seconds 300 --recorded-rate 200`): 109 million wave and 300,761 recorded transactions, nothing wrong and no failover.
+No commit was more than 71 ms after the last, and no disk commit more than 193 ms. The largest process held 1,821 MB in the middle third and
+1,851 MB in the last. The restarted node was ready in 5.4 s. The pause of a second did not recur, and is still unexplained.
 
 ### Size
 
