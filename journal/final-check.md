@@ -24,6 +24,7 @@ Two judges ran side by side, under the wave.
 | 6 | `1d1a537` | nine machines | Remote list, 3 resets | 7.8 million | 183,623 + 173,884 | Passed |
 | 7 | `70ad983` | one machine | Local list | 0.4 million | 10,781 + 14,135 | Passed |
 | 8 | `70ad983` | one machine | `copies`, three bad disks, `replace-seat` | 0.4 million | 34,815 | Passed |
+| 9 | `70ad983` | one machine | All of `disks`, `kill-lock-manager`, `restart-all` | 0.4 million | 37,685 | Passed |
 
 "Judged" is the runner's transactions, plus the successful ones over HTTP. On one machine, which was busy with other work, the wave ran at
 5,000 a second over 100,000 devices. On nine VMs of six cores it ran at 20,000 over 500,000.
