@@ -29,11 +29,12 @@ A seed costs about 0.15 s of a core on a crowded machine. About 30% of that is t
 | 1 in 26,000 | A voter half way through a copy had applied more than a new leader knew to be committed. No source had come as far, and nothing could commit without that voter | 0a78a19 |
 | 1 in 26,000 | New seats restarted before their tables were flushed. Their logs named them as voters, their roster did not, and they never looked for each other | 0a78a19 |
 | 1 in 101,000 | An interactive transaction deleted an absent disk row and wrote memory rows, so it committed in memory alone, and was seen. A reset took its reply. The client reasoned that a disk commit leaves a record, found none, and ran the function again in the new epoch. It now reports `erased` whenever a memory table was written | 1d1a537 |
-| 1 in the next 20,000 | A leader told a voter to fetch the disk tables, and died. The next leader's log reached back far enough, but the voter went on asking for tables newer than its own, which nobody could have without its vote. A failed fetch now goes back to the log | `Raft.abandonCopy` |
+| 1 in the next 20,000 | A leader told a voter to fetch the disk tables, and died. The next leader's log reached back far enough, but the voter went on asking for tables newer than its own, which nobody could have without its vote. A failed fetch now goes back to the log | 70ad983 |
+| 1 in the next 49,000 | A damaged disk failed again while its files were being set aside. The second fault was taken for old news, and the node waited for ever for its store. It now sets the store aside again | `DiskSide.setAside` |
 
-Five were stalls or lost clients, one a wrong error, and one a function that took effect twice. The doubled function came at the very
+Six were stalls or lost clients, one a wrong error, and one a function that took effect twice. The doubled function came at the very
 end of a run of 101,000 seeds, so defects as rare may well remain. Each has a
-scripted test (`CatchUpTest`, `CommitRacesTest`, `ScenarioTest`) but the fourth, whose fix was checked by replaying its seed.
+scripted test (`CatchUpTest`, `CommitRacesTest`, `ScenarioTest`) but the fourth and the last, whose fixes were checked by replaying their seeds.
 
 Failures that were the simulator's own:
 

@@ -25,6 +25,8 @@ import org.slf4j.LoggerFactory;
 final class DiskSide {
     private static final Logger LOG = LoggerFactory.getLogger(DiskSide.class);
 
+    private record SettingAside(Store store, Runnable done) {}
+
     private final Context context;
     private final Peers peers;
     private final DiskMachine machine;
@@ -49,6 +51,7 @@ final class DiskSide {
     /** The stores that are about to be set aside, whose faults are old news. */
     private List<Store> doomed = List.of();
 
+    private @Nullable SettingAside settingAside;
     private boolean setAsideDiscarded;
     private boolean declaredOld;
     private String writeFailure = "";
@@ -130,6 +133,9 @@ final class DiskSide {
             LOG.error("A write to the disk failed, so this node stores nothing more until it is restarted: {}", detail);
             writeFailure = detail;
             context.requestReview();
+        } else if (settingAside != null && settingAside.store().equals(store)) {
+            // A store that fails forgets what it was doing.
+            setAside(store, settingAside.done());
         } else if (!doomed.contains(store)) {
             giveUp("it is damaged: " + detail);
         }
@@ -313,7 +319,7 @@ final class DiskSide {
         setAsideDiscarded = false;
         writeFailure = "";
         doomed = List.of(context.ports.logStore(), context.ports.tableStore());
-        context.ports.logStore().setAside(inThisLife(() -> emptyTables(context.charter())));
+        setAside(context.ports.logStore(), inThisLife(() -> emptyTables(context.charter())));
     }
 
     private void emptyTables(@Nullable Charter charter) {
@@ -322,7 +328,18 @@ final class DiskSide {
             doomed = List.of();
             store(Identity.stranger(context.newId(), charter), this::open);
         });
-        store(Identity.stranger(0, charter), () -> context.ports.tableStore().setAside(rejoin));
+        store(Identity.stranger(0, charter), () -> setAside(context.ports.tableStore(), rejoin));
+    }
+
+    private void setAside(Store store, Runnable done) {
+        SettingAside attempt = new SettingAside(store, done);
+        settingAside = attempt;
+        store.setAside(() -> {
+            if (attempt.equals(settingAside)) {
+                settingAside = null;
+                done.run();
+            }
+        });
     }
 
     private void putDown() {
