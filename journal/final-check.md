@@ -103,6 +103,8 @@ What changed before a test's first commit cannot be seen there. [The simulator's
 ## Not checked
 
 - `70ad983`, which changes what follows a failed fetch of the disk tables, was not run on separate machines.
+- `6c7b7bc`, which sets a store aside again if it fails meanwhile, came after this check. Only the runner ran on it: `disks`, `copies`,
+  `kill-lock-manager` and `power-loss` on nine local nodes at 5,000 a second, which all passed.
 - The full 60,000 a second, tables larger than memory, and any figure for speed.
 - TLS, credentials, read replicas, `recover`, `--disk-restored`, export and import, index builds during faults, and the command line's exit codes.
 - Interactive transactions, seat changes and clock jumps had only the runner as judge. Such runs can miss rare defects: runs 1 to 3 passed over the doubled
