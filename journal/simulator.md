@@ -114,3 +114,9 @@ Two breakages pass both the seeds and the scripted tests:
 
 "A node that the reset names is up before it has heard so" is nearly moot too: the beacon that asks carries the roster, so
 whoever answers has heard. Only the joiners' half of that rule is caught.
+
+## One seed still fails
+
+Of 106,474 new seeds at `6c7b7bc`, 640552000067734 fails for lack of progress. One node's disk is both corrupt and full; it gives up its vote, a write
+fails, and the node then says that it must be restarted, which is its documented behaviour. The run never restarts it. The other eight nodes
+are ready. Whether the simulator should restart that node, or the node should recover by itself, is not settled.
