@@ -96,11 +96,6 @@ public final class Claims implements Workload {
     }
 
     @Override
-    public Findings wrongAnswers() {
-        return wrong;
-    }
-
-    @Override
     public Map<String, Number> notes() {
         return Map.of(
                 "uncheckedDevices",

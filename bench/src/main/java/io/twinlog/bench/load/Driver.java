@@ -20,12 +20,14 @@ public final class Driver implements AutoCloseable {
     private final GapMeter mainGaps = new GapMeter();
     private final GapMeter besideGaps = new GapMeter();
     private final Findings failures = new Findings();
+    private final Findings wrongAnswers;
     private final Duration deadline;
     private final List<Lane> lanes;
     private volatile boolean stopping;
 
     /** The lanes start on their backlog at once. */
     public Driver(List<? extends Traffic> traffic, LoadOptions options, Findings wrongAnswers) {
+        this.wrongAnswers = wrongAnswers;
         deadline = Duration.ofMillis(options.deadlineMs);
         lanes = traffic.stream()
                 .map(share ->
@@ -37,6 +39,10 @@ public final class Driver implements AutoCloseable {
     /** Every call that never succeeded, in any run or outside one. */
     public Findings failures() {
         return failures;
+    }
+
+    Findings wrongAnswers() {
+        return wrongAnswers;
     }
 
     /** One example of each reason for which an attempt has failed. */

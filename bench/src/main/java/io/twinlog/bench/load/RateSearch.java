@@ -7,7 +7,8 @@ import java.util.function.DoubleFunction;
 
 /**
  * Finds the highest rate at which a whole run keeps its 99th percentile within a limit. It comes down from the peak,
- * because a run that fails shows it in a second, and one that passes takes its full length.
+ * because a run that fails shows it in a second, and one that passes takes its full length. A rate that fails is
+ * run once more, since one stall of the machine would otherwise cap the whole search.
  */
 public final class RateSearch {
     private static final double LOWEST_RATE = 100;
@@ -39,7 +40,8 @@ public final class RateSearch {
         });
     }
 
-    static Optional<Figures> search(double peakRate, DoubleFunction<Optional<Figures>> trial) {
+    static Optional<Figures> search(double peakRate, DoubleFunction<Optional<Figures>> run) {
+        DoubleFunction<Optional<Figures>> trial = offered -> run.apply(offered).or(() -> run.apply(offered));
         double rate = Math.max(LOWEST_RATE, peakRate * STEP);
         double failing = Double.POSITIVE_INFINITY;
         Optional<Figures> best = trial.apply(rate);

@@ -9,7 +9,9 @@ public interface Workload extends AutoCloseable {
     /** Waits for open calls, then compares the store's tables with what its answers imply. */
     void verify();
 
-    Findings wrongAnswers();
+    default Findings wrongAnswers() {
+        return driver().wrongAnswers();
+    }
 
     /** Further figures for the report, by name. */
     Map<String, Number> notes();

@@ -145,11 +145,6 @@ public final class Wave implements Workload {
     }
 
     @Override
-    public Findings wrongAnswers() {
-        return wrong;
-    }
-
-    @Override
     public Map<String, Number> notes() {
         return Map.of(
                 "seed", options.seed,

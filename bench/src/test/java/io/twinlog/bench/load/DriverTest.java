@@ -81,6 +81,18 @@ class DriverTest {
         assertThat(best.orElseThrow().rate()).isBetween(limit / 1.04, (double) limit);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4})
+    void oneNoisyRunDoesNotLowerTheResult(int noisy) {
+        AtomicInteger runs = new AtomicInteger();
+        Optional<Figures> best = RateSearch.search(100_000, rate -> {
+            boolean held = runs.incrementAndGet() != noisy && rate <= 99_000;
+            return Optional.of(Figures.of(rate, new Tally(), new Tally())).filter(_ -> held);
+        });
+
+        assertThat(best.orElseThrow().rate()).isBetween(99_000 / 1.04, 99_000.0);
+    }
+
     @Test
     void theSearchFindsNothingIfNoRatePasses() {
         assertThat(RateSearch.search(100_000, _ -> Optional.empty())).isEmpty();
