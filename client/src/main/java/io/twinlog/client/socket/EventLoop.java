@@ -9,6 +9,7 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 
 /** A thread that serves the sockets, tasks and timers of any number of clients. */
 final class EventLoop extends Thread {
@@ -27,6 +28,7 @@ final class EventLoop extends Thread {
     private final PriorityQueue<Timer> timers = new PriorityQueue<>((a, b) -> Long.signum(a.at - b.at));
     private final Queue<SocketLink> unflushed = new ArrayDeque<>();
     private final AtomicBoolean asleep = new AtomicBoolean();
+    private volatile int sockets;
 
     EventLoop(int number) {
         super("twinlog-client-" + number);
@@ -42,8 +44,18 @@ final class EventLoop extends Thread {
     void execute(Runnable task) {
         tasks.add(task);
         if (asleep.get() && asleep.compareAndSet(true, false)) {
-            selector.wakeup();
+            if (sockets == 0) {
+                LockSupport.unpark(this);
+            } else {
+                selector.wakeup();
+            }
         }
+    }
+
+    /** Only this thread changes the count, and never while it sleeps. */
+    @SuppressWarnings("NonAtomicVolatileUpdate")
+    void countSockets(int change) {
+        sockets += change;
     }
 
     void schedule(long delayNanos, Runnable task) {
@@ -75,6 +87,11 @@ final class EventLoop extends Thread {
         if (wait <= 0 || !tasks.isEmpty() || !unflushed.isEmpty()) {
             asleep.set(false);
             selector.selectNow(this::onReady);
+        } else if (sockets == 0) {
+            // The JVM's exit waits up to 300 ms for a thread in a select. This one only finishes closing the sockets.
+            selector.selectNow();
+            LockSupport.parkNanos(wait);
+            asleep.set(false);
         } else {
             selector.select(this::onReady, wait / NANOS_PER_MS + 1);
             asleep.set(false);

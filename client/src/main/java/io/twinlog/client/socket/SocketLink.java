@@ -65,6 +65,7 @@ final class SocketLink implements Link {
         try {
             peer = address;
             channel = SocketChannel.open();
+            loop.countSockets(1);
             channel.configureBlocking(false);
             channel.setOption(StandardSocketOptions.TCP_NODELAY, true);
             key = channel.register(loop.selector, SelectionKey.OP_CONNECT, this);
@@ -212,6 +213,7 @@ final class SocketLink implements Link {
 
     private void closeSocket(boolean flushFirst) {
         closed = true;
+        loop.countSockets(channel == null ? 0 : -1);
         try (SocketChannel socket = channel) {
             if (flushFirst && socket != null && stream != null) {
                 write(stream);

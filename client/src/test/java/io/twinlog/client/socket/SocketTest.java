@@ -77,6 +77,26 @@ class SocketTest {
         checks.forEach(CompletableFuture::join);
     }
 
+    /** A thread in a select counts as runnable, and holds up the JVM's exit. */
+    @Test
+    void theEventThreadParksOnceItsSocketsAreClosedAndStillRunsTasks() throws Exception {
+        CompletableFuture<Thread> eventThread = new CompletableFuture<>();
+        try (EchoNode node = node(false)) {
+            Twinlog db = connect(node, false);
+            db.run(ECHO, Arguments.none(), (result, error) -> eventThread.complete(Thread.currentThread()));
+            Thread thread = eventThread.join();
+            db.close();
+            long end = System.nanoTime() + PATIENCE.toNanos();
+            while (thread.getState() != Thread.State.TIMED_WAITING) {
+                assertThat(System.nanoTime() - end)
+                        .as("the thread is still in a select")
+                        .isNegative();
+                Thread.sleep(1);
+            }
+            assertThatThrownBy(() -> db.run(ECHO, Arguments.none())).hasMessageContaining("closed");
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void pipelinedCallsFarLargerThanAnyBufferEachGetTheirOwnAnswer(boolean encrypted) throws Exception {
