@@ -2,6 +2,7 @@ package io.twinlog.bench;
 
 import io.twinlog.bench.claim.Claims;
 import io.twinlog.bench.claim.TwinlogClaims;
+import io.twinlog.bench.features.FeaturesCommand;
 import io.twinlog.bench.load.LoadOptions;
 import io.twinlog.bench.load.Workload;
 import io.twinlog.bench.measure.MeasureCommand;
@@ -15,7 +16,10 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
 /** {@code twinlog bench}. */
-@Command(name = "bench", description = "Runs a benchmark, and checks every answer.", subcommands = MeasureCommand.class)
+@Command(
+        name = "bench",
+        description = "Runs a benchmark, and checks every answer.",
+        subcommands = {MeasureCommand.class, FeaturesCommand.class})
 public final class BenchCommand {
     @Command(
             description = "Brokers admit, release and subscribe devices, beside a few disk and mixed transactions.",

@@ -1,0 +1,62 @@
+package io.twinlog.bench.features;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.twinlog.client.Twinlog;
+import java.io.IOException;
+import java.io.InputStream;
+import java.lang.ProcessBuilder.Redirect;
+import java.net.HttpURLConnection;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The three ways into one node.
+ *
+ * @param program the {@code twinlog} command
+ * @param folder for the files that commands read and write
+ */
+record Ways(Twinlog db, String seatAddress, String httpAddress, Path program, Path folder) {
+    /** Returns the answer unparsed, so that the caller's choice of parser stays out of the figure. */
+    byte[] http(String method, String path, String body) throws IOException {
+        try (InputStream answer = httpStream(method, path, body)) {
+            return answer.readAllBytes();
+        }
+    }
+
+    /** On a kept-alive connection. The JDK's newer client would add two hand-overs between threads. */
+    InputStream httpStream(String method, String path, String body) throws IOException {
+        var request = (HttpURLConnection)
+                URI.create("http://" + httpAddress + path).toURL().openConnection();
+        request.setRequestMethod(method);
+        if (!body.isEmpty()) {
+            request.setDoOutput(true);
+            request.getOutputStream().write(body.getBytes(UTF_8));
+        }
+        return request.getInputStream();
+    }
+
+    void command(String... arguments) throws IOException, InterruptedException {
+        if (process(arguments).redirectOutput(Redirect.DISCARD).start().waitFor() != 0) {
+            throw new IOException("twinlog " + arguments[0] + " failed: " + Files.readString(errors()));
+        }
+    }
+
+    ProcessBuilder process(String... arguments) {
+        List<String> line = new ArrayList<>(List.of(program.toAbsolutePath().toString()));
+        line.addAll(List.of(arguments));
+        line.addAll(List.of("--connect", seatAddress));
+        return new ProcessBuilder(line).redirectError(errors().toFile());
+    }
+
+    String file(String name) {
+        return folder.resolve(name).toString();
+    }
+
+    private Path errors() {
+        return folder.resolve("errors");
+    }
+}
