@@ -146,6 +146,32 @@ class ScenarioTest {
         assertThat(behind.applied).isEqualTo(group.committed.size());
     }
 
+    @Test
+    void aCopyOlderThanAVotersLogLosesNothingThatItAcknowledged() {
+        TestMember copier = followers.get(0);
+        TestMember holder = followers.get(1);
+        List<TestMember> stale = followers.subList(2, 4);
+        stale.forEach(group::isolate);
+        int before = group.committed.size();
+        group.propose(leader);
+        // It has acknowledged the entry, and never hears that it is committed.
+        group.run(MS / 2);
+        group.cut(leader, copier);
+        group.run(10 * MS);
+        assertThat(group.committed).hasSize(before + 1);
+        assertThat(copier.applied).isEqualTo(before);
+
+        leader.crash();
+        holder.crash();
+        copier.step(() -> copier.raft.awaitCopy());
+        copier.step(() -> copier.copyFrom(stale.getFirst()));
+        assertThat(group.copies).isEqualTo(1);
+        group.heal();
+        group.run(2000 * MS);
+        assertThat(group.leader()).contains(copier);
+        assertThat(stale).allMatch(member -> member.applied > before + 1);
+    }
+
     private void proposeMany() {
         for (int i = 0; i < 50; i++) {
             group.propose(leader);
