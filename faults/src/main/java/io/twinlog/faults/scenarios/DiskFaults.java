@@ -13,7 +13,10 @@ final class DiskFaults {
             Scenario.of("empty-disk", "a node returns with nothing", DiskFaults::empty),
             Scenario.of("old-disk", "a node returns with an earlier copy of its folder", DiskFaults::old),
             Scenario.of("corrupt-disk", "a node returns with damaged files", DiskFaults::corrupt),
-            Scenario.of("full-disk", "the lock manager's disk fills, and it restarts that way", DiskFaults::full),
+            Scenario.of(
+                    "full-disk",
+                    "a disk fills under the lock manager, and again across a restart; it recovers by itself",
+                    DiskFaults::full),
             Scenario.of(
                     "hung-follower",
                     "flushes hang on a minority of followers",
@@ -83,12 +86,15 @@ final class DiskFaults {
         stage.disks().fill(victim);
         stage.pass(3);
         stage.expectCommits();
+        stage.disks().mend();
+        stage.awaitReady(victim);
+
+        stage.disks().fill(victim);
         stage.nodes().restart(victim);
         stage.pass(3);
         stage.expectCommits();
-        // A node whose disk has failed stores nothing more until it is restarted, and may decline to start.
-        stage.nodes().kill(victim);
-        stage.nodes().takeExits();
+        stage.disks().mend();
+        rejoin(stage, victim);
     }
 
     private static void hungEverywhere(Stage stage) {

@@ -52,7 +52,7 @@ final class BootCheck {
      * this node was away, so those of the most up-to-date log count too.
      */
     boolean passed(Position last, Configuration voters) {
-        if (peers.seated().stream().anyMatch(this::awaited)) {
+        if (peers.seated().stream().anyMatch(this::awaited) || mayBeSought(voters)) {
             return false;
         }
         List<Member> confirming = Stream.concat(
@@ -66,6 +66,13 @@ final class BootCheck {
                         .filter(newest -> newest.last().compareTo(last) > 0)
                         .filter(newest -> newest.configuration().hasQuorum(confirming::contains))
                         .isPresent();
+    }
+
+    /** A lone voter has nobody to ask. If seats were added since, it hears of them only when their next beacons come. */
+    private boolean mayBeSought(Configuration voters) {
+        return boots.count() > 1
+                && voters.hasQuorum(disk::equals)
+                && context.now() - context.startedAt < context.pace.calm() + context.pace.silence();
     }
 
     /** A node that is still reading its disk is in reach, and may be the only one that knows better. Its disk may also hang. */

@@ -235,7 +235,12 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
             warn("Ignoring " + envelope.from() + ", which belongs to cluster "
                     + Long.toHexString(envelope.clusterId()));
             if (participant instanceof SeatedNode node) {
-                node.peers.get(envelope.from()).sawForeign();
+                Peer peer = node.peers.get(envelope.from());
+                peer.sawForeign();
+                if (message instanceof Beacon beacon && beacon.fromAddress().equals(context.addressOf(peer.seat))) {
+                    peer.takenBy(envelope.clusterId());
+                    node.refuseForeignFolder(envelope.clusterId());
+                }
             }
             return false;
         }

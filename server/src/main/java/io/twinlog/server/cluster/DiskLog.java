@@ -35,6 +35,7 @@ final class DiskLog implements LogStorage {
     private long writeBegunAt = Long.MAX_VALUE;
     private @Nullable Runnable heldAcknowledgement;
     private long slowAt = Peer.NEVER;
+    private boolean failed;
     private boolean closed;
 
     /**
@@ -57,7 +58,16 @@ final class DiskLog implements LogStorage {
     }
 
     boolean stalled() {
-        return waitedForWriteNanos() > stallNanos;
+        return failed || waitedForWriteNanos() > stallNanos;
+    }
+
+    /** Whether even a slow disk would be better than this one. */
+    boolean stuck() {
+        return failed || waitedForWriteNanos() > SLOW_FOR_STALLS * stallNanos;
+    }
+
+    void noteFailure() {
+        failed = true;
     }
 
     private long waitedForWriteNanos() {

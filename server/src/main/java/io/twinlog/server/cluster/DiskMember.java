@@ -33,6 +33,14 @@ final class DiskMember {
         return log.stalled();
     }
 
+    boolean logStuck() {
+        return log.stuck();
+    }
+
+    void logFailed() {
+        log.noteFailure();
+    }
+
     boolean quick() {
         return log.quick();
     }

@@ -33,6 +33,7 @@ final class DiskSide {
     private final Witness witness;
     private final Founding founding;
     private final CheckpointSource checkpoints;
+    private final WriteFailure writeFailure;
     private DiskPhase phase = DiskPhase.OPENING;
     /** Counts the times that the disk was put down, so that the callbacks of an earlier life do nothing. */
     private int life;
@@ -54,7 +55,6 @@ final class DiskSide {
     private @Nullable SettingAside settingAside;
     private boolean setAsideDiscarded;
     private boolean declaredOld;
-    private String writeFailure = "";
 
     DiskSide(Context context, Peers peers, Witness witness, DiskMachine machine) {
         this.context = context;
@@ -63,6 +63,7 @@ final class DiskSide {
         this.witness = witness;
         this.founding = new Founding(context, peers);
         this.checkpoints = new CheckpointSource(context);
+        this.writeFailure = new WriteFailure(context);
         this.declaredOld = context.settings.diskRestored();
     }
 
@@ -76,13 +77,13 @@ final class DiskSide {
     }
 
     boolean healthy() {
-        return member != null && writeFailure.isEmpty() && !member.stalled();
+        return member != null && !writeFailure.lasts() && !member.stalled();
     }
 
     /** Why this disk takes no part in the disk log, in one line; empty if it does. */
     String obstacle() {
-        if (!writeFailure.isEmpty()) {
-            return "this node cannot write to its disk, and must be restarted once it can: " + writeFailure;
+        if (writeFailure.lasts()) {
+            return "this node cannot write to its disk, and goes on by itself once it can: " + writeFailure.detail();
         }
         return switch (phase()) {
             case OPENING -> "this node is reading its disk";
@@ -119,7 +120,7 @@ final class DiskSide {
     }
 
     void onCheckpointPull(String from, CheckpointPull pull) {
-        checkpoints.onPull(from, pull, writeFailure.isEmpty() ? member : null);
+        checkpoints.onPull(from, pull, writeFailure.lasts() ? null : member);
     }
 
     void onCheckpointPart(CheckpointPart part) {
@@ -130,8 +131,12 @@ final class DiskSide {
 
     void onFault(Store store, Store.Fault fault, String detail) {
         if (fault == Store.Fault.WRITE_FAILED) {
-            LOG.error("A write to the disk failed, so this node stores nothing more until it is restarted: {}", detail);
-            writeFailure = detail;
+            // The member stays: it still answers heartbeats, so memory transactions go on even with every disk full.
+            writeFailure.begin(detail);
+            if (member != null && store.equals(context.ports.logStore())) {
+                member.logFailed();
+            }
+            dropCheckpoints();
             context.requestReview();
         } else if (settingAside != null && settingAside.store().equals(store)) {
             // A store that fails forgets what it was doing.
@@ -151,10 +156,12 @@ final class DiskSide {
         }
         DiskMember running = member;
         long next = running.poll();
-        return running.group.raft.needsCopy() ? Math.min(next, fetchCheckpoint(running)) : next;
+        boolean fetching = running.group.raft.needsCopy() && !writeFailure.lasts();
+        return fetching ? Math.min(next, fetchCheckpoint(running)) : next;
     }
 
     void review() {
+        writeFailure.review(this::recover);
         RaftLog log = log();
         if (identity != null && image != null && identity.charter() == null && !joining) {
             seekCluster(identity, image);
@@ -312,14 +319,28 @@ final class DiskSide {
         LOG.warn(
                 "This node's disk gives up its vote, sets its files aside and rejoins as a stranger, because {}",
                 reason);
-        putDown();
         identity = null;
+        setAsideDiscarded = false;
+        writeFailure.end();
+        doomed = List.of(context.ports.logStore(), context.ports.tableStore());
+        recover();
+    }
+
+    /** Starts from the files as a new process would, with a new boot to be checked. A doomed disk stays doomed. */
+    private void recover() {
+        putDown();
         bootCheck = null;
         bootAccepted = false;
-        setAsideDiscarded = false;
-        writeFailure = "";
-        doomed = List.of(context.ports.logStore(), context.ports.tableStore());
-        setAside(context.ports.logStore(), inThisLife(() -> emptyTables(context.charter())));
+        settingAside = null;
+        Store log = context.ports.logStore();
+        Runnable replaceTables = inThisLife(() -> emptyTables(context.charter()));
+        if (doomed.contains(log)) {
+            setAside(log, replaceTables);
+        } else if (doomed.isEmpty()) {
+            log.reopen(inThisLife(() -> context.ports.tableStore().reopen(inThisLife(this::open))));
+        } else {
+            log.reopen(replaceTables);
+        }
     }
 
     private void emptyTables(@Nullable Charter charter) {
@@ -347,15 +368,19 @@ final class DiskSide {
         joining = false;
         image = null;
         enter(DiskPhase.OPENING);
-        checkpoints.releaseAll();
-        if (fetch != null) {
-            fetch.installation().abandon();
-            fetch = null;
-        }
+        dropCheckpoints();
         DiskMember running = member;
         member = null;
         if (running != null) {
             running.close();
+        }
+    }
+
+    private void dropCheckpoints() {
+        checkpoints.releaseAll();
+        if (fetch != null) {
+            fetch.installation().abandon();
+            fetch = null;
         }
     }
 

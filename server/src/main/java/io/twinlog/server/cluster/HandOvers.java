@@ -4,6 +4,7 @@ import io.twinlog.raft.Member;
 import io.twinlog.raft.Progress;
 import io.twinlog.raft.Raft;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -83,10 +84,14 @@ final class HandOvers {
     private Optional<Peer> successor(DiskMember disk) {
         Raft raft = disk.group.raft;
         // With every disk stalled or slow, a successor would be no better. One that soon flushed what we could not, is.
-        long proof = disk.logStalled() ? raft.durableIndex() + 1 : 0;
+        long proof =
+                disk.logStalled() ? Math.min(raft.durableIndex() + 1, raft.log().lastIndex()) : 0;
+        if (disk.logStalled() && !majorityFlushed(raft, proof)) {
+            return Optional.empty();
+        }
         return peers.present().stream()
                 .filter(this::fit)
-                .filter(peer -> proof == 0 || peer.standing().diskQuick())
+                .filter(peer -> proof == 0 || disk.logStuck() || peer.standing().diskQuick())
                 .filter(peer -> votes(disk.group, peer.disk())
                         .filter(progress -> progress.acknowledged() >= proof)
                         .isPresent())
@@ -95,6 +100,15 @@ final class HandOvers {
                         .thenComparing(peer -> votes(disk.group, peer.disk())
                                 .map(Progress::acknowledged)
                                 .orElse(0L)));
+    }
+
+    /** An election needs a majority of disks that flush. Without one, handing over would stop memory transactions too. */
+    private static boolean majorityFlushed(Raft raft, long index) {
+        List<Member> flushed = raft.progress().stream()
+                .filter(progress -> progress.acknowledged() >= index)
+                .map(Progress::member)
+                .toList();
+        return raft.log().configuration().hasQuorum(flushed::contains);
     }
 
     private boolean anyone(Predicate<Peer> matches) {

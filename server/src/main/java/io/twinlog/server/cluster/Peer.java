@@ -21,6 +21,7 @@ final class Peer {
     private long refusingSince = NEVER;
     private long refusedAt = NEVER;
     private long foreignAt = NEVER;
+    private long takenByCluster;
     /** When it is next sent a beacon. */
     long beaconDueAt;
 
@@ -92,6 +93,15 @@ final class Peer {
     /** Whether a node of another cluster answers under this name. */
     boolean foreign() {
         return context.now() - foreignAt < context.pace.patience();
+    }
+
+    /** Notes that a node of another cluster has this seat's name and its very address. */
+    void takenBy(long clusterId) {
+        takenByCluster = clusterId;
+    }
+
+    boolean isTakenBy(long clusterId) {
+        return takenByCluster == clusterId && foreign() && !heard();
     }
 
     boolean refusing() {

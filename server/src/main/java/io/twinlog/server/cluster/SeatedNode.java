@@ -72,6 +72,30 @@ final class SeatedNode implements Participant {
         return memory == null ? null : memory.group;
     }
 
+    /**
+     * Throws if another cluster has so many of our seats that ours can have no majority. A node that has ever heard its
+     * own cluster stays, since it may hold what that cluster needs.
+     */
+    void refuseForeignFolder(long otherCluster) {
+        List<Peer> seated = peers.seated();
+        List<String> taken = seated.stream()
+                .filter(peer -> peer.isTakenBy(otherCluster))
+                .map(peer -> peer.seat)
+                .toList();
+        boolean alone = disk.phase() == DiskPhase.CHECKING
+                && seated.stream().noneMatch(peer -> peer.lastBeacon() != null && peer.inOurCluster());
+        if (alone && !context.roster().hasMajority(seat -> !taken.contains(seat))) {
+            throw new ForeignFolderException(String.format(
+                    "the data folder of %s belongs to cluster %016x, but %s to cluster %016x. Its data is untouched. "
+                            + "To join them, start %s on its own folder or on an empty one",
+                    context.name(),
+                    context.clusterId(),
+                    String.join(", ", taken) + (taken.size() == 1 ? " belongs" : " belong"),
+                    otherCluster,
+                    context.name()));
+        }
+    }
+
     void handOver(Runnable done) {
         stopping = true;
         stopBy = context.now() + 2 * context.pace.patience();

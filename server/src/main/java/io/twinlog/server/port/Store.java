@@ -8,7 +8,8 @@ import java.util.function.Consumer;
 /**
  * An ordered, checksummed key-value store on disk. A node has two, which cannot hold each other up: one for the disk
  * log and the node's identity, one for the disk tables. A crash keeps a prefix of the batches written, which includes
- * all that were synced. After a failure ({@link Listener}) the callbacks of pending and later calls are never run.
+ * all that were synced. After a failure ({@link Listener}) the callbacks of pending and later calls are never run,
+ * until the store is reopened or set aside.
  */
 public interface Store {
     /** Writes finish in order; several may share a flush. With {@code sync}, this and all before it are durable. */
@@ -36,6 +37,15 @@ public interface Store {
 
     /** Deletes the files that were set aside, once the node has caught up without them. */
     void discardSetAside();
+
+    /** Tries a synced write beside the store's own files. It is answered after a failure too. */
+    void probe(Consumer<Boolean> takesWrites);
+
+    /**
+     * Closes the files and recovers from them as after a crash, which ends a failure. Earlier calls may never finish,
+     * and earlier checkpoints and installations are void.
+     */
+    void reopen(Runnable done);
 
     record Page(List<StoredRow> rows, boolean more) {}
 

@@ -66,6 +66,16 @@ final class ScratchStore implements Store {
     @Override
     public void discardSetAside() {}
 
+    @Override
+    public void probe(Consumer<Boolean> takesWrites) {
+        throw notRehearsed();
+    }
+
+    @Override
+    public void reopen(Runnable done) {
+        throw notRehearsed();
+    }
+
     private static UnsupportedOperationException notRehearsed() {
         return new UnsupportedOperationException("a rehearsal replaces no disk");
     }

@@ -46,4 +46,14 @@ final class NoStore implements Store {
     public void discardSetAside() {
         throw misuse();
     }
+
+    @Override
+    public void probe(Consumer<Boolean> takesWrites) {
+        throw misuse();
+    }
+
+    @Override
+    public void reopen(Runnable done) {
+        throw misuse();
+    }
 }

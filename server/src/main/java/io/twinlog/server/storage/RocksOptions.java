@@ -1,9 +1,12 @@
 package io.twinlog.server.storage;
 
+import java.util.Properties;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
+import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
 import org.rocksdb.Filter;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
@@ -18,7 +21,7 @@ final class RocksOptions implements AutoCloseable {
 
     private final Cache cache;
     private final Filter filter = new BloomFilter(FILTER_BITS_PER_KEY);
-    private final Options options = new Options();
+    private final Options options = trackingLogFiles();
 
     RocksOptions(StoreKind kind, long memoryBytes) {
         long memtableBytes = Math.min(memoryBytes / 4, MAX_MEMTABLE_BYTES);
@@ -51,6 +54,17 @@ final class RocksOptions implements AutoCloseable {
                 .setKeepLogFileNum(3)
                 .setStatsDumpPeriodSec(0)
                 .setStatsPersistPeriodSec(0);
+    }
+
+    /** Otherwise recovery takes an older log file that is missing, or cut between two records, for a whole one. */
+    private static Options trackingLogFiles() {
+        // RocksJava has no setter for it.
+        Properties named = new Properties();
+        named.setProperty("track_and_verify_wals_in_manifest", "true");
+        try (DBOptions database = DBOptions.getDBOptionsFromProps(named);
+                ColumnFamilyOptions family = new ColumnFamilyOptions()) {
+            return new Options(database, family);
+        }
     }
 
     Options options() {

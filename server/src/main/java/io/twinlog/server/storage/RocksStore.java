@@ -51,13 +51,7 @@ public final class RocksStore implements Store, AutoCloseable {
         readers = threads(kind.label() + "-reader", kind == StoreKind.LOG ? 2 : Math.clamp(cores / 2, 4, 16));
         copier = threads(kind.label() + "-copier", 1);
         completions = newCompletions();
-        onWriter(() -> {
-            slot.swap(() -> {
-                folder.clean();
-                return folder.open();
-            });
-            return () -> {};
-        });
+        reopen(() -> {});
     }
 
     private static ExecutorService threads(String name, int count) {
@@ -154,10 +148,11 @@ public final class RocksStore implements Store, AutoCloseable {
     @Override
     public void checkpoint(Consumer<Checkpoint> done) {
         Path files = folder.newScratch();
+        Completions stretch = completions;
         onWriter(() -> slot.use(database -> {
             diskFaults.beforeWrite();
             database.checkpoint(files);
-            Checkpoint checkpoint = new FrozenFiles(files, new CheckpointReader(files));
+            Checkpoint checkpoint = new FrozenFiles(files, new CheckpointReader(files), stretch);
             return () -> done.accept(checkpoint);
         }));
     }
@@ -175,9 +170,11 @@ public final class RocksStore implements Store, AutoCloseable {
     private final class FrozenFiles implements Checkpoint {
         private final Path files;
         private final CheckpointReader reader;
+        private final Completions stretch;
         private boolean released;
 
-        FrozenFiles(Path files, CheckpointReader reader) {
+        FrozenFiles(Path files, CheckpointReader reader, Completions stretch) {
+            this.stretch = stretch;
             this.files = files;
             this.reader = reader;
         }
@@ -192,7 +189,7 @@ public final class RocksStore implements Store, AutoCloseable {
             if (released) {
                 throw new IllegalStateException("the checkpoint was released");
             }
-            completions.submit(copier, () -> {
+            stretch.submit(copier, () -> {
                 byte[] content = reader.read(part);
                 return () -> done.accept(content);
             });
@@ -262,15 +259,36 @@ public final class RocksStore implements Store, AutoCloseable {
 
     @Override
     public void setAside(Runnable done) {
+        beginAgain(done, () -> {
+            diskFaults.beforeWrite();
+            folder.setAside();
+            return folder.open();
+        });
+    }
+
+    @Override
+    public void reopen(Runnable done) {
+        beginAgain(done, () -> {
+            folder.clean();
+            return folder.open();
+        });
+    }
+
+    private void beginAgain(Runnable done, DatabaseSlot.Opener opener) {
         completions.supersede();
         completions = newCompletions();
         onWriter(() -> {
-            slot.swap(() -> {
-                diskFaults.beforeWrite();
-                folder.setAside();
-                return folder.open();
-            });
+            slot.swap(opener);
             return done;
+        });
+    }
+
+    @Override
+    public void probe(Consumer<Boolean> takesWrites) {
+        boolean failed = completions.failed();
+        writer.execute(() -> {
+            boolean written = folder.takesWrites(diskFaults, failed);
+            loop.execute(() -> takesWrites.accept(written));
         });
     }
 

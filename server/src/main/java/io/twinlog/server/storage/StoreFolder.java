@@ -7,10 +7,13 @@ import java.nio.file.Path;
 /**
  * The folders of one store. Its database is {@code current}. A whole replacement is renamed to {@code next}, which
  * decides the matter: from then on a crash only delays the swap. A folder named {@code scratch-*} is worthless once
- * its process has ended.
+ * its store has failed or closed.
  */
 final class StoreFolder {
     private static final String SCRATCH = "scratch-";
+    private static final int PROBE_BYTES = 64 << 10;
+    /** Recovery writes out what the write-ahead log holds, so with less room than this it would only fail again. */
+    private static final long ROOM_TO_RECOVER_BYTES = 64 << 20;
 
     private final Path root;
     private final Path current;
@@ -61,12 +64,32 @@ final class StoreFolder {
         Folders.delete(aside);
     }
 
+    /**
+     * Whether there is room to recover, and a new file can be written and synced.
+     *
+     * @param scratchIsVoid whether to delete unfinished checkpoints first, since they may be what fills the disk
+     */
+    boolean takesWrites(DiskFaults faults, boolean scratchIsVoid) {
+        Path probe = root.resolve(SCRATCH + "probe");
+        try {
+            if (scratchIsVoid) {
+                clean();
+            }
+            faults.beforeWrite();
+            Folders.sync(Files.write(probe, new byte[PROBE_BYTES]));
+            Files.delete(probe);
+            return Files.getFileStore(root).getUsableSpace() >= ROOM_TO_RECOVER_BYTES;
+        } catch (IOException refused) {
+            return false;
+        }
+    }
+
     /** A new name for a folder that does not exist yet. */
     synchronized Path newScratch() {
         return root.resolve(SCRATCH + scratchCount++);
     }
 
-    /** Comes before the first {@link #open}. */
+    /** Deletes the scratch folders. It comes before the first {@link #open}. */
     void clean() throws IOException {
         Folders.create(root);
         for (Path entry : Folders.list(root)) {

@@ -8,6 +8,7 @@ import io.twinlog.server.port.WriteBatch;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -15,6 +16,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.WriteOptions;
 
 class DamageTest {
     @TempDir
@@ -92,6 +97,68 @@ class DamageTest {
         Files.write(file, Arrays.copyOf(Files.readAllBytes(file), (int) syncedBytes / 2));
         try (DrivenStore log = new DrivenStore(data, StoreKind.LOG)) {
             assertThat(log.awaitFault()).isEqualTo(Store.Fault.CORRUPT);
+        }
+    }
+
+    /** Two files of the write-ahead log, as when a node dies before a full memtable is written out. Returns the older. */
+    private Path writeTwoLogFiles(boolean syncTheNewer) throws IOException, RocksDBException {
+        new DrivenStore(data, StoreKind.LOG).close();
+        Path folder = data.resolve("log/current");
+        try (RocksOptions options = new RocksOptions(StoreKind.LOG, 16 << 20);
+                RocksDB rocks = RocksDB.open(options.options(), folder.toString());
+                SyncMark mark = new SyncMark(folder);
+                WriteOptions how = new WriteOptions();
+                FlushOptions flush = new FlushOptions()) {
+            rocks.pauseBackgroundWork();
+            for (int i = 0; i < 10; i++) {
+                rocks.put(how.setSync(true), bytes("entry" + i), bytes("x".repeat(100)));
+            }
+            mark.advance(rocks.getLatestSequenceNumber());
+            Path older = file(StoreKind.LOG, ".log");
+            syncedBytes = Files.size(older);
+            rocks.put(how.setSync(false), bytes("tail1"), bytes("x"));
+            rocks.flush(flush.setWaitForFlush(false).setAllowWriteStall(true));
+            rocks.put(how.setSync(syncTheNewer), bytes("tail2"), bytes("x"));
+            if (syncTheNewer) {
+                mark.advance(rocks.getLatestSequenceNumber());
+            }
+            assertThat(file(StoreKind.LOG, ".log")).isNotEqualTo(older);
+            return older;
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 5, 10})
+    void anOlderLogFileCutBetweenTwoRecordsIsDamaged(int recordsLeft) throws IOException, RocksDBException {
+        Path older = writeTwoLogFiles(true);
+        Files.write(older, Arrays.copyOf(Files.readAllBytes(older), (int) syncedBytes / 10 * recordsLeft));
+        assertLogIsDamaged();
+    }
+
+    @Test
+    void aMissingOlderLogFileIsDamage() throws IOException, RocksDBException {
+        Files.delete(writeTwoLogFiles(true));
+        assertLogIsDamaged();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void twoLogFilesThatHoldAllThatWasSyncedAreNoDamage(boolean allSynced) throws IOException, RocksDBException {
+        Path older = writeTwoLogFiles(allSynced);
+        if (!allSynced) {
+            Files.write(older, Arrays.copyOf(Files.readAllBytes(older), (int) syncedBytes));
+        }
+        try (DrivenStore log = new DrivenStore(data, StoreKind.LOG)) {
+            assertThat(log.scan("entry", "f", 100, 1 << 20).rows()).hasSize(10);
+        }
+    }
+
+    private void assertLogIsDamaged() throws IOException {
+        try (DrivenStore log = new DrivenStore(data, StoreKind.LOG)) {
+            List<Store.Page> pages = new ArrayList<>();
+            log.store.scan(bytes(""), bytes("z"), 100, 1 << 20, pages::add);
+            log.runUntil(() -> !pages.isEmpty() || !log.faults.isEmpty());
+            assertThat(log.faults).containsExactly(Store.Fault.CORRUPT);
         }
     }
 

@@ -49,7 +49,6 @@ final class DiskFaults {
         }
     }
 
-    /** A node whose write has failed must be restarted. */
     void fill(SimulatedNode node) {
         List<Disk> disks = someDisks(node);
         trace.note("* a disk of {} is full", node);
@@ -57,10 +56,6 @@ final class DiskFaults {
         episodes.endLater(() -> {
             trace.note("* the disk of {} has room again", node);
             disks.forEach(disk -> disk.setFull(false));
-            if (disks.stream().anyMatch(Disk::failed)) {
-                node.kill();
-                operator.start(node);
-            }
         });
     }
 

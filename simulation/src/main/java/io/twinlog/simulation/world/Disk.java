@@ -6,7 +6,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /** The files of one store, which outlive the process, and the state of the device under them. */
 public final class Disk {
@@ -29,10 +28,8 @@ public final class Disk {
     private long readsHungUntil;
     private boolean full;
     private boolean corrupt;
+    private boolean corruptAgain;
     private int checkpointPartBytes = 1 << 20;
-
-    @Nullable
-    DiskStore openStore;
 
     public Disk(World world) {
         this.world = world;
@@ -70,9 +67,10 @@ public final class Disk {
         corrupt = true;
     }
 
-    /** Whether an open store has reported a fault and takes no more calls. */
-    public boolean failed() {
-        return openStore != null && openStore.failed();
+    /** Corrupts it, and the files that next replace these too. */
+    public void corruptAgainOnceEmptied() {
+        corrupt = true;
+        corruptAgain = true;
     }
 
     public Image image() {
@@ -108,11 +106,12 @@ public final class Disk {
         unsynced.clear();
         durable = rows;
         visible = new TreeMap<>(rows);
-        corrupt = false;
+        corrupt = corruptAgain;
+        corruptAgain = false;
     }
 
     /** Keeps a prefix of the unsynced batches: often none, often all. */
-    void crash() {
+    void loseUnsynced() {
         int kept = world.dice().pick(0, unsynced.size(), world.dice().nextInt(unsynced.size() + 1));
         if (kept < unsynced.size()) {
             world.trace().note("a crash loses {} unsynced batches", unsynced.size() - kept);
@@ -120,7 +119,6 @@ public final class Disk {
         unsynced.subList(kept, unsynced.size()).clear();
         sync();
         visible = new TreeMap<>(durable);
-        openStore = null;
     }
 
     private static void apply(WriteBatch batch, NavigableMap<byte[], byte[]> rows) {

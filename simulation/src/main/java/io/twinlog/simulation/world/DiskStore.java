@@ -39,17 +39,12 @@ public final class DiskStore implements Store {
         this.world = world;
         this.task = task;
         this.disk = disk;
-        disk.openStore = this;
-        task.onDeath(disk::crash);
+        task.onDeath(disk::loseUnsynced);
     }
 
     public void listen(Listener newListener) {
         listener = newListener;
         checkForDamage();
-    }
-
-    boolean failed() {
-        return failed;
     }
 
     @Override
@@ -72,12 +67,14 @@ public final class DiskStore implements Store {
     }
 
     private void writeGroup() {
-        if (disk.isFull()) {
-            fail(Fault.WRITE_FAILED, "no space left on device");
-            return;
-        }
         List<Job> group = queue;
         queue = new ArrayList<>();
+        if (disk.isFull()) {
+            // A write that is reported as failed may have got through.
+            group.subList(0, world.dice().nextInt(group.size() + 1)).forEach(job -> job.change.run());
+            failAsFull();
+            return;
+        }
         group.forEach(job -> job.change.run());
         boolean sync = group.stream().anyMatch(Job::sync);
         later(sync ? disk.flushTime() : disk.accessTime(), disk::writesHung, () -> {
@@ -159,16 +156,50 @@ public final class DiskStore implements Store {
 
     @Override
     public void setAside(Runnable done) {
+        beginAgain(disk::wipe, done);
+    }
+
+    @Override
+    public void reopen(Runnable done) {
+        beginAgain(disk::loseUnsynced, done);
+    }
+
+    private void beginAgain(Runnable change, Runnable done) {
         endPendingWork();
         failed = false;
         writing = true;
         int started = generation;
         world.after(disk.flushTime(), () -> {
-            if (task.alive() && generation == started) {
-                disk.wipe();
+            if (!task.alive() || generation != started) {
+                return;
+            }
+            if (disk.isFull()) {
+                if (world.dice().nextBoolean()) {
+                    change.run();
+                }
+                failAsFull();
+                return;
+            }
+            change.run();
+            if (checkForDamage()) {
                 task.deliver(done);
                 writing = false;
                 startWriting();
+            }
+        });
+    }
+
+    @Override
+    public void probe(Consumer<Boolean> takesWrites) {
+        world.after(disk.writesHung() ? HANG_CHECK : disk.flushTime(), () -> {
+            if (!task.alive()) {
+                return;
+            }
+            if (disk.writesHung()) {
+                probe(takesWrites);
+            } else {
+                boolean written = !disk.isFull();
+                task.deliver(() -> takesWrites.accept(written));
             }
         });
     }
@@ -197,6 +228,10 @@ public final class DiskStore implements Store {
             fail(Fault.CORRUPT, "block checksum mismatch");
         }
         return !failed;
+    }
+
+    private void failAsFull() {
+        fail(Fault.WRITE_FAILED, "no space left on device");
     }
 
     private void fail(Fault fault, String detail) {

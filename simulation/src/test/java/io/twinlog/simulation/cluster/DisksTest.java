@@ -3,16 +3,22 @@ package io.twinlog.simulation.cluster;
 import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twinlog.server.cluster.RestoreMark;
+import io.twinlog.server.port.WriteBatch;
+import io.twinlog.simulation.world.Disk;
 import io.twinlog.simulation.world.DiskStore;
 import io.twinlog.simulation.world.Task;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Founding, and disks that are empty, old, damaged or restored. */
 class DisksTest {
     private static final String GIVES_UP = "gives up its vote";
+    private static final String REOPENS = "reopens its files";
 
     @Test
     void foundingWaitsForEverySeat() {
@@ -111,25 +117,176 @@ class DisksTest {
         assertThat(all.logged(GIVES_UP)).isZero();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aDiskThatHasRoomAgainRecoversWithoutARestart(boolean log) {
+        ToyCluster all = agedCluster();
+        ToyNode node = all.leader();
+        Disk disk = log ? node.logDisk : node.tableDisk;
+        disk.setFull(true);
+        all.world.runFor(10 * SECOND);
+        assertThat(all.logged(REOPENS)).isZero();
+        disk.setFull(false);
+        all.expectAgreement(all.nodes);
+        assertThat(all.logged(REOPENS)).isEqualTo(1);
+        assertThat(all.logged(GIVES_UP)).isZero();
+    }
+
     @Test
-    void aNodeOfAnotherClusterIsIgnoredAndNamed() {
+    void withEveryDiskFullTheMemoryLogGoesOnAndTheDisksRecover() {
+        ToyCluster all = agedCluster();
+        all.nodes.forEach(node -> node.logDisk.setFull(true));
+        all.world.runFor(10 * SECOND);
+        all.awaitCommits();
+        all.nodes.forEach(node -> node.logDisk.setFull(false));
+        all.expectAgreement(all.nodes);
+        assertThat(all.nodes).allMatch(node -> node.epoch() == 1);
+        assertThat(all.logged(GIVES_UP)).isZero();
+    }
+
+    @Test
+    void aLeaderStaysWhenTooFewDisksFlushToElectAnother() {
+        ToyCluster all = ToyCluster.running(3, 5);
+        all.world.runFor(SECOND);
+        all.followers().subList(0, 2).forEach(node -> node.logDisk.hang(60 * SECOND, false));
+        all.leader().logDisk.hang(60 * SECOND, false);
+        all.world.runFor(5 * SECOND);
+        assertThat(all.awaitCommits()).isLessThan(100);
+    }
+
+    @Test
+    void aLeaderWhoseDiskHangsForGoodHandsOverEvenToASlowOne() {
+        ToyCluster all = agedCluster();
+        ToyNode leader = all.leader();
+        all.followers().forEach(node -> node.logDisk.setSlowness(900 * MILLISECOND));
+        all.world.runFor(5 * SECOND);
+        leader.logDisk.hang(600 * SECOND, false);
+        all.await("another leader", () -> all.logged("hands the lead") > 0, 15 * SECOND);
+    }
+
+    @Test
+    void anOldDiskFromWhenTheClusterHadOneSeatDoesNotStartOnItsOwn() {
+        for (long seed = 0; seed < 5; seed++) {
+            ToyCluster all = ToyCluster.running(seed, 1);
+            ToyNode founder = all.leader();
+            all.world.runFor(SECOND);
+            Runnable rollBack = founder.snapshot();
+            all.addNode();
+            all.addNode();
+            assertThat(all.changeSeats(founder, all.nodes).done()).isTrue();
+            founder.kill();
+            all.world.runFor(5 * SECOND + seed * 140 * MILLISECOND);
+            expectExposed(all, founder, rollBack);
+        }
+    }
+
+    @Test
+    void aDiskThatComesBackOlderFromAFailedWriteIsExposed() {
         ToyCluster all = agedCluster();
         ToyNode node = all.followers().getFirst();
-        Runnable ownDisk = node.snapshot();
-        List<ToyNode> others = all.nodes.stream().filter(other -> other != node).toList();
+        Runnable rollBack = node.snapshot();
+        all.world.runFor(SECOND);
+        node.logDisk.setFull(true);
+        node.tableDisk.setFull(true);
+        all.world.runFor(SECOND);
+        rollBack.run();
+        node.logDisk.setFull(false);
+        node.tableDisk.setFull(false);
+        all.expectAgreement(all.nodes);
+        assertThat(all.logged(GIVES_UP)).isEqualTo(1);
+    }
+
+    @Test
+    void aCondemnedDiskThatIsTooFullToBeSetAsideDoesNotKeepItsVote() {
+        for (int seed = 0; seed < 8; seed++) {
+            ToyCluster all = ToyCluster.running(seed, 3);
+            ToyNode node = all.followers().getFirst();
+            node.kill();
+            byte[] oldFile = {0, 'x'};
+            writeWithATool(all, node, new WriteBatch().put(oldFile, oldFile));
+            node.settings = node.settings.withDiskRestored(true);
+            node.logDisk.setFull(true);
+            node.start();
+            all.world.runFor(3 * SECOND);
+            node.logDisk.setFull(false);
+            all.expectAgreement(all.nodes);
+            assertThat(node.logDisk.rows()).doesNotContainKey(oldFile);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aDiskThatIsBothDamagedAndFullIsRebuiltOnceItHasRoom(boolean logIsFull) {
+        ToyCluster all = agedCluster();
+        ToyNode node = all.followers().getFirst();
+        Disk full = logIsFull ? node.logDisk : node.tableDisk;
+        node.logDisk.corrupt();
+        all.world.runUntil(() -> all.logged(GIVES_UP) > 0, SECOND);
+        full.setFull(true);
+        all.world.runFor(SECOND);
+        full.setFull(false);
+        all.expectAgreement(all.nodes);
+        assertThat(all.logged(GIVES_UP)).isEqualTo(1);
+    }
+
+    @Test
+    void aStoreThatFailsAgainWhileItIsSetAsideIsSetAsideAgain() {
+        ToyCluster all = agedCluster();
+        ToyNode node = all.followers().getFirst();
+        node.logDisk.corruptAgainOnceEmptied();
+        all.world.runFor(SECOND);
+        all.expectAgreement(all.nodes);
+        assertThat(all.logged(GIVES_UP)).isEqualTo(1);
+    }
+
+    @Test
+    void aFolderOfAnotherClusterIsRefusedAndKept() {
+        ToyCluster all = agedCluster();
+        List<Runnable> firstDisks = refound(all);
+        ToyNode node = all.followers().getFirst();
+        node.kill();
+        firstDisks.get(all.nodes.indexOf(node)).run();
+        node.start();
+        assertThatThrownBy(() -> all.world.runFor(2 * SECOND))
+                .hasStackTraceContaining("ForeignFolderException")
+                .hasStackTraceContaining("the data folder of " + node.host.name() + " belongs to cluster");
+        node.kill();
+        all.expectAgreement(all.nodes.stream().filter(other -> other != node).toList());
+
+        // The refused disk is still a voter of its own cluster, whose majority needs it here.
+        ToyNode partner = all.leader();
         all.nodes.forEach(ToyNode::kill);
+        firstDisks.get(all.nodes.indexOf(partner)).run();
+        all.ledger = new Ledger();
+        node.start();
+        partner.start();
+        all.expectAgreement(List.of(node, partner));
+        assertThat(all.logged(GIVES_UP)).isZero();
+    }
+
+    @Test
+    void aNodeOfAnotherClusterIsIgnoredAndNamedWhileThatHasNoMajority() {
+        ToyCluster all = agedCluster();
+        List<Runnable> firstDisks = refound(all);
+        ToyNode node = all.nodes.getFirst();
+        node.kill();
+        all.nodes.getLast().kill();
+        firstDisks.getFirst().run();
+        node.start();
+        all.world.runFor(5 * SECOND);
+        assertThat(node.cluster.whyUnavailable()).contains("of another cluster: n2");
+        assertThat(all.logged(GIVES_UP)).isZero();
+    }
+
+    /** Founds another cluster on the same seats. Returns what puts back each disk of the first. */
+    private static List<Runnable> refound(ToyCluster all) {
+        all.nodes.forEach(ToyNode::kill);
+        List<Runnable> firstDisks = all.nodes.stream().map(ToyNode::snapshot).toList();
         all.nodes.forEach(ToyNode::wipe);
         all.ledger = new Ledger();
         all.nodes.forEach(ToyNode::start);
         all.awaitReady(all.nodes);
-
-        node.kill();
-        ownDisk.run();
-        node.start();
-        all.world.runFor(5 * SECOND);
-        all.expectAgreement(others);
-        assertThat(node.cluster.whyUnavailable()).contains("of another cluster");
-        assertThat(all.logged(GIVES_UP)).isZero();
+        return firstDisks;
     }
 
     @Test
@@ -161,9 +318,7 @@ class DisksTest {
         long digest = survivor.disk.digest;
         all.nodes.forEach(ToyNode::kill);
         all.nodes.stream().filter(node -> node != survivor).forEach(ToyNode::wipe);
-        Task tool = survivor.host.spawn();
-        new DiskStore(all.world, tool, survivor.logDisk).write(RestoreMark.batch(), true, tool::kill);
-        all.world.runFor(SECOND);
+        writeWithATool(all, survivor, RestoreMark.batch());
 
         ToyCluster.configure(survivor, List.of(survivor));
         survivor.start();
@@ -177,6 +332,12 @@ class DisksTest {
         all.expectAgreement(all.nodes);
         assertThat(survivor.cluster.clusterId()).isNotEqualTo(oldCluster);
         assertThat(survivor.epoch()).isGreaterThan(1_000_000_000_000L);
+    }
+
+    private static void writeWithATool(ToyCluster all, ToyNode stopped, WriteBatch batch) {
+        Task tool = stopped.host.spawn();
+        new DiskStore(all.world, tool, stopped.logDisk).write(batch, true, tool::kill);
+        all.world.runFor(SECOND);
     }
 
     private static void expectExposed(ToyCluster all, ToyNode node, Runnable rollBack) {

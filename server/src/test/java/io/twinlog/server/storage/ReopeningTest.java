@@ -1,0 +1,68 @@
+package io.twinlog.server.storage;
+
+import static io.twinlog.server.storage.DrivenStore.bytes;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinlog.server.port.Store;
+import io.twinlog.server.port.WriteBatch;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A store whose disk refused a write, and then has room again. */
+class ReopeningTest {
+    @TempDir
+    Path data;
+
+    private Path faultFile() {
+        return data.resolve("fault");
+    }
+
+    private void refuseAWrite(DrivenStore driven) throws IOException {
+        Files.writeString(faultFile(), "full");
+        driven.store.write(new WriteBatch().put(bytes("refused"), bytes("1")), true, () -> {});
+        assertThat(driven.awaitFault()).isEqualTo(Store.Fault.WRITE_FAILED);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void itKeepsWhatWasSyncedAndTakesWritesAgain(StoreKind kind) throws IOException {
+        try (DrivenStore driven = new DrivenStore(data, kind, DiskFaults.from(faultFile()))) {
+            driven.put("synced", "1", true);
+            refuseAWrite(driven);
+            assertThat(driven.<Boolean>await(driven.store::probe)).isFalse();
+            Files.delete(faultFile());
+            assertThat(driven.<Boolean>await(driven.store::probe)).isTrue();
+
+            driven.awaitDone(driven.store::reopen);
+            driven.put("later", "2", true);
+            assertThat(driven.get("synced")).contains("1");
+            assertThat(driven.get("refused")).isEmpty();
+            assertThat(driven.get("later")).contains("2");
+        }
+    }
+
+    @Test
+    void checkpointsFromBeforeTheFailureFreeTheirRoomAndCauseNoSecondFailure() throws IOException {
+        try (DrivenStore tables = new DrivenStore(data, StoreKind.TABLES, DiskFaults.from(faultFile()))) {
+            tables.put("row", "1", true);
+            Store.Checkpoint checkpoint = tables.await(tables.store::checkpoint);
+            refuseAWrite(tables);
+            tables.<Boolean>await(tables.store::probe);
+            assertThat(Folders.list(data.resolve("tables"))).containsExactly(data.resolve("tables/current"));
+
+            Files.delete(faultFile());
+            tables.awaitDone(tables.store::reopen);
+            List<byte[]> parts = new ArrayList<>();
+            checkpoint.read(0, parts::add);
+            assertThat(tables.checkpointParts()).isNotEmpty();
+            assertThat(parts).isEmpty();
+        }
+    }
+}
