@@ -10,6 +10,11 @@ import java.util.List;
 
 /** A leader's pipeline to one follower. It sends ahead of the acknowledgements, and rewinds when one is refused. */
 final class Feed {
+    /** Long enough for the transport to replace a connection that has stopped, twice. */
+    private static final int SILENCES_FOR_ANY_APPEND = 6;
+    /** The slowest link that is waited for: 100 KB a second. */
+    private static final long NANOS_PER_BYTE = 10_000;
+
     private record InFlight(long lastIndex, long bytes) {}
 
     final Member member;
@@ -28,6 +33,9 @@ final class Feed {
     private long acknowledged;
     private long heardAt;
     private int attempt;
+    /** Heartbeats for which the oldest append in flight has been the same. */
+    private int heartbeatsWaited;
+
     private boolean copying;
     private boolean reading;
     private boolean closed;
@@ -68,6 +76,7 @@ final class Feed {
         acknowledged = Math.max(acknowledged, reply.durable());
         while (!inFlight.isEmpty() && inFlight.getFirst().lastIndex() <= acknowledged) {
             inFlightBytes -= inFlight.removeFirst().bytes();
+            heartbeatsWaited = 0;
         }
         if (copying ? reply.matched() >= oldest().index() : reply.matched() > sentIndex) {
             copying = false;
@@ -95,12 +104,23 @@ final class Feed {
     void heartbeat() {
         if (copying) {
             host.send(member, new FetchCopy(term, oldest()));
+        } else if (acknowledged == log.lastIndex()) {
+            // With nothing to stay behind, the heartbeats of both groups can share one packet, and so can the answers.
+            sentCommit = log.commitIndex();
+            host.sendAhead(member, new Append(term, attempt, log.last(), List.of(), sentCommit));
         } else {
             send(lastSent, List.of());
-            if (inFlightBytes > tuning.appendBytes()) {
-                host.send(member, Append.signOfLife(term, attempt));
+            heartbeatsWaited += inFlight.isEmpty() ? 0 : 1;
+            if (inFlightBytes > tuning.appendBytes() && mayStillArrive(inFlight.getFirst())) {
+                host.sendAhead(member, Append.signOfLife(term, attempt));
             }
         }
+    }
+
+    /** A leader whose entries do not pass at all must fall silent, or it would lead for ever and commit nothing. */
+    private boolean mayStillArrive(InFlight oldest) {
+        return heartbeatsWaited * tuning.heartbeatNanos()
+                <= SILENCES_FOR_ANY_APPEND * tuning.silenceNanos() + oldest.bytes() * NANOS_PER_BYTE;
     }
 
     boolean lacksCommit() {
@@ -157,6 +177,7 @@ final class Feed {
         attempt++;
         inFlight.clear();
         inFlightBytes = 0;
+        heartbeatsWaited = 0;
         sentIndex = Math.min(index, log.lastIndex());
         lastSent = sentIndex >= log.baseIndex() ? log.positionAt(sentIndex) : Position.START;
     }

@@ -10,4 +10,9 @@ public interface Host {
     RandomGenerator random();
 
     void send(Member to, Message message);
+
+    /** For a small message that need not stay behind the entries that were sent before it. */
+    default void sendAhead(Member to, Message message) {
+        send(to, message);
+    }
 }

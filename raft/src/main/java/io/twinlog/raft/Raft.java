@@ -104,10 +104,19 @@ public final class Raft {
 
     /** Appends an entry and returns its index. A proposal during a hand-over delays it, and may defeat it. */
     public long propose(byte[] payload) {
+        return requireLeading().append(payload, null);
+    }
+
+    /** Appends an entry that holds nothing, to see who can still acknowledge one. Returns its index. */
+    public long proposeNothing() {
+        return requireLeading().append(null, null);
+    }
+
+    private Leader requireLeading() {
         if (leading == null) {
             throw new IllegalStateException(self + " does not lead");
         }
-        return leading.append(payload, null);
+        return leading;
     }
 
     /** Names the members that this leader feeds besides its voters. The next leader starts with none. */

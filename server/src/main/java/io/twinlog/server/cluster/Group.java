@@ -10,6 +10,7 @@ import io.twinlog.raft.Raft;
 import io.twinlog.raft.RaftLog;
 import io.twinlog.server.cluster.PeerMessage.Consensus;
 import io.twinlog.server.port.Lane;
+import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
@@ -22,6 +23,7 @@ final class Group implements Host {
     static final long DISK_EPOCH = 0;
 
     private static final long UNKNOWN = -1;
+    private static final long NOT_WAITING = Long.MAX_VALUE;
     private static final Logger LOG = LoggerFactory.getLogger(Group.class);
 
     final Raft raft;
@@ -31,6 +33,8 @@ final class Group implements Host {
     private long deadline;
     private @Nullable Member announcedLeader;
     private long announcedTerm;
+    private long seenCommit;
+    private long waitingSince = NOT_WAITING;
     /** The highest commit index that a leader has told us since any copy. It may be far beyond our own log. */
     private long leaderCommit = UNKNOWN;
 
@@ -81,6 +85,7 @@ final class Group implements Host {
             raft.flush();
             deadline = raft.nextDeadline();
             announceLeader();
+            reportPause();
         }
     }
 
@@ -165,18 +170,43 @@ final class Group implements Host {
 
     @Override
     public void send(Member to, Message message) {
-        context.send(
-                to.seat(), laneOf(message), new Consensus(epoch, raft.self().id(), to.id(), message));
+        send(to, laneOf(message), message);
+    }
+
+    @Override
+    public void sendAhead(Member to, Message message) {
+        send(to, Lane.CONTROL, message);
+    }
+
+    private void send(Member to, Lane lane, Message message) {
+        context.send(to.seat(), lane, new Consensus(epoch, raft.self().id(), to.id(), message));
     }
 
     /** A leader's messages keep their order on the log's own lane. Votes and answers are small, and never queue. */
     private Lane laneOf(Message message) {
-        if ((message instanceof Message.Append append && !append.mayOvertake())
+        if (message instanceof Message.Append
                 || message instanceof Message.Commit
                 || message instanceof Message.FetchCopy) {
             return epoch == DISK_EPOCH ? Lane.DISK_LOG : Lane.MEMORY_LOG;
         }
         return Lane.CONTROL;
+    }
+
+    /** A pause need not cause an election, so this is how an operator tells one of the log from one of a client. */
+    private void reportPause() {
+        RaftLog log = raft.log();
+        if (raft.isLeader() && log.commitIndex() == seenCommit && seenCommit < log.lastIndex()) {
+            waitingSince = Math.min(waitingSince, context.now());
+            return;
+        }
+        if (raft.isLeader() && waitingSince != NOT_WAITING && context.now() - waitingSince > context.pace.silence()) {
+            LOG.warn(
+                    "The {} log committed nothing for {} ms, while entries waited for a majority",
+                    name(),
+                    Duration.ofNanos(context.now() - waitingSince).toMillis());
+        }
+        seenCommit = log.commitIndex();
+        waitingSince = raft.isLeader() && seenCommit < log.lastIndex() ? context.now() : NOT_WAITING;
     }
 
     private void announceLeader() {

@@ -1,6 +1,7 @@
 package io.twinlog.server.cluster;
 
 import io.twinlog.raft.Member;
+import io.twinlog.raft.Position;
 import io.twinlog.raft.Progress;
 import io.twinlog.raft.Raft;
 import java.util.Comparator;
@@ -20,8 +21,12 @@ final class HandOvers {
 
     private final Context context;
     private final Peers peers;
-    /** Since when this node has led the disk log while another led the memory log. */
+    /** Since when this node has led the disk log while others keep leading the memory log. */
     private long apartSince = Long.MAX_VALUE;
+
+    private long apartAt = Peer.NEVER;
+    /** The entry that was proposed to try the other disks, during this stall. */
+    private Position trial = Position.START;
 
     private long nextAttemptAt;
 
@@ -43,22 +48,36 @@ final class HandOvers {
         }
     }
 
-    void reviewDiskLeadership(DiskMember disk, Standing own) {
+    /** @param commitsInMemory whether this node leads the memory log, and has committed in it */
+    void reviewDiskLeadership(DiskMember disk, Standing own, boolean commitsInMemory) {
         long now = context.now();
         // Across a partition, we may know of the memory log's leader only from those who hear us both.
         boolean ledElsewhere =
                 anyone(peer -> peer.standing().leadsMemory() || peer.report().memoryLed());
-        apartSince = own.leadsDisk() && !own.leadsMemory() && ledElsewhere ? Math.min(apartSince, now) : Long.MAX_VALUE;
-        String reason = own.leadsDisk() ? reasonToLeave(own) : null;
+        boolean apart = own.leadsDisk() && !own.leadsMemory() && ledElsewhere;
+        if (apart) {
+            apartSince = Math.min(apartSince, now);
+            apartAt = now;
+        } else if (!own.leadsDisk() || commitsInMemory || now - apartAt > context.pace.patience()) {
+            // Merely winning the memory log does not count: a node whose entries cannot pass wins it again and again.
+            apartSince = Long.MAX_VALUE;
+        }
+        if (!disk.logStalled()) {
+            trial = Position.START;
+        }
+        String reason = own.leadsDisk() ? reasonToLeave(own, apart ? now - apartSince : 0) : null;
         if (reason == null || now < nextAttemptAt || disk.group.raft.isHandingOver()) {
             return;
         }
-        successor(disk).ifPresent(successor -> {
-            LOG.info("{} hands the lead to {}, because {}", context.name(), successor.seat, reason);
-            disk.group.raft.handOver(successor.disk());
-            // Nothing commits during an attempt, so those that fail must be rare.
-            nextAttemptAt = own.stopping() ? now : now + context.pace.patience();
-        });
+        successor(disk)
+                .filter(_ -> !disk.logStalled() || othersCanElect(disk.group.raft))
+                .ifPresent(successor -> {
+                    trial = Position.START;
+                    LOG.info("{} hands the lead to {}, because {}", context.name(), successor.seat, reason);
+                    disk.group.raft.handOver(successor.disk());
+                    // Nothing commits during an attempt, so those that fail must be rare.
+                    nextAttemptAt = own.stopping() ? now : now + context.pace.patience();
+                });
     }
 
     /** Whether some other node could be the lock manager. */
@@ -66,7 +85,7 @@ final class HandOvers {
         return peers.present().stream().anyMatch(this::fit);
     }
 
-    private @Nullable String reasonToLeave(Standing own) {
+    private @Nullable String reasonToLeave(Standing own, long apartNanos) {
         if (own.stopping()) {
             return "it is stopping";
         }
@@ -75,7 +94,7 @@ final class HandOvers {
         }
         boolean hopeless = (!own.up() || !own.memoryWhole())
                 && anyone(peer -> peer.standing().leadsMemory());
-        if (hopeless || context.now() - apartSince > 2 * context.pace.silence()) {
+        if (hopeless || apartNanos > 2 * context.pace.silence()) {
             return "it cannot lead the memory log";
         }
         return null;
@@ -86,9 +105,6 @@ final class HandOvers {
         // With every disk stalled or slow, a successor would be no better. One that soon flushed what we could not, is.
         long proof =
                 disk.logStalled() ? Math.min(raft.durableIndex() + 1, raft.log().lastIndex()) : 0;
-        if (disk.logStalled() && !majorityFlushed(raft, proof)) {
-            return Optional.empty();
-        }
         return peers.present().stream()
                 .filter(this::fit)
                 .filter(peer -> proof == 0 || disk.logStuck() || peer.standing().diskQuick())
@@ -102,10 +118,16 @@ final class HandOvers {
                                 .orElse(0L)));
     }
 
-    /** An election needs a majority of disks that flush. Without one, handing over would stop memory transactions too. */
-    private static boolean majorityFlushed(Raft raft, long index) {
+    /**
+     * An election needs a majority of disks that flush. Without one, handing over would stop memory transactions too. So
+     * a leader whose log has stalled first has the others flush a new entry.
+     */
+    private boolean othersCanElect(Raft raft) {
+        if (trial.term() != raft.term()) {
+            trial = new Position(raft.proposeNothing(), raft.term());
+        }
         List<Member> flushed = raft.progress().stream()
-                .filter(progress -> progress.acknowledged() >= index)
+                .filter(progress -> progress.acknowledged() >= trial.index())
                 .map(Progress::member)
                 .toList();
         return raft.log().configuration().hasQuorum(flushed::contains);

@@ -342,7 +342,7 @@ final class SeatedNode implements Participant {
             }
             steward.review(member, own);
         }
-        handOvers.reviewDiskLeadership(member, own);
+        handOvers.reviewDiskLeadership(member, own, memory != null && memory.group.raft.isEstablishedLeader());
     }
 
     private void reviewMemory(Group group) {

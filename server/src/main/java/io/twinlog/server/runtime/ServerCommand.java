@@ -1,5 +1,6 @@
 package io.twinlog.server.runtime;
 
+import io.twinlog.server.cluster.ForeignFolderException;
 import io.twinlog.server.rehearsal.Rehearsal;
 import io.twinlog.server.transport.Address;
 import java.io.IOException;
@@ -21,6 +22,7 @@ import picocli.CommandLine.Mixin;
         })
 public final class ServerCommand implements Callable<Integer> {
     private static final Logger LOG = LoggerFactory.getLogger(ServerCommand.class);
+    private static final int EXIT_REFUSED = 1;
     /** EX_SOFTWARE of sysexits.h. */
     private static final int EXIT_BUG = 70;
 
@@ -59,6 +61,10 @@ public final class ServerCommand implements Callable<Integer> {
 
     /** A node that has found itself wrong must not vote or answer again. A restart makes it a sound one. */
     private void halt(Throwable bug) {
+        if (bug instanceof ForeignFolderException refusal) {
+            LOG.error("The node stops, because {}", refusal.getMessage());
+            exit(EXIT_REFUSED);
+        }
         try {
             LOG.error("The node stops because of an internal error", bug);
         } finally {

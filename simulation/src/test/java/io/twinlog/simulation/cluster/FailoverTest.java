@@ -33,9 +33,40 @@ class FailoverTest {
     }
 
     @Test
+    void anIdleLeaderUsesOnlyTheControlLaneAndABusyOneIsReplacedIfItsLogsCannotPass() {
+        all.quiet = true;
+        all.world.runFor(SECOND);
+        long tenure = leader.cluster.leadership();
+        leader.port.setBlocked(Lane.MEMORY_LOG, true);
+        leader.port.setBlocked(Lane.DISK_LOG, true);
+        all.world.runFor(5 * SECOND);
+        assertThat(leader.cluster.leadership()).isEqualTo(tenure);
+
+        all.quiet = false;
+        assertThat(all.awaitCommits()).isLessThan(4000);
+    }
+
+    @Test
+    void aLeaderWhoseMemoryEntriesCannotPassGivesUpTheDiskLogToo() {
+        leader.port.setBlocked(Lane.MEMORY_LOG, true);
+        all.world.runFor(6 * SECOND);
+        assertThat(all.awaitCommits()).isLessThan(50);
+    }
+
+    @Test
+    void aPauseOfTheLogThatCausesNoElectionIsReported() {
+        all.world.runFor(SECOND);
+        assertThat(all.logged("committed nothing")).isZero();
+        followers.forEach(node -> node.logDisk.hang(800 * MILLISECOND, false));
+        all.world.runFor(2 * SECOND);
+        assertThat(all.logged("committed nothing")).isEqualTo(1);
+    }
+
+    @Test
     void leadersThatCannotHearEachOtherMeetOnABridge() {
         all.quiet = true;
         leader.port.setBlocked(Lane.MEMORY_LOG, true);
+        leader.task.deliver(() -> leader.cluster.proposeMemory(new byte[1]));
         all.await(
                 "another memory leader",
                 () -> memoryLeaderOf(followers.getLast())
