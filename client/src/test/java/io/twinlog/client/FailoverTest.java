@@ -172,32 +172,11 @@ class FailoverTest extends ScriptedTest {
         List<Received> calls = Stream.generate(cluster::nextCall).limit(4).toList();
         calls.get(0).done(1);
         calls.get(2).done(2);
-        cluster.pass(250);
+        cluster.pass(50);
         assertThat(results).extracting(CompletableFuture::isDone).containsExactly(true, false, true, false);
         Request.Confirm confirm = (Request.Confirm) cluster.otherRequests.get(cluster.otherRequests.size() - 1);
         assertThat(confirm.below()).isEqualTo(calls.get(3).call().sequence());
         assertThat(confirm.except()).containsExactly(calls.get(1).call().sequence());
-    }
-
-    @Test
-    void aSmallResultIsConfirmedWithALaterCall() {
-        Twinlog db = cluster.connect();
-        var unused = write(db);
-        cluster.nextCall().done(1);
-        cluster.pass(120);
-        assertThat(cluster.otherRequests).noneMatch(Request.Confirm.class::isInstance);
-
-        unused = write(db);
-        cluster.nextCall();
-        assertThat(cluster.otherRequests).anyMatch(Request.Confirm.class::isInstance);
-    }
-
-    @Test
-    void aLargeResultIsConfirmedWithoutWaitingForOne() {
-        var unused = write(cluster.connect());
-        cluster.nextCall().done(1, 1, new byte[20_000]);
-        cluster.pass(50);
-        assertThat(cluster.otherRequests).anyMatch(Request.Confirm.class::isInstance);
     }
 
     @Test

@@ -20,9 +20,6 @@ final class Session {
     static final int WINDOW_CALLS = 16_384;
     private static final int WINDOW_BYTES = 16 << 20;
     private static final int CONFIRM_EVERY = 256;
-    /** Results up to this size in all may wait, since the nodes hardly notice them. */
-    private static final int PATIENT_BYTES = 8 << 10;
-
     private static final int CONFIRM_EXCEPTIONS = 4096;
 
     private final Timing timing;
@@ -37,8 +34,6 @@ final class Session {
     private Request.@Nullable FirstSent known;
     private long highestSettled;
     private int unconfirmed;
-    private long unconfirmedBytes;
-    private long unconfirmedSince;
     private int confirmAfter = CONFIRM_EVERY;
 
     Session(Timing timing, Locator locator, LongSupplier sequences, BiConsumer<Call, Reply.Failed> onRefused) {
@@ -84,10 +79,6 @@ final class Session {
             call.firstSent = known;
             inFlight.put(sequence, call);
             bytesInFlight += call.bytes;
-            // Beside a call it needs no frame of its own, which with many quiet clients is most of its cost.
-            if (now - unconfirmedSince >= Timing.CONFIRM_WITH_A_CALL) {
-                confirm();
-            }
         }
     }
 
@@ -126,7 +117,6 @@ final class Session {
     void onDone(Reply.Done done) {
         Call call = settle(done.sequence());
         if (call != null) {
-            unconfirmedBytes += call.hasEffect ? done.result().length : 0;
             call.answer.done(done);
             afterAnswer();
         }
@@ -146,9 +136,7 @@ final class Session {
         if (call != null) {
             bytesInFlight -= call.bytes;
             highestSettled = Math.max(highestSettled, sequence);
-            if (unconfirmed++ == 0) {
-                unconfirmedSince = timing.now();
-            }
+            unconfirmed++;
         }
         return call;
     }
@@ -158,12 +146,6 @@ final class Session {
             confirm();
         }
         sendWhatFits();
-    }
-
-    void tick(long now) {
-        if (unconfirmedBytes > PATIENT_BYTES || now - unconfirmedSince >= Timing.CONFIRM_ALONE) {
-            confirm();
-        }
     }
 
     /** Lets the cluster forget the outcomes that have arrived. */
@@ -180,7 +162,6 @@ final class Session {
         long below = open.length == CONFIRM_EXCEPTIONS ? open[open.length - 1] + 1 : highestSettled + 1;
         manager.send(new Request.Confirm(below, open));
         unconfirmed = 0;
-        unconfirmedBytes = 0;
         confirmAfter = Math.max(CONFIRM_EVERY, open.length);
     }
 

@@ -11,9 +11,6 @@ public final class Timing {
     static final long TICK_BUSY = 25 * MS;
     static final long TICK_IDLE = 250 * MS;
 
-    static final long CONFIRM_WITH_A_CALL = 100 * MS;
-    static final long CONFIRM_ALONE = 200 * MS;
-
     static final long PING_WHEN_WAITING = 50 * MS;
     static final long PING_WHEN_WATCHING = 250 * MS;
     static final long PING_ALWAYS = 1000 * MS;
