@@ -39,6 +39,9 @@ public final class Comparison implements Callable<Integer> {
     private static final double[] SHARES_OF_PEAK = {0.1, 0.3, 0.5, 0.7, 0.85};
     private static final double COMMON_RATE = 60_000;
     private static final double P99_LIMIT_MS = 10;
+    /** Enough to fill every batch of the stores that take batches. */
+    private static final int PEAK_IN_FLIGHT = 9216;
+
     private static final int ETCD_MOST_DEVICES = 200_000;
     private static final int ETCD_MOST_IN_FLIGHT = 2048;
 
@@ -73,6 +76,10 @@ public final class Comparison implements Callable<Integer> {
 
     private final Map<Peer, List<Figures>> curves = new EnumMap<>(Peer.class);
     private final ObjectNode summary = JsonNodeFactory.instance.objectNode();
+
+    private Comparison() {
+        options.peakInFlight = PEAK_IN_FLIGHT;
+    }
 
     public static void main(String[] arguments) {
         System.exit(command().execute(arguments));

@@ -24,22 +24,19 @@ import java.util.stream.Stream;
 /** The client of {@link JraftServer}: SOFAJRaft with its log in memory, and up to 256 claims in an entry. */
 final class Jraft implements ClaimStore {
     private static final int BATCH = 256;
-    private static final int CONNECTIONS_PER_BROKER = 2;
-
-    /** Its rows and log are on the heap, so it gets far more memory than a Twinlog node. */
-    private static final List<String> JVM_FLAGS =
-            List.of("-Xms6g", "-Xmx6g", "-XX:+UseG1GC", "-XX:+UseTransparentHugePages", "-XX:ParallelGCThreads=4");
+    private static final int CONNECTIONS_PER_BROKER = 4;
+    private static final long HEAP_BYTES_PER_DEVICE = 2 << 10;
 
     private final int leaderPort;
     private final List<Batcher> brokers;
 
-    Jraft(Servers servers, int nodes, int brokerCount) {
+    Jraft(Servers servers, int nodes, int brokerCount, int devices) {
         int firstPort = FreePorts.find(2 * nodes);
         for (int node = 0; node < nodes; node++) {
             List<String> arguments = Stream.of(firstPort, nodes, node, servers.folderOf(node))
                     .map(String::valueOf)
                     .toList();
-            servers.start(node, Jvm.process(List.of(), JVM_FLAGS, JraftServer.class.getName(), arguments));
+            servers.start(node, Jvm.process(List.of(), jvmFlags(devices), JraftServer.class.getName(), arguments));
         }
         List<Integer> leader = new ArrayList<>();
         servers.await(() -> IntStream.range(0, nodes)
@@ -50,6 +47,18 @@ final class Jraft implements ClaimStore {
         brokers = Stream.generate(() -> new Batcher(CONNECTIONS_PER_BROKER, BATCH, () -> new Link(leaderPort)))
                 .limit(brokerCount)
                 .toList();
+    }
+
+    /** Its rows and log are on the heap, so it gets far more memory than a Twinlog node, all touched before it is timed. */
+    private static List<String> jvmFlags(int devices) {
+        long megabytes = 1024 + ((devices * HEAP_BYTES_PER_DEVICE) >> 20);
+        return List.of(
+                "-Xms" + megabytes + "m",
+                "-Xmx" + megabytes + "m",
+                "-XX:+AlwaysPreTouch",
+                "-XX:+UseG1GC",
+                "-XX:+UseTransparentHugePages",
+                "-XX:ParallelGCThreads=4");
     }
 
     private static boolean leads(int port) {

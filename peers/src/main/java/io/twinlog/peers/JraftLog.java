@@ -9,11 +9,11 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A SOFAJRaft log in memory. It takes no snapshots, and forgets all but its last gigabyte, so a follower that falls that
+ * A SOFAJRaft log in memory. It takes no snapshots, and forgets all but its last 256 MiB, so a follower that falls that
  * far behind is lost. That spares it work which a real store would have to do.
  */
 final class JraftLog implements LogStorage {
-    private static final long KEPT_BYTES = 1L << 30;
+    private static final long KEPT_BYTES = 256L << 20;
 
     private final NavigableMap<Long, LogEntry> entries = new TreeMap<>();
     private long bytes;

@@ -12,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** The state machine of the SOFAJRaft peer: three hash maps. An entry is an {@link Operation}, then its items. */
 final class JraftTables extends StateMachineAdapter {
@@ -84,14 +85,24 @@ final class JraftTables extends StateMachineAdapter {
         byte[] clientId = in.readBytes();
         byte[] record = in.readBytes();
         String connectionId = key(in);
-        byte[] old = null;
-        if (known) {
-            old = clients.put(new String(clientId, ISO_8859_1), record);
-            connections.put(connectionId, clientId);
-        }
         position++;
+        String client = new String(clientId, ISO_8859_1);
+        byte[] old = known ? clients.get(client) : null;
         if (replying) {
             reply.writeVarLong(position).writeBytes(old == null ? new byte[0] : old);
+        }
+        if (known) {
+            store(clients, client, old, record);
+            store(connections, connectionId, connections.get(connectionId), clientId);
+        }
+    }
+
+    /** Overwrites where it can: millions of old entries that point at new arrays make every collection long. */
+    private static void store(Map<String, byte[]> table, String key, byte @Nullable [] old, byte[] value) {
+        if (old != null && old.length == value.length) {
+            System.arraycopy(value, 0, old, 0, value.length);
+        } else {
+            table.put(key, value);
         }
     }
 

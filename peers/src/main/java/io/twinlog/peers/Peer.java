@@ -41,7 +41,7 @@ enum Peer {
                 yield new Running(
                         new TwinlogClaims(() -> Twinlog.options(cluster.seatAddresses()), options), cluster.handles());
             }
-            case JRAFT -> new Running(new Jraft(servers, nodes, options.brokers), servers.handles());
+            case JRAFT -> new Running(new Jraft(servers, nodes, options.brokers, options.devices), servers.handles());
             case VALKEY -> new Running(new Valkey(servers, nodes, options.brokers), servers.handles());
             case ETCD -> new Running(new Etcd(servers, nodes, options.brokers), servers.handles());
         };
