@@ -145,6 +145,11 @@ final class DiskLog implements LogStorage {
         });
     }
 
+    /** The size of all the entries that ever came before those that are stored. */
+    long startBytes() {
+        return start.bytes();
+    }
+
     void tablesFlushed(LogMark upTo) {
         flushes.addLast(upTo);
     }

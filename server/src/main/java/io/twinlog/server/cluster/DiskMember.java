@@ -6,8 +6,6 @@ import io.twinlog.raft.RaftLog;
 
 /** This node's member of the disk group, from one reading of its stores until they are replaced. */
 final class DiskMember {
-    /** While a running node is behind, the log is kept this many times as long, so that its checkpoint is not in vain. */
-    private static final int RETENTION_FOR_COPIES = 32;
     /** A flush of the tables is much more work than one of the log. */
     private static final int TABLE_STALL_FACTOR = 10;
 
@@ -15,9 +13,11 @@ final class DiskMember {
     final DiskTables tables;
     private final Context context;
     private final DiskLog log;
+    private final Retention retention;
 
     DiskMember(Context context, DiskMachine machine, Member self, Charter charter, DiskImage image) {
         this.context = context;
+        this.retention = new Retention(context);
         this.tables = new DiskTables(context, machine, image, image.headerFor(charter));
         this.log = new DiskLog(context, image, this::touch, this::congested);
         long appliedTerm = image.applied().position().term();
@@ -76,8 +76,8 @@ final class DiskMember {
         return mayApply() ? 0 : group.deadline();
     }
 
-    void truncateLog(boolean someoneCopies) {
-        long keep = context.settings.sizes().diskLogBytes() * (someoneCopies ? RETENTION_FOR_COPIES : 1);
+    void truncateLog(boolean someoneIsBehind) {
+        long keep = retention.bytesToKeep(tables.applied().bytes() - log.startBytes(), someoneIsBehind);
         log.truncate(tables.applied().bytes(), keep, group.raft.durableIndex());
     }
 

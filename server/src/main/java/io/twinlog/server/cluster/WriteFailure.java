@@ -10,6 +10,8 @@ import org.slf4j.LoggerFactory;
 final class WriteFailure {
     private static final Logger LOG = LoggerFactory.getLogger(WriteFailure.class);
     private static final int LONGEST_PAUSE_PATIENCES = 8;
+    /** Recovery writes out what the write-ahead log holds, so with less room than this it would only fail again. */
+    private static final long ROOM_TO_RECOVER_BYTES = 64 << 20;
 
     private final Context context;
     private String detail = "";
@@ -60,7 +62,7 @@ final class WriteFailure {
                 .probe(log -> context.ports.tableStore().probe(tables -> {
                     probing = false;
                     probeAt = context.now() + context.pace.patience();
-                    if (log && tables && lasts()) {
+                    if (Math.min(log, tables) >= ROOM_TO_RECOVER_BYTES && lasts()) {
                         LOG.info("The disk takes writes again, so this node reopens its files");
                         end();
                         recover.run();

@@ -4,6 +4,7 @@ import io.twinlog.protocol.StoredRow;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
 /**
  * An ordered, checksummed key-value store on disk. A node has two, which cannot hold each other up: one for the disk
@@ -38,8 +39,11 @@ public interface Store {
     /** Deletes the files that were set aside, once the node has caught up without them. */
     void discardSetAside();
 
-    /** Tries a synced write beside the store's own files. It is answered after a failure too. */
-    void probe(Consumer<Boolean> takesWrites);
+    /**
+     * Tries a synced write beside the store's own files, and gives the bytes that are free there, or zero if it failed.
+     * It is answered after a failure too.
+     */
+    void probe(LongConsumer room);
 
     /**
      * Closes the files and recovers from them as after a crash, which ends a failure. Earlier calls may never finish,

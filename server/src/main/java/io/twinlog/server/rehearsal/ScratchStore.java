@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
 /** A store in memory that lasts for one rehearsal, whose disk log is never long enough to need a checkpoint. */
 final class ScratchStore implements Store {
@@ -67,7 +68,7 @@ final class ScratchStore implements Store {
     public void discardSetAside() {}
 
     @Override
-    public void probe(Consumer<Boolean> takesWrites) {
+    public void probe(LongConsumer room) {
         throw notRehearsed();
     }
 

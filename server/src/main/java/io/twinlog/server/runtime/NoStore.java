@@ -5,6 +5,7 @@ import io.twinlog.server.port.WriteBatch;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
 /** Stands in for the stores of a read replica, which must never use one. */
 final class NoStore implements Store {
@@ -48,7 +49,7 @@ final class NoStore implements Store {
     }
 
     @Override
-    public void probe(Consumer<Boolean> takesWrites) {
+    public void probe(LongConsumer room) {
         throw misuse();
     }
 

@@ -13,6 +13,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -284,11 +285,11 @@ public final class RocksStore implements Store, AutoCloseable {
     }
 
     @Override
-    public void probe(Consumer<Boolean> takesWrites) {
+    public void probe(LongConsumer room) {
         boolean failed = completions.failed();
         writer.execute(() -> {
-            boolean written = folder.takesWrites(diskFaults, failed);
-            loop.execute(() -> takesWrites.accept(written));
+            long free = folder.probe(diskFaults, failed);
+            loop.execute(() -> room.accept(free));
         });
     }
 

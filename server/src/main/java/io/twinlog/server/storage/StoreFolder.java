@@ -12,8 +12,6 @@ import java.nio.file.Path;
 final class StoreFolder {
     private static final String SCRATCH = "scratch-";
     private static final int PROBE_BYTES = 64 << 10;
-    /** Recovery writes out what the write-ahead log holds, so with less room than this it would only fail again. */
-    private static final long ROOM_TO_RECOVER_BYTES = 64 << 20;
 
     private final Path root;
     private final Path current;
@@ -65,11 +63,11 @@ final class StoreFolder {
     }
 
     /**
-     * Whether there is room to recover, and a new file can be written and synced.
+     * The bytes that are free, or zero if a new file cannot be written and synced.
      *
      * @param scratchIsVoid whether to delete unfinished checkpoints first, since they may be what fills the disk
      */
-    boolean takesWrites(DiskFaults faults, boolean scratchIsVoid) {
+    long probe(DiskFaults faults, boolean scratchIsVoid) {
         Path probe = root.resolve(SCRATCH + "probe");
         try {
             if (scratchIsVoid) {
@@ -78,9 +76,9 @@ final class StoreFolder {
             faults.beforeWrite();
             Folders.sync(Files.write(probe, new byte[PROBE_BYTES]));
             Files.delete(probe);
-            return Files.getFileStore(root).getUsableSpace() >= ROOM_TO_RECOVER_BYTES;
+            return Files.getFileStore(root).getUsableSpace();
         } catch (IOException refused) {
-            return false;
+            return 0;
         }
     }
 

@@ -30,15 +30,19 @@ class ReopeningTest {
         assertThat(driven.awaitFault()).isEqualTo(Store.Fault.WRITE_FAILED);
     }
 
+    private static long probe(DrivenStore driven) {
+        return driven.<Long>await(done -> driven.store.probe(done::accept));
+    }
+
     @ParameterizedTest
     @EnumSource
     void itKeepsWhatWasSyncedAndTakesWritesAgain(StoreKind kind) throws IOException {
         try (DrivenStore driven = new DrivenStore(data, kind, DiskFaults.from(faultFile()))) {
             driven.put("synced", "1", true);
             refuseAWrite(driven);
-            assertThat(driven.<Boolean>await(driven.store::probe)).isFalse();
+            assertThat(probe(driven)).isZero();
             Files.delete(faultFile());
-            assertThat(driven.<Boolean>await(driven.store::probe)).isTrue();
+            assertThat(probe(driven)).isPositive();
 
             driven.awaitDone(driven.store::reopen);
             driven.put("later", "2", true);
@@ -54,7 +58,7 @@ class ReopeningTest {
             tables.put("row", "1", true);
             Store.Checkpoint checkpoint = tables.await(tables.store::checkpoint);
             refuseAWrite(tables);
-            tables.<Boolean>await(tables.store::probe);
+            probe(tables);
             assertThat(Folders.list(data.resolve("tables"))).containsExactly(data.resolve("tables/current"));
 
             Files.delete(faultFile());

@@ -27,6 +27,7 @@ public final class Disk {
     private long writesHungUntil;
     private long readsHungUntil;
     private boolean full;
+    private long room = 1L << 40;
     private boolean corrupt;
     private boolean corruptAgain;
     private int checkpointPartBytes = 1 << 20;
@@ -60,6 +61,11 @@ public final class Disk {
 
     public void setFull(boolean isFull) {
         full = isFull;
+    }
+
+    /** What a probe finds free. Writes do not change it. */
+    public void setRoom(long bytes) {
+        room = bytes;
     }
 
     /** The store finds out at its next read or write, or when it is next opened. */
@@ -147,6 +153,10 @@ public final class Disk {
 
     boolean readsHung() {
         return world.now() < readsHungUntil;
+    }
+
+    long room() {
+        return full ? 0 : room;
     }
 
     boolean isFull() {

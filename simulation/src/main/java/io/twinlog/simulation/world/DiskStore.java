@@ -13,6 +13,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -190,16 +191,16 @@ public final class DiskStore implements Store {
     }
 
     @Override
-    public void probe(Consumer<Boolean> takesWrites) {
+    public void probe(LongConsumer room) {
         world.after(disk.writesHung() ? HANG_CHECK : disk.flushTime(), () -> {
             if (!task.alive()) {
                 return;
             }
             if (disk.writesHung()) {
-                probe(takesWrites);
+                probe(room);
             } else {
-                boolean written = !disk.isFull();
-                task.deliver(() -> takesWrites.accept(written));
+                long free = disk.room();
+                task.deliver(() -> room.accept(free));
             }
         });
     }

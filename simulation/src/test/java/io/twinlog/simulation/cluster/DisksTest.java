@@ -181,6 +181,22 @@ class DisksTest {
     }
 
     @Test
+    void theLogThatIsKeptForASlowNodeTakesOnlyAShareOfTheRoom() {
+        int withRoom = entriesKeptForAHungFollower(1 << 30);
+        int withoutRoom = entriesKeptForAHungFollower(10_000);
+        assertThat(withRoom).isGreaterThan(400);
+        assertThat(withoutRoom).isLessThan(100);
+    }
+
+    private static int entriesKeptForAHungFollower(long room) {
+        ToyCluster all = agedCluster();
+        all.nodes.forEach(node -> node.logDisk.setRoom(room));
+        all.followers().getFirst().tableDisk.hang(600 * SECOND, false);
+        all.world.runFor(60 * SECOND);
+        return all.leader().logDisk.rows().size();
+    }
+
+    @Test
     void aDiskThatComesBackOlderFromAFailedWriteIsExposed() {
         ToyCluster all = agedCluster();
         ToyNode node = all.followers().getFirst();
