@@ -88,6 +88,9 @@ final class LockTree {
         } else {
             setFirst(lock.exclusive(), lock.next);
         }
+        // Else one dead lock in the old generation would keep every later lock on its row alive.
+        lock.previous = null;
+        lock.next = null;
         for (LockTree node = this; node.parent != null && node.isEmpty(); node = node.parent) {
             Objects.requireNonNull(node.parent.children).remove(node.column);
         }
