@@ -17,6 +17,7 @@ import org.rocksdb.WALRecoveryMode;
 /** RocksDB's settings for one store. Half of its memory is block cache, and half is two memtables. */
 final class RocksOptions implements AutoCloseable {
     private static final int FILTER_BITS_PER_KEY = 10;
+    private static final int SMALLEST_BLOB_BYTES = 64;
     private static final long MAX_MEMTABLE_BYTES = 64 << 20;
 
     private final Cache cache;
@@ -37,6 +38,15 @@ final class RocksOptions implements AutoCloseable {
             tables.setFilterPolicy(filter).setPartitionFilters(true);
             // Nearly every read passes the memtables by, and a filter is much cheaper than searching them.
             options.setMemtableWholeKeyFiltering(true).setMemtablePrefixBloomSizeRatio(0.02);
+            // Every flush spans all keys, the state's and the rows', so each merge of level 0 rewrites the whole
+            // level below. That level is therefore small, and takes many flushes at a time.
+            options.setLevel0FileNumCompactionTrigger(8).setMaxBytesForLevelBase(4 * memtableBytes);
+            tables.setPinL0FilterAndIndexBlocksInCache(true);
+        } else {
+            // The same holds here, because of the ballot. Entries go to files of their own, which no merge rewrites,
+            // and which are deleted whole once the log is cut.
+            options.setEnableBlobFiles(true).setMinBlobSize(SMALLEST_BLOB_BYTES);
+            options.setMaxBytesForLevelBase(memtableBytes / 2).setTargetFileSizeBase(memtableBytes / 4);
         }
         options.setTableFormatConfig(tables)
                 .setCompressionType(

@@ -1,6 +1,7 @@
 package io.twinlog.server.storage;
 
 import static io.twinlog.server.storage.DrivenStore.bytes;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.server.port.Store;
@@ -159,6 +160,36 @@ class DamageTest {
             log.store.scan(bytes(""), bytes("z"), 100, 1 << 20, pages::add);
             log.runUntil(() -> !pages.isEmpty() || !log.faults.isEmpty());
             assertThat(log.faults).containsExactly(Store.Fault.CORRUPT);
+        }
+    }
+
+    /** Opening a log moves its entries from the write-ahead log into a file of their own. */
+    private Path writeOlderEntries() throws IOException {
+        writeLog();
+        try (DrivenStore log = new DrivenStore(data, StoreKind.LOG)) {
+            assertThat(log.get("entry9")).isPresent();
+        }
+        return file(StoreKind.LOG, ".blob");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"flipped", "cut short", "deleted"})
+    void anOlderEntryThatIsDamagedIsNeverLeftOutOrChanged(String harm) throws IOException {
+        Path file = writeOlderEntries();
+        byte[] content = Files.readAllBytes(file);
+        switch (harm) {
+            case "flipped" -> flip(file, new String(content, ISO_8859_1).indexOf("entry5") + 50);
+            case "cut short" -> Files.write(file, Arrays.copyOf(content, content.length / 2));
+            default -> Files.delete(file);
+        }
+        try (DrivenStore log = new DrivenStore(data, StoreKind.LOG)) {
+            log.store.scan(
+                    bytes(""),
+                    bytes("z"),
+                    100,
+                    1 << 20,
+                    page -> assertThat(page).isNull());
+            assertThat(log.awaitFault()).isEqualTo(Store.Fault.CORRUPT);
         }
     }
 
