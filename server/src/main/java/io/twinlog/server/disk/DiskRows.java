@@ -1,18 +1,15 @@
 package io.twinlog.server.disk;
 
 import io.twinlog.protocol.ByteSink;
+import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Keys;
 import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.StoredRow;
+import io.twinlog.server.memory.MemoryStore;
 import io.twinlog.server.state.DiskKeys;
 import io.twinlog.server.state.PublishedRows;
 import io.twinlog.server.state.Writes;
-import java.util.ArrayDeque;
-import java.util.Arrays;
-import java.util.Deque;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -26,30 +23,25 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
     /** Recent writes are kept this long after they reach the store, for the sake of fetches that began before. */
     private static final long TRIM_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
-    private static final int RECENT_OVERHEAD = 128;
-    private static final int TRIMMED_AT_ONCE = 1_000;
-
-    private record Recent(byte[] key, byte @Nullable [] value, long diskIndex) {
-        long bytes() {
-            return key.length + (value == null ? 0L : value.length) + RECENT_OVERHEAD;
-        }
-    }
-
+    private final MemoryStore store;
     private final RowCache cache;
+    private final RecentWrites recent;
+    private final long cacheBytes;
     private final long maxRecentBytes;
-    private final NavigableMap<byte[], Recent> recent = new TreeMap<>(Arrays::compareUnsigned);
-    private final Deque<Recent> recentInOrder = new ArrayDeque<>();
     private final ByteSink storeKey = new ByteSink();
-    private long recentBytes;
-    private long floor;
     private long published;
     private long trimThrough;
     private long trimNextThrough;
     private long nextTrimNanos;
     private long misses;
+    private boolean refusingMisses;
 
+    /** @param cacheBytes shared with the recent writes, which may take up to three quarters of it from the cache */
     public DiskRows(long hashSeed, long cacheBytes, long maxRecentBytes) {
-        this.cache = new RowCache(hashSeed, cacheBytes);
+        this.store = new MemoryStore(hashSeed);
+        this.cache = new RowCache(store, hashSeed, cacheBytes);
+        this.recent = new RecentWrites(store, maxRecentBytes);
+        this.cacheBytes = cacheBytes;
         this.maxRecentBytes = maxRecentBytes;
     }
 
@@ -63,16 +55,13 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
 
     /** True while the table store is so far behind that disk commits should wait for it. */
     public boolean isBacklogged() {
-        return recentBytes > maxRecentBytes / 2;
+        return recent.bytes() > maxRecentBytes / 2;
     }
 
     @Override
     public void restartAt(long diskIndex) {
         cache.clear();
-        recent.clear();
-        recentInOrder.clear();
-        recentBytes = 0;
-        floor = diskIndex;
+        recent.restartAt(diskIndex);
         published = diskIndex;
     }
 
@@ -80,19 +69,18 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
     public void publish(long diskIndex, Writes writes) {
         published = diskIndex;
         while (writes.next()) {
-            if (writes.onDisk()) {
-                Recent write = new Recent(DiskKeys.row(writes.tableId(), writes.key()), writes.value(), diskIndex);
-                recent.put(write.key, write);
-                recentInOrder.add(write);
-                recentBytes += write.bytes();
-                if (cache.remove(write.key)) {
-                    cache.put(write.key, write.value);
-                }
+            // A longer key is the delete of an index entry that was too long ever to be stored.
+            if (writes.onDisk() && writes.keyLength() <= Limits.KEY_BYTES) {
+                setStoreKey(writes.tableId(), writes.array(), writes.keyOffset(), writes.keyLength());
+                recent.add(diskIndex, storeKey, writes);
+                cache.update(storeKey, writes);
             }
         }
-        while (recentBytes > maxRecentBytes) {
-            trimOldest();
-        }
+        shareBudget();
+    }
+
+    private void shareBudget() {
+        cache.setBudget(Math.max(cacheBytes / 4, cacheBytes - recent.bytes()));
     }
 
     /**
@@ -101,78 +89,75 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
      * @param writtenThrough the table store that fetches go to holds every commit through this one
      */
     public long poll(long nowNanos, long writtenThrough) {
+        if (nowNanos >= nextTrimNanos) {
+            recent.endRun();
+        }
         if (nowNanos >= nextTrimNanos || isBacklogged()) {
             nextTrimNanos = nowNanos + TRIM_PERIOD_NANOS;
             trimThrough = trimNextThrough;
             trimNextThrough = writtenThrough;
         }
-        int trimmed = 0;
-        for (; trimmed < TRIMMED_AT_ONCE && canTrim(); trimmed++) {
-            trimOldest();
-        }
-        if (cache.maintain() || trimmed == TRIMMED_AT_ONCE) {
+        boolean trimmed = recent.forgetSomeThrough(trimThrough);
+        shareBudget();
+        if (store.maintain() || trimmed) {
             return 0;
         }
-        return recentInOrder.isEmpty() ? Long.MAX_VALUE : nextTrimNanos - nowNanos;
+        return recent.bytes() == 0 ? Long.MAX_VALUE : nextTrimNanos - nowNanos;
     }
 
-    private boolean canTrim() {
-        return !recentInOrder.isEmpty() && recentInOrder.getFirst().diskIndex <= trimThrough;
-    }
-
-    private void trimOldest() {
-        Recent oldest = recentInOrder.removeFirst();
-        recentBytes -= oldest.bytes();
-        floor = oldest.diskIndex;
-        recent.remove(oldest.key, oldest);
+    /** While this is set, a request that has fetched nothing yet is refused at its first miss. */
+    void refuseMisses(boolean refuse) {
+        refusingMisses = refuse;
     }
 
     /** Notes a row for the next {@link #prefetch}. */
     public void willNeed(int tableId, byte[] key, int keyLength) {
-        setStoreKey(tableId, key, keyLength);
+        setStoreKey(tableId, key, 0, keyLength);
         cache.willNeed(storeKey.array(), storeKey.size());
     }
 
     /** Brings the noted rows, if they are in the row cache, into the processor's. */
     public void prefetch() {
-        cache.prefetch();
+        store.prefetch();
     }
 
     /** Appends the row and returns its length, or {@link Writes#NONE} if there is none or it has to be fetched. */
     public int get(
             int tableId, byte[] key, int keyLength, @Nullable Fetched fetched, List<Wanted> missed, ByteSink out) {
-        setStoreKey(tableId, key, keyLength);
-        int cached = cache.get(storeKey.array(), storeKey.size(), out);
-        if (cached != RowCache.UNKNOWN) {
-            return cached;
+        setStoreKey(tableId, key, 0, keyLength);
+        int length = cache.get(storeKey, out);
+        if (length != RowCache.UNKNOWN) {
+            return length;
         }
-        byte[] wanted = storeKey.toByteArray();
-        Recent write = recent.get(wanted);
-        byte[] value;
-        if (write != null) {
-            value = write.value;
-        } else {
+        int at = out.size();
+        length = recent.get(storeKey, out);
+        if (length == RowCache.UNKNOWN) {
+            byte[] wanted = storeKey.toByteArray();
             Found found = fetched == null ? null : fetched.row(wanted);
             if (found == null || !isUsable(found)) {
+                miss(new Wanted(wanted, null, 1), fetched, missed);
                 misses++;
-                missed.add(new Wanted(wanted, null, 1));
                 return Writes.NONE;
             }
-            value = found.page().rows().isEmpty()
-                    ? null
-                    : found.page().rows().getFirst().value();
+            List<StoredRow> rows = found.page().rows();
+            length = rows.isEmpty()
+                    ? Writes.NONE
+                    : out.writeRaw(rows.getFirst().value()).size() - at;
         }
-        cache.offer(wanted, value);
-        if (value == null) {
-            return Writes.NONE;
-        }
-        out.writeRaw(value);
-        return value.length;
+        cache.offer(storeKey, out.array(), at, length);
+        return length;
     }
 
-    private void setStoreKey(int tableId, byte[] key, int keyLength) {
+    private void miss(Wanted wanted, @Nullable Fetched fetched, List<Wanted> missed) {
+        if (refusingMisses && fetched == null) {
+            throw ErrorCode.OVERLOADED.failure("too many reads are waiting for the disk");
+        }
+        missed.add(wanted);
+    }
+
+    private void setStoreKey(int tableId, byte[] key, int offset, int length) {
         storeKey.truncate(0);
-        DiskKeys.beginRow(storeKey, tableId).writeRaw(key, 0, keyLength);
+        DiskKeys.beginRow(storeKey, tableId).writeRaw(key, offset, length);
     }
 
     /**
@@ -186,8 +171,7 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
         byte[] end = to == null ? DiskKeys.tableStart(tableId + 1) : DiskKeys.row(tableId, to);
         return consumer -> RowChanges.scan(
                 stored -> scanFetched(new Wanted(start, end, rows), end, fetched, missed, stored),
-                recent.subMap(start, true, end, false),
-                Recent::value,
+                recent.between(start, end),
                 row -> consumer.test(new StoredRow(DiskKeys.keyOf(row.key()), row.value())));
     }
 
@@ -196,7 +180,7 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
         for (Wanted wanted = first; ; ) {
             Found found = fetched == null ? null : fetched.range(wanted.from(), end);
             if (found == null || !isUsable(found)) {
-                missed.add(wanted);
+                miss(wanted, fetched, missed);
                 return false;
             }
             for (StoredRow row : found.page().rows()) {
@@ -215,17 +199,22 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
 
     /** Adds what is usable of a fetch. Returns false if nothing was: the store must first catch up, or be caught up with. */
     public boolean accept(List<Found> results, Fetched fetched) {
-        List<Found> usable = results.stream().filter(this::isUsable).toList();
-        usable.forEach(fetched::add);
-        return !usable.isEmpty();
+        boolean any = false;
+        for (Found found : results) {
+            if (isUsable(found)) {
+                fetched.add(found);
+                any = true;
+            }
+        }
+        return any;
     }
 
     private boolean isUsable(Found found) {
-        return floor <= found.oldest() && found.newest() <= published;
+        return recent.floor() <= found.oldest() && found.newest() <= published;
     }
 
     @Override
     public void close() {
-        cache.close();
+        store.close();
     }
 }

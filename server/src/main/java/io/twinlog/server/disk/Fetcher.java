@@ -39,6 +39,7 @@ public final class Fetcher {
 
     /** Returns the nanoseconds until it has more to do. */
     public long poll(long nowNanos) {
+        rows.refuseMisses(reader.isOverloaded());
         while (!retries.isEmpty() && retries.getFirst().atNanos <= nowNanos) {
             retries.removeFirst().again.run();
         }

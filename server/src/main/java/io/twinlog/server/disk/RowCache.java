@@ -14,25 +14,26 @@ import org.jspecify.annotations.Nullable;
  * Disk rows, and the absence of rows, kept off the heap under their keys in the table store. When full it evicts in
  * hash order, which is random replacement with no bookkeeping on a hit.
  */
-final class RowCache implements AutoCloseable {
+final class RowCache {
     static final int UNKNOWN = -2;
 
     private static final int EVICTED_AT_ONCE = 64;
     private static final int ADMITTED_ONE_IN = 8;
-    /** A stored value is never empty, so an empty one says that there is no such row. */
-    private static final byte[] EMPTY = {};
+    private static final byte[] FIRST_KEY = {};
 
     private final MemoryStore store;
-    private final long budgetBytes;
     private final ByteSink discarded = new ByteSink();
     private final SplittableRandom admission;
+    /** A row is never empty, so an empty value says that there is no such row. */
     private MemoryTable rows;
+
     private byte @Nullable [] lastEvicted;
+    private long budgetBytes;
     private long usedBytes;
 
-    RowCache(long hashSeed, long budgetBytes) {
-        this.store = new MemoryStore(hashSeed);
-        this.admission = new SplittableRandom(hashSeed);
+    RowCache(MemoryStore store, long seed, long budgetBytes) {
+        this.store = store;
+        this.admission = new SplittableRandom(seed);
         this.budgetBytes = budgetBytes;
         this.rows = store.createHashed();
     }
@@ -41,41 +42,49 @@ final class RowCache implements AutoCloseable {
         rows.willNeed(key, 0, keyLength);
     }
 
-    void prefetch() {
-        store.prefetch();
-    }
-
     long usedBytes() {
         return usedBytes;
     }
 
+    /** Evicts at once whatever is over the new budget. */
+    void setBudget(long bytes) {
+        budgetBytes = bytes;
+        evictExcess();
+    }
+
     /** Appends the row and returns its length, or {@link Writes#NONE}, or {@link #UNKNOWN}. */
-    int get(byte[] key, int keyLength, ByteSink out) {
-        int length = rows.get(key, 0, keyLength, out);
+    int get(ByteSink key, ByteSink out) {
+        int length = rows.get(key.array(), 0, key.size(), out);
         return length == MemoryTable.ABSENT ? UNKNOWN : length == 0 ? Writes.NONE : length;
     }
 
-    /** A full cache takes only some rows: one that is read often soon gets in, and one read once rarely evicts another. */
-    void offer(byte[] key, byte @Nullable [] value) {
+    /**
+     * For a row that it lacks. A full cache takes only some: one that is read often soon gets in, and one read once
+     * rarely evicts another.
+     */
+    void offer(ByteSink key, byte[] value, int offset, int length) {
         if (usedBytes < budgetBytes - budgetBytes / 16 || admission.nextInt(ADMITTED_ONE_IN) == 0) {
-            put(key, value);
+            add(key, value, offset, length);
         }
     }
 
-    void put(byte[] key, byte @Nullable [] value) {
-        remove(key);
-        byte[] stored = value == null ? EMPTY : value;
-        rows.put(key, 0, key.length, stored, 0, stored.length, discarded);
-        usedBytes += weight(key, stored.length);
-        while (usedBytes > budgetBytes) {
-            evictSome();
+    /** Follows a write, if it holds the row. */
+    void update(ByteSink key, Writes write) {
+        if (usedBytes > 0 && remove(key.array(), key.size())) {
+            add(key, write.array(), write.valueOffset(), write.valueLength());
         }
     }
 
-    boolean remove(byte[] key) {
+    private void add(ByteSink key, byte[] value, int offset, int length) {
+        rows.put(key.array(), 0, key.size(), value, offset, Math.max(length, 0), discarded);
+        usedBytes += weight(key.size(), Math.max(length, 0));
+        evictExcess();
+    }
+
+    private boolean remove(byte[] key, int keyLength) {
         discarded.truncate(0);
-        int length = rows.remove(key, 0, key.length, discarded);
-        usedBytes -= length == MemoryTable.ABSENT ? 0 : weight(key, length);
+        int length = rows.remove(key, 0, keyLength, discarded);
+        usedBytes -= length == MemoryTable.ABSENT ? 0 : weight(keyLength, length);
         return length != MemoryTable.ABSENT;
     }
 
@@ -85,27 +94,24 @@ final class RowCache implements AutoCloseable {
         usedBytes = 0;
     }
 
-    boolean maintain() {
-        return store.maintain();
+    private void evictExcess() {
+        while (usedBytes > budgetBytes) {
+            evictSome();
+        }
     }
 
     private void evictSome() {
         List<byte[]> keys = new ArrayList<>();
-        boolean wrapped = rows.scan(EMPTY, null, lastEvicted, (row, keyLength, _) -> {
+        boolean wrapped = rows.scan(FIRST_KEY, null, lastEvicted, (row, keyLength, _) -> {
             keys.add(Arrays.copyOf(row, keyLength));
             return keys.size() < EVICTED_AT_ONCE;
         });
         lastEvicted = wrapped ? null : keys.getLast();
-        keys.forEach(this::remove);
+        keys.forEach(key -> remove(key, key.length));
     }
 
     /** With the table's own cost for a row. */
-    private static long weight(byte[] key, int valueLength) {
-        return key.length + valueLength + 32L;
-    }
-
-    @Override
-    public void close() {
-        store.close();
+    private static long weight(int keyLength, int valueLength) {
+        return keyLength + valueLength + 32L;
     }
 }

@@ -2,11 +2,7 @@ package io.twinlog.server.disk;
 
 import io.twinlog.protocol.StoredRow;
 import java.util.Arrays;
-import java.util.Iterator;
-import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -17,28 +13,33 @@ public final class RowChanges {
         boolean scan(Predicate<StoredRow> consumer);
     }
 
+    /** @param value null for a delete */
+    public record Change(byte[] key, byte @Nullable [] value) {}
+
+    /** Gives changes in key order. */
+    public interface Cursor {
+        /** The first after this key, or with null the first of all. Null if there is none. */
+        @Nullable
+        Change after(byte @Nullable [] key);
+    }
+
     private RowChanges() {}
 
     /**
      * Scans the source as it would be after the changes.
      *
      * @param changes those within the source's range
-     * @param value the row after a change, or null for a delete
      */
-    public static <T> boolean scan(
-            Source source,
-            NavigableMap<byte[], T> changes,
-            Function<T, byte @Nullable []> value,
-            Predicate<StoredRow> consumer) {
+    public static boolean scan(Source source, Cursor changes, Predicate<StoredRow> consumer) {
         var merge = new Predicate<StoredRow>() {
-            final Iterator<Map.Entry<byte[], T>> rest = changes.entrySet().iterator();
-            Map.@Nullable Entry<byte[], T> change = rest.hasNext() ? rest.next() : null;
+            @Nullable
+            Change change = changes.after(null);
 
             @Override
             public boolean test(StoredRow row) {
                 boolean replaced = false;
-                while (change != null && Arrays.compareUnsigned(change.getKey(), row.key()) <= 0) {
-                    replaced = Arrays.equals(change.getKey(), row.key());
+                while (change != null && Arrays.compareUnsigned(change.key(), row.key()) <= 0) {
+                    replaced = Arrays.equals(change.key(), row.key());
                     if (!emitChange()) {
                         return false;
                     }
@@ -47,10 +48,12 @@ public final class RowChanges {
             }
 
             boolean emitChange() {
-                Map.Entry<byte[], T> emitted = Objects.requireNonNull(change);
-                change = rest.hasNext() ? rest.next() : null;
-                byte[] changed = value.apply(emitted.getValue());
-                return changed == null || consumer.test(new StoredRow(emitted.getKey(), changed));
+                Change emitted = Objects.requireNonNull(change);
+                if (emitted.value() != null && !consumer.test(new StoredRow(emitted.key(), emitted.value()))) {
+                    return false;
+                }
+                change = changes.after(emitted.key());
+                return true;
             }
         };
         boolean going = source.scan(merge);

@@ -2,29 +2,36 @@ package io.twinlog.server.disk;
 
 import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.StoredRow;
+import io.twinlog.server.port.Clock;
 import io.twinlog.server.port.Store;
 import io.twinlog.server.state.DiskState;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Fetches from this node's table store, a bounded number of reads at a time, with many rows in each. */
 public final class StoreReader implements DiskReader {
-    private static final int READS_IN_FLIGHT = 16;
+    private static final int READS_IN_FLIGHT = 32;
     /** Fetches of more rows than this have a line of their own, so that a single row never waits behind them. */
     private static final int SHORT_FETCH_ROWS = 512;
 
     private static final int LONG_READS_IN_FLIGHT = 4;
-    private static final int KEYS_PER_READ = 32;
+    private static final int KEYS_PER_READ = 16;
     private static final int MAX_QUEUED = 1 << 18;
-    private static final int BYTES_PER_GET = 512 << 10;
+    private static final int BYTES_PER_GET = 256 << 10;
     /** A fetch stops about here. Its request runs again with what has come, and asks for the rest. */
     private static final int BYTES_PER_FETCH = 8 << 20;
     /** Past this in all unfinished fetches together, each stops as soon as it has something. */
     private static final int UNFINISHED_BYTES = 16 << 20;
+
+    /** About the longest wait for a short fetch, past which new ones are refused. */
+    private static final long WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    /** A line this short is no overload, however slow the disk. */
+    private static final int ALWAYS_QUEUED = 512;
 
     private static final class Fetch {
         final List<Found> found = new ArrayList<>();
@@ -54,14 +61,21 @@ public final class StoreReader implements DiskReader {
 
     private final Store store;
     private final DiskState state;
+    private final Clock clock;
     private final Line shortFetches = new Line(READS_IN_FLIGHT);
     private final Line longFetches = new Line(LONG_READS_IN_FLIGHT);
     private long loads;
+    /** When the line of short fetches was last short, or else when its speed was last taken. */
+    private long measuredSinceNanos;
+
+    private int startedSince;
+    private long roomInLine = Long.MAX_VALUE;
     private long unfinishedBytes;
 
-    public StoreReader(Store store, DiskState state) {
+    public StoreReader(Store store, DiskState state, Clock clock) {
         this.store = store;
         this.state = state;
+        this.clock = clock;
     }
 
     @Override
@@ -88,8 +102,27 @@ public final class StoreReader implements DiskReader {
             shortFetches.inFlight = 0;
             longFetches.inFlight = 0;
         }
+        int queued = shortFetches.queue.size();
         startReads(shortFetches);
         startReads(longFetches);
+        startedSince += queued - shortFetches.queue.size();
+    }
+
+    /**
+     * A burst may queue at will. Once the line has stood for the longest wait, it has room for as many as left it in
+     * that time, so the disk stays busy and nothing that is accepted waits much longer.
+     */
+    @Override
+    public boolean isOverloaded() {
+        long now = clock.nowNanos();
+        int queued = shortFetches.queue.size();
+        if (queued < ALWAYS_QUEUED || now - measuredSinceNanos >= WAIT_NANOS) {
+            roomInLine =
+                    queued < ALWAYS_QUEUED ? Long.MAX_VALUE : startedSince * WAIT_NANOS / (now - measuredSinceNanos);
+            measuredSinceNanos = now;
+            startedSince = 0;
+        }
+        return queued > roomInLine;
     }
 
     private void startReads(Line line) {
@@ -116,7 +149,8 @@ public final class StoreReader implements DiskReader {
                 && line.queue.getFirst().wanted.to() == null) {
             items.add(line.queue.removeFirst());
         }
-        List<byte[]> keys = items.stream().map(item -> item.wanted.from()).toList();
+        List<byte[]> keys = new ArrayList<>(items.size());
+        items.forEach(item -> keys.add(item.wanted.from()));
         Read read = new Read(line, items);
         store.getLeading(keys, BYTES_PER_GET, values -> {
             List<Store.Page> pages = new ArrayList<>(keys.size());

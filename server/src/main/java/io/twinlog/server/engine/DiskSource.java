@@ -8,6 +8,8 @@ import io.twinlog.server.disk.Found;
 import io.twinlog.server.disk.StoreReader;
 import io.twinlog.server.disk.Wanted;
 import io.twinlog.server.port.Clock;
+import io.twinlog.server.port.Store;
+import io.twinlog.server.state.DiskState;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -19,10 +21,10 @@ final class DiskSource implements DiskReader {
     private final StoreReader store;
     private final PeerCalls calls;
 
-    DiskSource(Logs logs, Clock clock, StoreReader store, PeerCalls calls) {
+    DiskSource(Logs logs, Clock clock, Store tables, DiskState disk, PeerCalls calls) {
         this.logs = logs;
         this.clock = clock;
-        this.store = store;
+        this.store = new StoreReader(tables, disk, clock);
         this.calls = calls;
     }
 
@@ -39,6 +41,11 @@ final class DiskSource implements DiskReader {
                     question,
                     answer -> done.accept(answer.readList(Found::read)));
         }
+    }
+
+    @Override
+    public boolean isOverloaded() {
+        return store.isOverloaded();
     }
 
     void answerReplica(ByteSource question, Consumer<byte[]> reply) {

@@ -11,7 +11,6 @@ import io.twinlog.server.cluster.Logs;
 import io.twinlog.server.cluster.MemoryMachine;
 import io.twinlog.server.disk.DiskRows;
 import io.twinlog.server.disk.Fetcher;
-import io.twinlog.server.disk.StoreReader;
 import io.twinlog.server.manager.Counters;
 import io.twinlog.server.manager.Effort;
 import io.twinlog.server.manager.EngineContext;
@@ -54,7 +53,7 @@ public final class Engine implements MemoryMachine, AutoCloseable {
         calls = new PeerCalls(logs, clock, ports.random().nextLong(), this::answerPeer);
         barrier = new ReadBarrier(logs, calls);
         watches = new Watches(logs, settings.historyBytes());
-        diskSource = new DiskSource(logs, clock, new StoreReader(ports.tableStore(), disk), calls);
+        diskSource = new DiskSource(logs, clock, ports.tableStore(), disk, calls);
         EngineContext context = new EngineContext(
                 settings,
                 clock,

@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * calls.
  */
 public final class RocksStore implements Store, AutoCloseable {
+    /** Not by the number of cores: a reader waits for the disk, which is fast only with many reads at once. */
+    private static final int TABLE_READERS = 32;
+
     private static final int KEYS_PER_READER = 64;
     private static final long GROUP_BYTES = 8 << 20;
 
@@ -47,9 +50,8 @@ public final class RocksStore implements Store, AutoCloseable {
         this.diskFaults = diskFaults;
         this.loop = loop;
         this.listener = listener;
-        int cores = Runtime.getRuntime().availableProcessors();
         writer = threads(kind.label() + "-writer", 1);
-        readers = threads(kind.label() + "-reader", kind == StoreKind.LOG ? 2 : Math.clamp(cores / 2, 4, 16));
+        readers = threads(kind.label() + "-reader", kind == StoreKind.LOG ? 2 : TABLE_READERS);
         copier = threads(kind.label() + "-copier", 1);
         completions = newCompletions();
         reopen(() -> {});

@@ -111,7 +111,7 @@ public final class LockingWorkspace extends WritingWorkspace {
         own = to == null ? own.tailMap(range.from(), true) : own.subMap(range.from(), true, to, false);
         boolean complete = range.inHashOrder()
                 ? scanInHashOrder(table, own, source(table, range, rows), notingEnd)
-                : RowChanges.scan(source(table, range, rows), own, this::read, notingEnd);
+                : RowChanges.scan(source(table, range, rows), changesIn(own), notingEnd);
         if (complete || range.inHashOrder()) {
             lock(table, Span.range(range.from(), to), forWrite);
         } else if (!refused.isEmpty()) {
@@ -120,6 +120,13 @@ public final class LockingWorkspace extends WritingWorkspace {
                     Span.range(range.from(), Keys.successor(refused.getFirst().key())),
                     forWrite);
         }
+    }
+
+    private RowChanges.Cursor changesIn(NavigableMap<byte[], Pending> own) {
+        return after -> {
+            Map.Entry<byte[], Pending> next = after == null ? own.firstEntry() : own.higherEntry(after);
+            return next == null ? null : new RowChanges.Change(next.getKey(), read(next.getValue()));
+        };
     }
 
     private byte @Nullable [] read(Pending own) {

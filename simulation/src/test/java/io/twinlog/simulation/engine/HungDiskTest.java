@@ -74,6 +74,27 @@ class HungDiskTest extends EngineScenario {
     }
 
     @Test
+    void newMissesAreRefusedAtOnceWhileTheLineOfReadsStands() {
+        await(increment(db, "cached", DISK));
+        Twinlog client = connectWithoutRetries();
+        manager().tableDisk().hang(SECOND, true);
+        List<CompletableFuture<Result>> burst = many(2_000, number -> increment(client, numbered(number), DISK));
+        cluster.runFor(300 * MILLISECOND);
+
+        long start = cluster.world().now();
+        assertFails(increment(client, "cold", DISK), ErrorCode.OVERLOADED, "reads", "disk");
+        await(client.runAsync(steps(steps -> {
+            steps.get(DISK, id("cached")).expect(with("count", 1));
+            steps.put(MEMORY, row("a", 1));
+        })));
+        assertThat(cluster.world().now() - start).isLessThan(10 * MILLISECOND);
+
+        await(allOf(burst));
+        await(increment(client, "cold", DISK));
+        assertThat(count(DISK, "cold")).isOne();
+    }
+
+    @Test
     void largeResultsOfHungCommitsCountTowardsTheBacklog() {
         run(steps -> steps.put(MEMORY, id("large").and("data", new byte[1 << 20])));
         many(
