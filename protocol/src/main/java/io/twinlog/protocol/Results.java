@@ -12,12 +12,12 @@ public final class Results {
 
     private Results() {}
 
-    /** The key and value are both in {@code row}. A negative value length means that there was no row. */
+    /** A negative value length means that there was no row. */
     public static void writeRow(
-            ByteSink out, int step, int tableId, byte[] row, int key, int keyLength, int value, int valueLength) {
+            ByteSink out, int step, int tableId, byte[] key, byte[] value, int valueOffset, int valueLength) {
         out.writeVarLong(step).writeByte(valueLength < 0 ? NO_ROW : ROW).writeVarLong(tableId);
         if (valueLength >= 0) {
-            out.writeBytes(row, key, keyLength).writeBytes(row, value, valueLength);
+            out.writeBytes(key).writeBytes(value, valueOffset, valueLength);
         }
     }
 

@@ -5,11 +5,13 @@ import io.twinlog.protocol.Request;
 import io.twinlog.protocol.wire.FrameWriter;
 import io.twinlog.protocol.wire.RequestDecoder;
 import io.twinlog.protocol.wire.Wire;
+import io.twinlog.server.port.Arrival;
 import io.twinlog.server.port.ClientConnection;
 import io.twinlog.simulation.world.Socket;
 import io.twinlog.simulation.world.Task;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,6 +27,7 @@ final class AcceptedClient implements ClientConnection, Socket.Reader {
     private final FrameReader frames = new FrameReader(Integer.BYTES, Wire.REQUEST_FRAME_BYTES);
     private final RequestDecoder decoder = new RequestDecoder();
     private final FrameWriter writer = new FrameWriter();
+    private Function<List<Request>, List<Arrival>> start = Arrival::plain;
 
     AcceptedClient(Task task, Socket socket, Listener node) {
         this.task = task;
@@ -41,7 +44,7 @@ final class AcceptedClient implements ClientConnection, Socket.Reader {
             if (LOG.isTraceEnabled()) {
                 requests.forEach(request -> LOG.trace("from {}: {}", socket.peerName(), request));
             }
-            node.onRequests(this, requests);
+            node.onArrivals(this, start.apply(requests));
         }
     }
 
@@ -55,6 +58,11 @@ final class AcceptedClient implements ClientConnection, Socket.Reader {
         LOG.trace("to {}: {}", socket.peerName(), reply);
         socket.write(writer.add(reply).finish().toByteArray());
         writer.clear();
+    }
+
+    @Override
+    public void beginWorkWith(Function<List<Request>, List<Arrival>> start) {
+        this.start = start;
     }
 
     @Override

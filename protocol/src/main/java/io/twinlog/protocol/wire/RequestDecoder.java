@@ -15,10 +15,15 @@ import io.twinlog.protocol.Version;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** Reads the frames of one client's connection, trusting nothing in them. */
 public final class RequestDecoder {
     private static final Command.Ending[] ENDINGS = Command.Ending.values();
+
+    /** Shared by all calls, so that the thread which runs them has one object fewer to fetch for each. */
+    private static final ProgramRef[] FIRST_PREPARED =
+            IntStream.range(0, 64).mapToObj(id -> new ProgramRef(id, null)).toArray(ProgramRef[]::new);
 
     /** A prepare has no answer, so its error waits for the calls that use it. */
     private final Map<Integer, Failure> refusedPrograms = new HashMap<>();
@@ -144,7 +149,7 @@ public final class RequestDecoder {
             if (refused != null) {
                 throw refused;
             }
-            return new ProgramRef(preparedId, null);
+            return preparedId < FIRST_PREPARED.length ? FIRST_PREPARED[preparedId] : new ProgramRef(preparedId, null);
         } catch (Failure failure) {
             int argumentBytes = in.readVarInt();
             in.skip(argumentBytes);

@@ -1,7 +1,7 @@
 package io.twinlog.server.engine;
 
-import io.twinlog.protocol.Request;
 import io.twinlog.server.manager.Link;
+import io.twinlog.server.port.Arrival;
 import io.twinlog.server.transactions.Lookahead;
 import java.util.ArrayList;
 import java.util.List;
@@ -9,10 +9,10 @@ import java.util.List;
 /** Requests that are held back until there are enough, from however many connections, to look ahead over. */
 final class Arrivals {
     final List<Link> links = new ArrayList<>();
-    final List<Request> requests = new ArrayList<>();
+    final List<Arrival> requests = new ArrayList<>();
 
     /** Returns true if that makes a full batch. */
-    boolean add(Link link, Request request) {
+    boolean add(Link link, Arrival request) {
         links.add(link);
         requests.add(request);
         return requests.size() == Lookahead.BATCH;

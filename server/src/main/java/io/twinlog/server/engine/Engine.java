@@ -17,11 +17,13 @@ import io.twinlog.server.manager.EngineContext;
 import io.twinlog.server.manager.EngineSettings;
 import io.twinlog.server.manager.Link;
 import io.twinlog.server.manager.LockManager;
+import io.twinlog.server.port.Arrival;
 import io.twinlog.server.port.ClientConnection;
 import io.twinlog.server.port.Clock;
 import io.twinlog.server.port.Ports;
 import io.twinlog.server.state.DiskState;
 import io.twinlog.server.state.MemoryState;
+import io.twinlog.server.transactions.BoundCall;
 import io.twinlog.server.watches.Watches;
 import java.util.List;
 import java.util.function.Consumer;
@@ -79,7 +81,7 @@ public final class Engine implements MemoryMachine, AutoCloseable {
     }
 
     /** They are served in order, by the end of the pass. */
-    public void onRequests(ClientConnection connection, List<Request> requests) {
+    public void onArrivals(ClientConnection connection, List<Arrival> requests) {
         Link link = links.of(connection);
         for (int i = 0; i < requests.size(); i++) {
             if (arrivals.add(link, requests.get(i))) {
@@ -95,7 +97,7 @@ public final class Engine implements MemoryMachine, AutoCloseable {
         }
         LockManager manager = role.manager();
         if (manager != null) {
-            manager.lookAhead(arrivals.links, arrivals.requests);
+            manager.lookAhead(arrivals.requests);
         }
         long now = clock.nowNanos();
         for (int i = 0; i < arrivals.requests.size(); i++) {
@@ -110,14 +112,14 @@ public final class Engine implements MemoryMachine, AutoCloseable {
         arrivals.clear();
     }
 
-    private void serve(Link link, Request request, long nowNanos) {
+    private void serve(Link link, Arrival arrival, long nowNanos) {
         LockManager manager = role.manager();
-        switch (request) {
+        switch (arrival.request()) {
             case Request.Call call
             when call.command() instanceof Command.Local -> reads.start(link, call, isWhole(), nowNanos);
             case Request.Call call -> {
                 if (manager != null) {
-                    manager.call(link, call, nowNanos);
+                    manager.call(link, call, arrival instanceof BoundCall bound ? bound.binding() : null, nowNanos);
                 }
             }
             case Request.Confirm confirm -> {

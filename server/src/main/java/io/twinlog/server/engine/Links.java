@@ -4,8 +4,11 @@ import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Request;
 import io.twinlog.protocol.Schema;
+import io.twinlog.protocol.program.Program;
 import io.twinlog.server.manager.Link;
 import io.twinlog.server.port.ClientConnection;
+import io.twinlog.server.transactions.PreparedProgram;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,11 +22,16 @@ final class Links {
     /** Past this in all, only a connection that has prepared little may prepare more. */
     private static final long PREPARED_BYTES = 48 << 20;
 
+    private static final int SHARED_PROGRAMS = 256;
+    private static final long SHARED_PROGRAM_BYTES = 32 << 10;
     private static final long SMALL_PREPARED_BYTES = 128 << 10;
 
     private final Map<ClientConnection, Link> links = new LinkedHashMap<>();
     /** Those that have asked to attach here. With the request while it waits for this node's registration. */
     private final Map<Link, Optional<Request.Attach>> attaching = new LinkedHashMap<>();
+
+    /** Clients mostly run the same few programs. One plan for all of them stays in the processor's cache. */
+    private final Map<Program, PreparedProgram> recentPrograms = new HashMap<>();
 
     private boolean waitingAttach;
     private long preparedBytes;
@@ -48,13 +56,24 @@ final class Links {
     void prepare(Link link, Request.Prepare prepare) {
         preparedBytes -= link.preparedBytes();
         try {
-            link.prepare(prepare.id(), prepare.program());
+            link.prepare(prepare.id(), shared(prepare.program()));
         } finally {
             preparedBytes += link.preparedBytes();
         }
         if (preparedBytes > PREPARED_BYTES && link.preparedBytes() > SMALL_PREPARED_BYTES) {
             throw ErrorCode.OVERLOADED.failure("this node holds too many large prepared programs");
         }
+    }
+
+    private PreparedProgram shared(Program program) {
+        PreparedProgram own = new PreparedProgram(program, true);
+        if (own.heapBytes() > SHARED_PROGRAM_BYTES) {
+            return own;
+        }
+        if (recentPrograms.size() >= SHARED_PROGRAMS) {
+            recentPrograms.clear();
+        }
+        return recentPrograms.computeIfAbsent(program, _ -> own);
     }
 
     void noteAttach(Link link, Request.@Nullable Attach waiting) {

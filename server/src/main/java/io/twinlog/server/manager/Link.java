@@ -9,14 +9,14 @@ import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.program.Program;
 import io.twinlog.server.port.ClientConnection;
 import io.twinlog.server.transactions.PreparedProgram;
+import io.twinlog.server.transactions.PreparedPrograms;
 import java.util.function.Consumer;
-import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** What the node keeps for one client connection. */
 public final class Link implements Consumer<Reply> {
     private final ClientConnection connection;
-    private final Int2ObjectHashMap<PreparedProgram> prepared = new Int2ObjectHashMap<>();
+    private final PreparedPrograms prepared = new PreparedPrograms();
     private long preparedSteps;
     private long preparedBytes;
     private long schemaRevisionSent;
@@ -27,6 +27,7 @@ public final class Link implements Consumer<Reply> {
 
     public Link(ClientConnection connection) {
         this.connection = connection;
+        connection.beginWorkWith(prepared::bind);
     }
 
     public ClientConnection connection() {
@@ -57,13 +58,12 @@ public final class Link implements Consumer<Reply> {
         }
     }
 
-    public void prepare(int id, Program program) {
-        PreparedProgram added = new PreparedProgram(program, true);
+    public void prepare(int id, PreparedProgram added) {
         PreparedProgram replaced = prepared.put(id, added);
         preparedBytes += added.heapBytes() - (replaced == null ? 0 : replaced.heapBytes());
-        preparedSteps += program.allSteps().size()
+        preparedSteps += added.program().allSteps().size()
                 - (replaced == null ? 0 : replaced.program().allSteps().size());
-        Failure.checkLimit(prepared.size(), Limits.PREPARED_PROGRAMS_PER_CONNECTION, "prepared programs");
+        Failure.checkLimit(prepared.count(), Limits.PREPARED_PROGRAMS_PER_CONNECTION, "prepared programs");
         Failure.checkLimit(preparedSteps, Limits.PREPARED_STEPS_PER_CONNECTION, "steps in prepared programs");
     }
 
@@ -71,15 +71,9 @@ public final class Link implements Consumer<Reply> {
         return preparedBytes;
     }
 
-    /** Null unless the reference is to a prepared program. */
-    @Nullable
-    PreparedProgram prepared(Command.ProgramRef reference) {
-        return reference.inline() == null ? prepared.get(reference.preparedId()) : null;
-    }
-
     public PreparedProgram program(Command.ProgramRef reference) {
         Program inline = reference.inline();
-        PreparedProgram program = inline != null ? new PreparedProgram(inline, false) : prepared(reference);
+        PreparedProgram program = inline != null ? new PreparedProgram(inline, false) : prepared.find(reference);
         if (program == null) {
             throw ErrorCode.BAD_REQUEST.failure("program " + reference.preparedId() + " was not prepared here");
         }

@@ -7,19 +7,22 @@ import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Request;
 import io.twinlog.server.locks.LockTable;
+import io.twinlog.server.port.Arrival;
 import io.twinlog.server.state.CallId;
 import io.twinlog.server.state.Session;
+import io.twinlog.server.transactions.Binding;
+import io.twinlog.server.transactions.Frame;
 import io.twinlog.server.transactions.Lease;
 import io.twinlog.server.transactions.LeaseOperations;
 import io.twinlog.server.transactions.Lookahead;
 import io.twinlog.server.transactions.Operation;
-import io.twinlog.server.transactions.PreparedProgram;
 import io.twinlog.server.transactions.SchemaChanges;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The lock manager, from the moment that both logs have committed its registration until it loses either. */
 public final class LockManager {
@@ -33,6 +36,7 @@ public final class LockManager {
     private final EngineContext context;
     private final long registration;
     private final LockTable locks = new LockTable();
+    private final Frame frame = new Frame();
     private final Lookahead lookahead;
     private final Sequencer sequencer;
     private final DiskCommits diskCommits;
@@ -81,20 +85,11 @@ public final class LockManager {
     }
 
     /** Warms the processor's cache for these requests, which are about to be run. */
-    public void lookAhead(List<Link> links, List<Request> requests) {
-        lookahead.begin(requests);
-        for (int i = 0; i < requests.size(); i++) {
-            if (requests.get(i) instanceof Request.Call call && call.command() instanceof Command.WithProgram command) {
-                PreparedProgram program = links.get(i).prepared(command.program());
-                if (program != null) {
-                    lookahead.add(program, command.arguments());
-                }
-            }
-        }
-        lookahead.finish();
+    public void lookAhead(List<Arrival> arrivals) {
+        lookahead.warm(arrivals);
     }
 
-    public void call(Link link, Request.Call request, long nowNanos) {
+    public void call(Link link, Request.Call request, @Nullable Binding binding, long nowNanos) {
         Client client = link.client;
         Session session = client == null ? null : client.session;
         long sequence = request.sequence();
@@ -115,7 +110,7 @@ public final class LockManager {
                 throw ErrorCode.OVERLOADED.failure(
                         "too many results wait for the memory log, or for their clients to confirm them");
             }
-            start(link, client, request, nowNanos);
+            start(link, client, request, binding, nowNanos);
         } catch (Failure failure) {
             if (command instanceof Command.Part part) {
                 scheduler.abandon(client, part.transactionId());
@@ -131,13 +126,12 @@ public final class LockManager {
         }
     }
 
-    private void start(Link link, Client client, Request.Call request, long nowNanos) {
+    private void start(Link link, Client client, Request.Call request, @Nullable Binding binding, long nowNanos) {
         String principal = link.connection().principal();
         Consumer<Reply> caller = link;
         Operation operation = switch (request.command()) {
             case Command.WithProgram command ->
-                link.program(command.program())
-                        .bind(command.arguments(), principal, lookahead.frameFor(command.arguments()));
+                link.program(command.program()).bind(command.arguments(), binding, principal, frame);
             case Command.CreateTable create -> SchemaChanges.createTable(create.definition());
             case Command.DropTable drop -> SchemaChanges.dropTable(drop.table());
             case Command.CreateIndex create -> SchemaChanges.createIndex(create.table(), create.definition());

@@ -11,9 +11,7 @@ import io.twinlog.server.state.MemoryState;
 import io.twinlog.server.state.Writes;
 import io.twinlog.server.transactions.DirectWorkspace;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
-import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -28,16 +26,8 @@ final class Sequencer {
      */
     private static final int SMALL_ENTRIES_IN_FLIGHT = 2;
 
-    private static final class Batch {
-        final List<Consumer<Reply>> callers = new ArrayList<>();
-        final List<Reply> replies = new ArrayList<>();
-        final List<Runnable> actions = new ArrayList<>();
-        long openedNanos;
-        long resultBytes;
-    }
-
     /** An entry that was proposed, with the rows that it replaced and the state after it. */
-    record Proposed(long index, byte[] entry, byte[] undo, Cut after, Batch batch) {}
+    record Proposed(long index, byte[] entry, byte[] undo, Cut after, HeldAnswers answers) {}
 
     private final EngineContext context;
     private final MemoryState memory;
@@ -45,7 +35,7 @@ final class Sequencer {
     private final ByteSink entry = new ByteSink(4096);
     private final ByteSink undo = new ByteSink(4096);
     private final Deque<Proposed> proposed = new ArrayDeque<>();
-    private Batch open = new Batch();
+    private HeldAnswers open = new HeldAnswers();
     private int emptySize;
     private long proposedBytes;
     private long heldBytes;
@@ -82,22 +72,17 @@ final class Sequencer {
 
     void hold(Consumer<Reply> caller, Reply reply) {
         noteOpened();
-        open.callers.add(caller);
-        open.replies.add(reply);
-        if (reply instanceof Reply.Done done) {
-            open.resultBytes += done.result().length;
-            heldBytes += done.result().length;
-        }
+        heldBytes += open.add(caller, reply);
     }
 
     /** Runs the action when exactly the open entry is committed, or never. It must not propose. */
     void afterCommit(Runnable action) {
         noteOpened();
-        open.actions.add(action);
+        open.add(action);
     }
 
     private void noteOpened() {
-        if (open.replies.isEmpty() && open.actions.isEmpty()) {
+        if (open.isEmpty()) {
             open.openedNanos = context.clock().nowNanos();
         }
     }
@@ -125,7 +110,7 @@ final class Sequencer {
     }
 
     boolean isReadyToPropose() {
-        boolean wanted = entry.size() > emptySize || !open.replies.isEmpty() || !open.actions.isEmpty();
+        boolean wanted = entry.size() > emptySize || !open.isEmpty();
         return wanted && proposed.size() < SMALL_ENTRIES_IN_FLIGHT;
     }
 
@@ -133,7 +118,7 @@ final class Sequencer {
         byte[] bytes = entry.toByteArray();
         proposed.add(new Proposed(context.logs().proposeMemory(bytes), bytes, undo.toByteArray(), memory.tail(), open));
         proposedBytes += bytes.length + (long) undo.size();
-        open = new Batch();
+        open = new HeldAnswers();
         beginEntry();
     }
 
@@ -156,16 +141,12 @@ final class Sequencer {
         return oldest;
     }
 
-    /** Answers come before actions, so that none for an earlier attach follows the answer to a later one. */
     void release(Proposed committed) {
-        Batch batch = committed.batch;
-        heldBytes -= batch.resultBytes;
-        for (int i = 0; i < batch.replies.size(); i++) {
-            batch.callers.get(i).accept(batch.replies.get(i));
-        }
-        batch.actions.forEach(Runnable::run);
-        if (!batch.replies.isEmpty()) {
-            context.counters().countLatency(context.clock().nowNanos() - batch.openedNanos, batch.replies.size());
+        HeldAnswers answers = committed.answers;
+        heldBytes -= answers.resultBytes();
+        answers.release();
+        if (answers.count() > 0) {
+            context.counters().countLatency(context.clock().nowNanos() - answers.openedNanos, answers.count());
         }
     }
 

@@ -36,26 +36,25 @@ abstract sealed class AbstractTable implements MemoryTable permits OrderedTable,
     abstract boolean scanAll(byte @Nullable [] after, RowScanner scanner, RowVisitor visitor);
 
     @Override
-    public final int get(byte[] key, int keyOffset, int keyLength, ByteSink out) {
+    public final int get(RowKey key, ByteSink out) {
         checkReadable();
-        long row = trees.find(root(hash(key, keyOffset, keyLength)), key, keyOffset, keyLength);
+        long row = trees.find(root(hashOf(key)), key.array(), key.offset(), key.length());
         return row == 0 ? ABSENT : appendValue(row, out);
     }
 
     @Override
-    public final int put(
-            byte[] key, int keyOffset, int keyLength, byte[] value, int valueOffset, int valueLength, ByteSink old) {
+    public final int put(RowKey key, byte[] value, int valueOffset, int valueLength, ByteSink old) {
         checkWritable();
-        checkSlice("key", key, keyOffset, keyLength, Block.MAX_KEY_LENGTH);
+        checkSlice("key", key.array(), key.offset(), key.length(), Block.MAX_KEY_LENGTH);
         checkSlice("value", value, valueOffset, valueLength, Block.MAX_VALUE_LENGTH);
-        int hash = hash(key, keyOffset, keyLength);
+        int hash = hashOf(key);
         long root = root(hash);
-        long oldRow = trees.find(root, key, keyOffset, keyLength);
+        long oldRow = trees.find(root, key.array(), key.offset(), key.length());
         int oldLength = oldRow == 0 ? ABSENT : appendValue(oldRow, old);
         if (oldRow != 0 && Rows.overwrite(oldRow, value, valueOffset, valueLength)) {
             return oldLength;
         }
-        long row = rows.create(key, keyOffset, keyLength, value, valueOffset, valueLength);
+        long row = rows.create(key.array(), key.offset(), key.length(), value, valueOffset, valueLength);
         if (oldRow == 0) {
             changeRoot(hash, root, trees.insert(root, row));
             rowCount++;
@@ -70,11 +69,11 @@ abstract sealed class AbstractTable implements MemoryTable permits OrderedTable,
     }
 
     @Override
-    public final int remove(byte[] key, int keyOffset, int keyLength, ByteSink old) {
+    public final int remove(RowKey key, ByteSink old) {
         checkWritable();
-        int hash = hash(key, keyOffset, keyLength);
+        int hash = hashOf(key);
         long root = root(hash);
-        long row = trees.find(root, key, keyOffset, keyLength);
+        long row = trees.find(root, key.array(), key.offset(), key.length());
         if (row == 0) {
             return ABSENT;
         }
@@ -108,9 +107,24 @@ abstract sealed class AbstractTable implements MemoryTable permits OrderedTable,
     }
 
     @Override
-    public final void willNeed(byte[] key, int keyOffset, int keyLength) {
+    public final void willNeed(RowKey key) {
         checkReadable();
-        set.prefetcher.add(owner, hash(key, keyOffset, keyLength), key, keyOffset, keyLength);
+        set.prefetcher.add(this, hashOf(key), key);
+    }
+
+    @Override
+    public final boolean mayHaveGroup(RowKey key) {
+        checkReadable();
+        return root(hashOf(key)) != 0;
+    }
+
+    @Override
+    public final RowKey hashed(byte[] key, int keyOffset, int keyLength) {
+        return new RowKey(key, keyOffset, keyLength, hash(key, keyOffset, keyLength));
+    }
+
+    private int hashOf(RowKey key) {
+        return key.hash() == RowKey.UNHASHED ? hash(key.array(), key.offset(), key.length()) : key.hash();
     }
 
     /** Makes whatever points to one of this table's blocks point to its copy. */
@@ -138,6 +152,7 @@ abstract sealed class AbstractTable implements MemoryTable permits OrderedTable,
     /** Refuses all further use, which would read memory that is no longer the table's. */
     final void retire() {
         checkWritable();
+        set.prefetcher.forget();
         retired = true;
     }
 

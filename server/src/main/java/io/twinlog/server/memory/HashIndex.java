@@ -39,7 +39,8 @@ final class HashIndex {
 
     /** Where a search for the hash begins. Finding that loads nothing from the segment. */
     long homeSlot(int hash) {
-        return Segment.homeSlot(segmentOf(hash), depthOf(hash), hash);
+        long entry = directory[hash >>> directoryShift];
+        return Segment.homeSlot(TaggedAddress.block(entry), depthIn(entry), hash);
     }
 
     /** The slot that holds the hash, or where it belongs. */
@@ -143,7 +144,11 @@ final class HashIndex {
     }
 
     private int depthOf(int hash) {
-        return TaggedAddress.tag(directory[hash >>> directoryShift]) & ((1 << DEPTH_BITS) - 1);
+        return depthIn(directory[hash >>> directoryShift]);
+    }
+
+    private static int depthIn(long entry) {
+        return TaggedAddress.tag(entry) & ((1 << DEPTH_BITS) - 1);
     }
 
     private int countOf(int hash) {

@@ -21,7 +21,7 @@ final class HashedTable extends AbstractTable {
 
     @Override
     int hash(byte[] key, int offset, int length) {
-        return TaggedAddress.tag(hasher.hash(key, offset, groupLength.of(key, offset, length)));
+        return hasher.tag(key, offset, groupLength.of(key, offset, length));
     }
 
     @Override
@@ -68,7 +68,7 @@ final class HashedTable extends AbstractTable {
         }
     }
 
-    void queueSlot(int hash, CacheWarmer warmer) {
-        warmer.addRange(index.homeSlot(hash), Segment.PROBE_SLOTS * TaggedAddress.BYTES);
+    long homeSlot(int hash) {
+        return index.homeSlot(hash);
     }
 }

@@ -7,7 +7,7 @@ import java.util.SplittableRandom;
  * the product are folded together. Which keys collide depends on the secrets. It is not a cryptographic
  * hash and need not be, because keys with equal hashes share a tree and so cost a logarithm at worst.
  */
-final class KeyedHash {
+public final class KeyedHash {
     private static final int STEP_BYTES = 2 * Long.BYTES;
 
     private final long start;
@@ -21,6 +21,11 @@ final class KeyedHash {
         wordSecret = secrets.nextLong();
         lengthSecret = secrets.nextLong();
         finalSecret = secrets.nextLong() | 1;
+    }
+
+    /** The part of the hash that a table uses. From any thread. */
+    public int tag(byte[] bytes, int offset, int length) {
+        return TaggedAddress.tag(hash(bytes, offset, length));
     }
 
     long hash(byte[] bytes, int offset, int length) {

@@ -15,6 +15,10 @@ public final class MemoryStore implements AutoCloseable {
         hasher = new KeyedHash(hashSeed);
     }
 
+    public KeyedHash hasher() {
+        return hasher;
+    }
+
     /** Makes a table that scans in key order. */
     public MemoryTable createOrdered() {
         return tables.add(owner -> new OrderedTable(tables, owner));

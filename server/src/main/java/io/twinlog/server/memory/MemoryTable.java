@@ -11,13 +11,32 @@ public interface MemoryTable {
     int ABSENT = -1;
 
     /** Appends the key's value to {@code out} and returns its length, or returns {@link #ABSENT}. */
-    int get(byte[] key, int keyOffset, int keyLength, ByteSink out);
+    int get(RowKey key, ByteSink out);
+
+    default int get(byte[] key, int keyOffset, int keyLength, ByteSink out) {
+        return get(new RowKey(key, keyOffset, keyLength), out);
+    }
 
     /** Stores the row. Appends the old value to {@code old} and returns its length, or returns {@link #ABSENT}. */
-    int put(byte[] key, int keyOffset, int keyLength, byte[] value, int valueOffset, int valueLength, ByteSink old);
+    int put(RowKey key, byte[] value, int valueOffset, int valueLength, ByteSink old);
+
+    default int put(
+            byte[] key, int keyOffset, int keyLength, byte[] value, int valueOffset, int valueLength, ByteSink old) {
+        return put(new RowKey(key, keyOffset, keyLength), value, valueOffset, valueLength, old);
+    }
 
     /** Deletes the row. Appends its value to {@code old} and returns its length, or returns {@link #ABSENT}. */
-    int remove(byte[] key, int keyOffset, int keyLength, ByteSink old);
+    int remove(RowKey key, ByteSink old);
+
+    default int remove(byte[] key, int keyOffset, int keyLength, ByteSink old) {
+        return remove(new RowKey(key, keyOffset, keyLength), old);
+    }
+
+    /** False only if no row has this key's first column. It costs far less than a scan. */
+    boolean mayHaveGroup(RowKey key);
+
+    /** The key with its hash. */
+    RowKey hashed(byte[] key, int keyOffset, int keyLength);
 
     /**
      * Visits the rows with {@code from <= key < to} that follow {@code after} in the table's order.
@@ -40,5 +59,9 @@ public interface MemoryTable {
      *
      * @param key a whole key, or its first column alone
      */
-    void willNeed(byte[] key, int keyOffset, int keyLength);
+    void willNeed(RowKey key);
+
+    default void willNeed(byte[] key, int keyOffset, int keyLength) {
+        willNeed(new RowKey(key, keyOffset, keyLength));
+    }
 }

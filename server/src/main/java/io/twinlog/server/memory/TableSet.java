@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 final class TableSet {
     final Heap heap = new Heap();
     final Compactor compactor = new Compactor(heap, this::live);
-    final Prefetcher prefetcher = new Prefetcher(this);
+    final Prefetcher prefetcher = new Prefetcher();
 
     /** One for each level of nesting, since a visitor may start another scan. */
     private final List<RowScanner> scanners = new ArrayList<>();

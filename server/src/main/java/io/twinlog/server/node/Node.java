@@ -9,6 +9,7 @@ import io.twinlog.protocol.wire.Wire;
 import io.twinlog.server.cluster.Cluster;
 import io.twinlog.server.cluster.MemoryMachine;
 import io.twinlog.server.engine.Engine;
+import io.twinlog.server.port.Arrival;
 import io.twinlog.server.port.ClientConnection;
 import io.twinlog.server.port.PeerNetwork;
 import io.twinlog.server.port.Ports;
@@ -81,22 +82,22 @@ public final class Node implements ClientConnection.Listener, AutoCloseable {
     }
 
     @Override
-    public void onRequests(ClientConnection connection, List<Request> requests) {
+    public void onArrivals(ClientConnection connection, List<Arrival> arrivals) {
         int from = 0;
-        for (int i = 0; i < requests.size(); i++) {
-            Request request = requests.get(i);
+        for (int i = 0; i < arrivals.size(); i++) {
+            Request request = arrivals.get(i).request();
             if (request instanceof Request.Hello hello) {
                 if (!greet(connection, hello)) {
                     return;
                 }
                 from = i + 1;
             } else if (request instanceof Request.Call call && call.command() instanceof Command.Admin command) {
-                engine.onRequests(connection, requests.subList(from, i));
+                engine.onArrivals(connection, arrivals.subList(from, i));
                 administer(connection, call.sequence(), command);
                 from = i + 1;
             }
         }
-        engine.onRequests(connection, from == 0 ? requests : requests.subList(from, requests.size()));
+        engine.onArrivals(connection, from == 0 ? arrivals : arrivals.subList(from, arrivals.size()));
     }
 
     @Override

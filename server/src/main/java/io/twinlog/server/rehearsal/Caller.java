@@ -9,9 +9,11 @@ import io.twinlog.protocol.wire.RequestDecoder;
 import io.twinlog.protocol.wire.RequestEncoder;
 import io.twinlog.protocol.wire.Wire;
 import io.twinlog.server.node.Node;
+import io.twinlog.server.port.Arrival;
 import io.twinlog.server.port.ClientConnection;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 
 /** A client's connection to a node on the {@link Stage}. All that it says and hears goes through the wire format. */
 final class Caller implements ClientConnection {
@@ -21,6 +23,7 @@ final class Caller implements ClientConnection {
     private final Node node;
     private final RequestDecoder decoder = new RequestDecoder();
     private final List<Reply> replies = new ArrayList<>();
+    private Function<List<Request>, List<Arrival>> start = Arrival::plain;
 
     Caller(Stage stage, Node node) {
         this.stage = stage;
@@ -38,7 +41,7 @@ final class Caller implements ClientConnection {
         RequestEncoder.write(request, frame);
         List<Request> decoded = new ArrayList<>();
         decoder.decode(new ByteSource(frame.toByteArray()), decoded::add, replies::add);
-        node.clients().onRequests(this, decoded);
+        node.clients().onArrivals(this, start.apply(decoded));
     }
 
     <T extends Reply> T await(Class<T> kind) {
@@ -58,6 +61,11 @@ final class Caller implements ClientConnection {
         ByteSink frame = new ByteSink();
         ReplyCodec.write(reply, frame);
         replies.add(ReplyCodec.read(new ByteSource(frame.toByteArray())));
+    }
+
+    @Override
+    public void beginWorkWith(Function<List<Request>, List<Arrival>> start) {
+        this.start = start;
     }
 
     @Override

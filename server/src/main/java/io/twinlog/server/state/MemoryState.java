@@ -3,7 +3,6 @@ package io.twinlog.server.state;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.Schema;
-import io.twinlog.server.memory.MemoryTable;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,11 +13,10 @@ import org.jspecify.annotations.Nullable;
  * entries that are not yet committed, which {@link #rollBack} takes out again. Elsewhere the tail is what is committed.
  */
 public final class MemoryState {
-    /** Rows are looked up this many at a time, so that their cache misses overlap. */
-    private static final int PREFETCH_WRITES = 48;
 
     private final long epoch;
     private final MemoryTables tables;
+    private final RowImages images;
     private final PublishedRows diskRows;
     private final Outcomes outcomes = new Outcomes();
     private long registration;
@@ -31,6 +29,7 @@ public final class MemoryState {
     public MemoryState(long epoch, long hashSeed, PublishedRows diskRows) {
         this.epoch = epoch;
         this.tables = new MemoryTables(hashSeed);
+        this.images = new RowImages(tables);
         this.diskRows = diskRows;
         diskRows.restartAt(0);
     }
@@ -84,41 +83,23 @@ public final class MemoryState {
         if (record.position() != position) {
             throw new IllegalStateException("an entry follows position " + record.position() + ", not " + position);
         }
-        MemoryEntry ahead = new MemoryEntry(entry);
-        int prefetched = 0;
         while (record.next()) {
-            if (prefetched-- == 0) {
-                prefetched = prefetch(ahead) - 1;
-            }
             if (record.kind() == MemoryEntry.Kind.PUBLISH) {
+                if (record.schemaChange() != null) {
+                    images.write(undo);
+                }
                 publish(record.diskIndex(), record.schemaChange(), record.writes());
             }
             if (record.hasWrites()) {
-                write(record.writes(), undo);
+                images.add(record.writes(), undo);
             }
             outcomes.apply(record);
         }
+        images.write(undo);
+
         position = record.position();
         commitThrough(tail());
         return true;
-    }
-
-    /** Returns the number of records passed. */
-    private int prefetch(MemoryEntry ahead) {
-        int records = 0;
-        int keys = 0;
-        while (keys < PREFETCH_WRITES && ahead.next()) {
-            records++;
-            for (Writes writes = ahead.writes(); keys < 4 * PREFETCH_WRITES && writes.next(); ) {
-                MemoryTable table = tables.find(writes.tableId());
-                if (table != null) {
-                    table.willNeed(writes.array(), writes.keyOffset(), writes.keyLength());
-                    keys++;
-                }
-            }
-        }
-        tables.store().prefetch();
-        return records;
     }
 
     private boolean register(MemoryEntry record) {
@@ -165,20 +146,8 @@ public final class MemoryState {
 
     /** Writes the memory rows among these. */
     public void write(Writes writes, ByteSink undo) {
-        byte[] array = writes.array();
-        while (writes.next()) {
-            if (!writes.onDisk()) {
-                tables.write(
-                        writes.tableId(),
-                        array,
-                        writes.keyOffset(),
-                        writes.keyLength(),
-                        array,
-                        writes.valueOffset(),
-                        writes.valueLength(),
-                        undo);
-            }
-        }
+        images.add(writes, undo);
+        images.write(undo);
     }
 
     /** An entry whose rows the lock manager has already written is now committed. */

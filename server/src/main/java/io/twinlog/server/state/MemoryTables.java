@@ -7,6 +7,7 @@ import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.Table;
 import io.twinlog.server.memory.MemoryStore;
 import io.twinlog.server.memory.MemoryTable;
+import io.twinlog.server.memory.RowKey;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -56,18 +57,17 @@ public final class MemoryTables {
     }
 
     /** Puts, or deletes if the length is {@link Writes#NONE}. Returns the length of the old row, or the same. */
-    public int write(
-            int id, byte[] key, int keyOffset, int keyLength, byte[] value, int offset, int length, ByteSink undo) {
+    public int write(int id, RowKey key, byte[] value, int offset, int length, ByteSink undo) {
         int lengthAt = undo.reserve(Integer.BYTES);
         leaseWrites += id == TableRef.LEASES.id() ? 1 : 0;
         int oldLength;
         if (length == Writes.NONE) {
-            oldLength = table(id).remove(key, keyOffset, keyLength, undo);
+            oldLength = table(id).remove(key, undo);
         } else {
             if (value[offset] != 0 && !withLeasedRows.get(id)) {
                 withLeasedRows.set(id);
             }
-            oldLength = table(id).put(key, keyOffset, keyLength, value, offset, length, undo);
+            oldLength = table(id).put(key, value, offset, length, undo);
         }
         undo.setInt(lengthAt, oldLength);
         return oldLength;
@@ -77,7 +77,7 @@ public final class MemoryTables {
     public void overwrite(int id, byte[] key, byte @Nullable [] value) {
         discarded.truncate(0);
         int length = value == null ? Writes.NONE : value.length;
-        write(id, key, 0, key.length, value == null ? key : value, 0, length, discarded);
+        write(id, new RowKey(key), value == null ? key : value, 0, length, discarded);
     }
 
     /** Takes back the memory writes among these. The undo source starts at their first old row. */

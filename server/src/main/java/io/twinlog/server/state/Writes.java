@@ -27,8 +27,8 @@ public final class Writes {
         this.in = in;
     }
 
-    public static void appendMemory(ByteSink out, int tableId, byte[] key, int keyLength, byte[] value, int length) {
-        out.writeVarLong((long) tableId << 1).writeBytes(key, 0, keyLength).writeOptionalBytes(value, 0, length);
+    public static void appendMemory(ByteSink out, int tableId, byte[] key, byte @Nullable [] value) {
+        out.writeVarLong((long) tableId << 1).writeBytes(key).writeOptionalBytes(value);
     }
 
     public static void append(

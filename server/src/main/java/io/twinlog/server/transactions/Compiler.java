@@ -12,6 +12,7 @@ import io.twinlog.protocol.program.Condition;
 import io.twinlog.protocol.program.Expression;
 import io.twinlog.protocol.program.Program;
 import io.twinlog.protocol.program.Step;
+import io.twinlog.server.memory.KeyedHash;
 import io.twinlog.server.state.TableRef;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -22,25 +23,29 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns a program's names into tables and slots, and reports all that is wrong with it whatever its arguments. */
 final class Compiler {
-    private static final Key NO_COLUMNS = new Key(new ColumnValue[0], Key.NO_MEMO);
+    private static final Key NO_COLUMNS = new Key(new ColumnValue[0], null, Frame.NO_MEMO);
 
     private final Schema schema;
+    private final KeyedHash hasher;
     /** By step number, the table of each row step so far; null for other steps. */
     private final List<@Nullable Table> rowTables = new ArrayList<>();
 
     private final List<KeyHints.Hint> hints = new ArrayList<>();
     private final List<Key> memoized = new ArrayList<>();
+    private final List<NewRow> earlyRows = new ArrayList<>();
     /** Steps from this number on cannot be referred to by what is being compiled. */
     private int visibleSteps;
 
-    private Compiler(Schema schema) {
+    private Compiler(Schema schema, KeyedHash hasher) {
         this.schema = schema;
+        this.hasher = hasher;
     }
 
-    static Plan compile(Program program, Schema schema) {
-        Compiler compiler = new Compiler(schema);
+    static Plan compile(Program program, Schema schema, KeyedHash hasher) {
+        Compiler compiler = new Compiler(schema, hasher);
         Action[] actions = compiler.actions(program.steps());
-        return new Plan(schema, actions, compiler.rowTables.size(), compiler.hints);
+        return new Plan(
+                schema, actions, compiler.rowTables.size(), compiler.memoized, compiler.earlyRows, compiler.hints);
     }
 
     private Action[] actions(List<Step> steps) {
@@ -89,7 +94,7 @@ final class Compiler {
         step.values().keySet().forEach(table::slotOf);
         ColumnValue[] keyColumns = new ColumnValue[table.keyColumns()];
         Arrays.setAll(keyColumns, slot -> required(table, table.columnAt(slot).name(), step.values(), "the key"));
-        Key key = key(keyColumns);
+        Key key = key(table, keyColumns);
         hints.add(new KeyHints.Hint(number, rows, key));
         Step.RowOperation operation = step.operation();
         boolean setsColumns = step.writes() && operation != Step.RowOperation.DELETE;
@@ -108,7 +113,19 @@ final class Compiler {
                 columns[slot - key.length()] = new ColumnValue(table, slot, operand(expression));
             }
         });
-        return new RowAction(number, operation, table, rows, key, columns, expect, lease, step.quiet());
+        NewRow newRow = setsColumns ? newRow(number, operation, columns, lease) : null;
+        return new RowAction(number, operation, table, rows, key, newRow, expect, step.quiet());
+    }
+
+    private NewRow newRow(
+            int number, Step.RowOperation operation, @Nullable ColumnValue[] columns, @Nullable Operand lease) {
+        boolean early =
+                earlyRows.size() < Frame.MEMOS && RowAction.replaces(operation) && NewRow.canBuildEarly(columns, lease);
+        NewRow row = new NewRow(number, columns, lease, early ? earlyRows.size() : Frame.NO_MEMO);
+        if (early) {
+            earlyRows.add(row);
+        }
+        return row;
     }
 
     private Action scan(int number, Step.Scan step) {
@@ -173,20 +190,20 @@ final class Compiler {
             }
         }
         return key(
+                table,
                 used.stream().map(name -> required(table, name, all, "a bound")).toArray(ColumnValue[]::new));
     }
 
-    private Key key(ColumnValue[] columns) {
+    /** No step runs twice, so a key that is made from an earlier step's row stays the same for the rest of the run too. */
+    private Key key(Table table, ColumnValue[] columns) {
+        KeyedHash hashedBy = table.definition().ordered() ? null : hasher;
         for (Key earlier : memoized) {
             if (earlier.isSameAs(columns)) {
-                return new Key(columns, earlier.memo());
+                return new Key(columns, hashedBy, earlier.memo());
             }
         }
         boolean memoize = memoized.size() < Frame.MEMOS;
-        for (ColumnValue column : columns) {
-            memoize &= column.operand.isKnownEarly();
-        }
-        Key key = new Key(columns, memoize ? memoized.size() : Key.NO_MEMO);
+        Key key = new Key(columns, hashedBy, memoize ? memoized.size() : Frame.NO_MEMO);
         if (memoize) {
             memoized.add(key);
         }

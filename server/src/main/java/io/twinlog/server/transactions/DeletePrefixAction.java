@@ -16,7 +16,10 @@ record DeletePrefixAction(int step, Table table, TableRef rows, Bounds bounds, b
     public void run(Frame frame, Workspace workspace, ByteSink result) {
         workspace.noteWriteStep();
         List<StoredRow> found = new ArrayList<>();
-        workspace.scan(rows, bounds.range(frame), FIRST_FETCH_ROWS, true, found::add);
+        if (bounds.prefix().length() == 0
+                || !workspace.lacksGroup(rows, bounds.prefix().build(frame))) {
+            workspace.scan(rows, bounds.range(frame), FIRST_FETCH_ROWS, true, found::add);
+        }
         for (StoredRow row : found) {
             workspace.overwrite(rows, row.key(), null, row.value());
             Indexes.update(workspace, table, row.key(), row.value(), null);

@@ -6,11 +6,13 @@ import io.twinlog.protocol.Version;
 import io.twinlog.server.disk.DiskRows;
 import io.twinlog.server.locks.LockOwner;
 import io.twinlog.server.locks.LockTable;
+import io.twinlog.server.memory.RowKey;
 import io.twinlog.server.state.MemoryEntry;
 import io.twinlog.server.state.MemoryState;
 import io.twinlog.server.state.TableRef;
 import io.twinlog.server.state.Writes;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The fast path, for a one-shot transaction that writes only memory tables. It runs in one step, so it takes no locks:
@@ -44,17 +46,24 @@ public final class DirectWorkspace extends WritingWorkspace {
     }
 
     @Override
-    int write(TableRef table, byte[] key, int keyLength, byte[] value, int valueLength, ByteSink old) {
+    boolean lacksGroup(TableRef table, RowKey key) {
+        return !table.onDisk() && !state.tables().table(table.id()).mayHaveGroup(key);
+    }
+
+    @Override
+    int write(TableRef table, RowKey key, byte @Nullable [] value, ByteSink old) {
         if (table.onDisk()) {
             throw suspend(null);
         }
         checkLockSearch();
-        LockOwner holder = locks.holderOf(table.id(), key, keyLength);
+        LockOwner holder = locks.holderOf(table.id(), key.array(), key.length());
         if (holder != null) {
             throw suspend(holder);
         }
         int imageAt = undo.size();
-        int oldLength = state.tables().write(table.id(), key, 0, keyLength, value, 0, valueLength, undo);
+        int valueLength = lengthOf(value);
+        byte[] bytes = value == null ? key.array() : value;
+        int oldLength = state.tables().write(table.id(), key, bytes, 0, valueLength, undo);
         if (oldLength != Writes.NONE) {
             old.writeRaw(undo.array(), imageAt + Integer.BYTES, oldLength);
         } else if (valueLength == Writes.NONE) {
@@ -66,8 +75,8 @@ public final class DirectWorkspace extends WritingWorkspace {
             entryStart = entry.size();
             writesStart = MemoryEntry.beginCommit(entry);
         }
-        Writes.appendMemory(entry, table.id(), key, keyLength, value, valueLength);
-        countWrite(table, keyLength, valueLength, oldLength);
+        Writes.appendMemory(entry, table.id(), key.array(), value);
+        countWrite(table, key.length(), valueLength, oldLength);
         return oldLength;
     }
 

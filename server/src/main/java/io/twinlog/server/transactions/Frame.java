@@ -9,114 +9,101 @@ import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Values;
 import io.twinlog.protocol.Version;
+import io.twinlog.server.memory.RowKey;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The working memory of a running program, reused from run to run. Arguments, found rows and computed values all lie
- * in one sink, in their stored encoding, so that a value is just an offset and a run allocates almost nothing.
+ * in one sink, in their stored encoding, so that a value is just an offset.
  */
 public final class Frame {
     /** The offset of a null. */
     static final int NULL = 0;
 
+    static final int NO_MEMO = -1;
+
+    /** The keys of one program that can be remembered, and the same for its new rows. */
+    static final int MEMOS = 16;
+
     private static final int NOT_FOUND = -1;
-
-    /** Keys of one program that can be remembered. */
-    static final int MEMOS = 8;
-
+    private static final int UNREAD = -1;
     private static final int SHRINK_ABOVE_BYTES = 64 << 10;
+    private static final byte[] NO_BYTES = {};
+    private static final NewRow.@Nullable Built[] NO_ROWS = {};
 
-    ByteSink memory = new ByteSink(1024);
+    ByteSink memory = new ByteSink(256);
+
+    // Where a key and a new row are put together.
+    final ByteSink key = new ByteSink();
     ByteSink value = new ByteSink(256);
-    /** The key of the current step. */
-    ByteSink key;
 
-    private final ByteSink[] keys = new ByteSink[MEMOS + 1];
-    private int rememberedKeys;
-    private @Nullable Plan plan;
-    private byte @Nullable [] encodedArguments;
+    private final @Nullable RowKey[] keys = new RowKey[MEMOS];
+    private NewRow.@Nullable Built[] rows = NO_ROWS;
+    private byte[] encodedArguments = NO_BYTES;
     private int[] arguments = new int[16];
     private int argumentCount;
-    private int[] rowKeys = new int[16];
+    private byte[][] rowKeys = new byte[16][];
     private int[] rowValues = new int[16];
     private String principal = "";
     private long examinedBytes;
 
-    public Frame() {
-        Arrays.setAll(keys, _ -> new ByteSink());
-        key = keys[0];
-    }
-
-    /** Starts a run. What follows from the plan and arguments alone is kept if they are those of the last run. */
-    void begin(Plan toRun, byte[] encoded, String caller) {
-        if (toRun != plan || !hasRead(encoded)) {
-            plan = null;
-            readArguments(encoded);
-            plan = toRun;
+    void begin(Binding binding, String caller) {
+        int steps = binding.plan().steps();
+        if (steps > rowValues.length) {
+            rowKeys = new byte[steps][];
+            rowValues = new int[steps];
         }
+        Arrays.fill(rowValues, 0, steps, NOT_FOUND);
+        for (int i = 0; i < binding.keys().length; i++) {
+            keys[i] = binding.keys()[i];
+        }
+        rows = binding.rows();
+        encodedArguments = binding.arguments();
+        argumentCount = UNREAD;
         principal = caller;
         examinedBytes = 0;
-        memory.truncate(1 + encoded.length);
-        if (toRun.steps() > rowKeys.length) {
-            rowKeys = new int[toRun.steps()];
-            rowValues = new int[toRun.steps()];
-        }
-        Arrays.fill(rowValues, 0, toRun.steps(), NOT_FOUND);
-    }
-
-    /** After each use: there are dozens of frames, and one run can leave tens of MiB in its own. */
-    void shrinkIfLarge() {
-        if (memory.array().length + value.array().length > SHRINK_ABOVE_BYTES) {
-            memory = new ByteSink(1024);
-            value = new ByteSink(256);
-            Arrays.setAll(keys, _ -> new ByteSink());
-            key = keys[0];
-            encodedArguments = null;
-        }
-    }
-
-    private void readArguments(byte[] encoded) {
-        encodedArguments = encoded;
-        rememberedKeys = 0;
         memory.truncate(0);
-        memory.writeByte(Values.NULL).writeRaw(encoded);
-        argumentCount = 0;
-        for (ByteSource in = new ByteSource(encoded); in.hasRemaining(); Values.skip(in)) {
-            if (argumentCount == arguments.length) {
-                Failure.checkLimit(argumentCount + 1L, Limits.ARGUMENTS, "arguments");
-                arguments = Arrays.copyOf(arguments, argumentCount * 2);
-            }
-            arguments[argumentCount++] = 1 + in.position();
+        memory.writeByte(Values.NULL);
+    }
+
+    /** After each use, since one run can leave tens of MiB here. */
+    void shrinkIfLarge() {
+        if (workingBytes() + value.array().length + encodedArguments.length > SHRINK_ABOVE_BYTES) {
+            memory = new ByteSink(256);
+            value = new ByteSink(256);
+            Arrays.fill(rowKeys, NO_BYTES);
+            encodedArguments = NO_BYTES;
         }
     }
 
-    boolean hasRead(byte[] encoded) {
-        return encoded == encodedArguments;
+    String principal() {
+        return principal;
     }
 
-    Plan plan() {
-        return Objects.requireNonNull(plan);
+    @Nullable
+    RowKey recallKey(int memo) {
+        return memo == NO_MEMO ? null : keys[memo];
     }
 
-    /** Makes the key with this memo the current one. Returns false, and leaves it empty, if it has yet to be built. */
-    boolean recallKey(int memo) {
-        key = keys[memo + 1];
-        boolean built = memo != Key.NO_MEMO && (rememberedKeys & (1 << memo)) != 0;
-        if (!built) {
-            key.truncate(0);
+    RowKey rememberKey(int memo, RowKey built) {
+        if (memo != NO_MEMO) {
+            keys[memo] = built;
         }
         return built;
     }
 
-    void rememberKey(int memo) {
-        rememberedKeys |= memo == Key.NO_MEMO ? 0 : 1 << memo;
+    NewRow.@Nullable Built recallRow(int memo) {
+        return memo == NO_MEMO ? null : rows[memo];
     }
 
     int argument(int index) {
+        // A run whose keys and rows are all bound never looks at its arguments.
+        if (argumentCount == UNREAD) {
+            readArguments();
+        }
         if (index >= argumentCount) {
             throw ErrorCode.BAD_REQUEST.failure(
                     "the program uses argument " + index + " (counting from 0), but " + argumentCount + " were given");
@@ -124,12 +111,25 @@ public final class Frame {
         return arguments[index];
     }
 
-    /** Notes that a step found the row of the current key, with its value at this offset. Returns the key's offset. */
-    int found(int step, int valueOffset) {
+    private void readArguments() {
+        int start = memory.size();
+        memory.writeRaw(encodedArguments);
+        int count = 0;
+        for (ByteSource in = new ByteSource(encodedArguments); in.hasRemaining(); Values.skip(in)) {
+            if (count == arguments.length) {
+                Failure.checkLimit(count + 1L, Limits.ARGUMENTS, "arguments");
+                arguments = Arrays.copyOf(arguments, count * 2);
+            }
+            arguments[count++] = start + in.position();
+        }
+        argumentCount = count;
+    }
+
+    /** Notes that a step found the row of this key, with its value at this offset. */
+    void found(int step, RowKey rowKey, int valueOffset) {
         rowValues[step] = valueOffset;
-        rowKeys[step] = memory.size();
-        memory.writeRaw(key.array(), 0, key.size());
-        return rowKeys[step];
+        rowKeys[step] = rowKey.array();
+        examinedBytes += rowKey.length();
     }
 
     /** For a step whose rows cannot be referred to. */
@@ -146,21 +146,20 @@ public final class Frame {
         if (!hasFound(step)) {
             return NULL;
         }
-        byte[] array = memory.array();
         if (slot < keyColumns) {
-            int at = rowKeys[step];
+            int at = 0;
             for (int i = 0; i < slot; i++) {
-                at = Keys.columnEnd(array, at);
+                at = Keys.columnEnd(rowKeys[step], at);
             }
-            examine(at - rowKeys[step]);
+            examine(at);
             int offset = memory.size();
-            Keys.appendAsValue(array, at, memory);
+            Keys.appendAsValue(rowKeys[step], at, memory);
             return checked(offset);
         }
         examine(2 * (slot - keyColumns));
         int at = firstColumn(step);
         for (int i = keyColumns; i < slot; i++) {
-            at = Values.end(array, at);
+            at = Values.end(memory.array(), at);
         }
         return at;
     }
@@ -178,16 +177,17 @@ public final class Frame {
         return hasFound(step) ? source(rowValues[step]).readVarLong() : 0;
     }
 
-    /** The number of the lease that the value at this offset names, which must be open and the caller's. */
-    long namedLease(Workspace workspace, int offset) {
+    /** The lease that the value at this offset names; null for a null. */
+    @Nullable
+    Version lease(int offset) {
+        if (tag(offset) == Values.NULL) {
+            return null;
+        }
         if (tag(offset) != Values.BYTES) {
             throw ErrorCode.WRONG_TYPE.failure("a lease is expected, not " + Values.typeName(tag(offset)));
         }
         int start = Values.contentStart(memory.array(), offset);
-        Version granted =
-                Version.read(new ByteSource(memory.array(), start, Values.end(memory.array(), offset) - start));
-        workspace.checkLease(granted, principal);
-        return granted.position();
+        return Version.read(new ByteSource(memory.array(), start, Values.end(memory.array(), offset) - start));
     }
 
     int tag(int offset) {

@@ -1,37 +1,51 @@
 package io.twinlog.server.transactions;
 
+import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Keys;
 import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.Values;
+import io.twinlog.server.memory.KeyedHash;
+import io.twinlog.server.memory.RowKey;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A compiled key, or the start of one.
  *
- * @param memo for a key that follows from the arguments alone, its place in the frame, so that it is built once however
- *     many steps and lookaheads use it; otherwise {@link #NO_MEMO}
+ * @param hasher null unless it is for a hashed table
+ * @param memo its place in the frame, so that it is built once however many steps use it; or {@link Frame#NO_MEMO}
  */
-record Key(ColumnValue[] columns, int memo) {
-    static final int NO_MEMO = -1;
-
+record Key(ColumnValue[] columns, @Nullable KeyedHash hasher, int memo) {
     int length() {
         return columns.length;
     }
 
-    /** Makes it the frame's current key. */
-    void build(Frame frame) {
-        if (frame.recallKey(memo)) {
-            return;
-        }
+    boolean isKnownEarly() {
+        return Arrays.stream(columns).allMatch(column -> column.operand.isKnownEarly());
+    }
+
+    /** The key fills its array. */
+    RowKey build(Frame frame) {
+        RowKey known = frame.recallKey(memo);
+        return known != null ? known : frame.rememberKey(memo, encode(frame));
+    }
+
+    private RowKey encode(Frame frame) {
+        ByteSink key = frame.key;
+        key.truncate(0);
+        int firstLength = 0;
         for (ColumnValue column : columns) {
             int offset = column.evaluate(frame);
             byte[] memory = frame.memory.array();
             // Before it is copied: one argument can fill every column.
-            checkBytes(frame.key.size() + Values.end(memory, offset) - offset);
-            Keys.append(memory, offset, frame.key);
+            checkBytes(key.size() + Values.end(memory, offset) - offset);
+            Keys.append(memory, offset, key);
+            firstLength = firstLength == 0 ? key.size() : firstLength;
         }
-        checkBytes(frame.key.size());
-        frame.rememberKey(memo);
+        checkBytes(key.size());
+        byte[] bytes = key.toByteArray();
+        return new RowKey(bytes, 0, bytes.length, hasher == null ? RowKey.UNHASHED : hasher.tag(bytes, 0, firstLength));
     }
 
     private static void checkBytes(int bytes) {
@@ -39,8 +53,7 @@ record Key(ColumnValue[] columns, int memo) {
     }
 
     byte[] bytes(Frame frame) {
-        build(frame);
-        return frame.key.toByteArray();
+        return build(frame).array();
     }
 
     /** Whether the two always come out the same. */

@@ -36,7 +36,9 @@ record KeyHints(Hint[] early, Hint[] sources, Hint[] dependent) {
             List<Operand> late = hint.operands().stream()
                     .filter(operand -> !operand.isKnownEarly())
                     .toList();
-            if (late.isEmpty()) {
+            if (hint.key.memo() == Frame.NO_MEMO) {
+                continue;
+            } else if (late.isEmpty()) {
                 earlySteps.put(hint.step, hint);
                 addIfNew(early, hint);
                 continue;

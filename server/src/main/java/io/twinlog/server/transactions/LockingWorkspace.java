@@ -8,6 +8,7 @@ import io.twinlog.server.disk.RowChanges;
 import io.twinlog.server.locks.LockOwner;
 import io.twinlog.server.locks.LockTable;
 import io.twinlog.server.locks.Span;
+import io.twinlog.server.memory.RowKey;
 import io.twinlog.server.state.MemoryState;
 import io.twinlog.server.state.SchemaChange;
 import io.twinlog.server.state.TableRef;
@@ -83,13 +84,13 @@ public final class LockingWorkspace extends WritingWorkspace {
     }
 
     @Override
-    int get(TableRef table, byte[] key, int keyLength, boolean forWrite, ByteSink out) {
-        byte[] exactKey = Arrays.copyOf(key, keyLength);
+    int get(TableRef table, RowKey key, boolean forWrite, ByteSink out) {
+        byte[] exactKey = key.array();
         lock(table, Span.prefix(exactKey), forWrite);
         NavigableMap<byte[], Pending> written = pending.get(table);
         Pending own = written == null ? null : written.get(exactKey);
         if (own == null) {
-            return super.get(table, key, keyLength, forWrite, out);
+            return super.get(table, key, forWrite, out);
         }
         if (own.value != null) {
             out.writeRaw(own.value);
@@ -147,14 +148,10 @@ public final class LockingWorkspace extends WritingWorkspace {
     }
 
     @Override
-    int write(TableRef table, byte[] key, int keyLength, byte[] value, int valueLength, ByteSink old) {
+    int write(TableRef table, RowKey key, byte @Nullable [] value, ByteSink old) {
         int oldAt = old.size();
-        int oldLength = get(table, key, keyLength, true, old);
-        keep(
-                table,
-                Arrays.copyOf(key, keyLength),
-                valueLength == Writes.NONE ? null : Arrays.copyOf(value, valueLength),
-                oldLength == Writes.NONE ? null : old.copy(oldAt, oldLength));
+        int oldLength = get(table, key, true, old);
+        keep(table, key.array(), value, oldLength == Writes.NONE ? null : old.copy(oldAt, oldLength));
         return oldLength;
     }
 

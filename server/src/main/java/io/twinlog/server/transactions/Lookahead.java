@@ -3,29 +3,23 @@ package io.twinlog.server.transactions;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.MalformedException;
-import io.twinlog.protocol.Request;
 import io.twinlog.server.disk.DiskRows;
+import io.twinlog.server.memory.RowKey;
+import io.twinlog.server.port.Arrival;
 import io.twinlog.server.state.MemoryState;
 import io.twinlog.server.state.Writes;
-import java.util.ArrayList;
 import java.util.List;
 
 /**
  * Brings the rows that a batch of programs will need into the processor's cache, all together, before any of them
- * runs. One at a time, each lookup would wait for main memory twice. It changes nothing, so it may guess wrong. Each
- * program gets a frame of its own, in which its real run finds the arguments read and the first keys built.
+ * runs. One at a time, each lookup would wait for main memory twice. It changes nothing, so it may guess wrong.
  */
 public final class Lookahead {
-    public static final int BATCH = 32;
-
-    private static final int MAX_ARGUMENT_BYTES = 4096;
+    public static final int BATCH = 64;
 
     private final MemoryState state;
     private final DiskRows diskRows;
-    private final Frame spare = new Frame();
-    private final List<Frame> frames = new ArrayList<>();
-    private int staged;
-    private int taken;
+    private final Frame frame = new Frame();
 
     /** Keeps the compiler from removing the loads. */
     @SuppressWarnings("UnusedVariable")
@@ -36,62 +30,57 @@ public final class Lookahead {
         this.diskRows = diskRows;
     }
 
-    /** The requests themselves were made on another core, so they are fetched first, in a loop that does nothing else. */
-    public void begin(List<Request> requests) {
-        staged = 0;
-        taken = 0;
+    public void warm(List<Arrival> arrivals) {
+        load(arrivals);
+        for (int i = 0; i < arrivals.size(); i++) {
+            if (arrivals.get(i) instanceof BoundCall call && isCurrent(call.binding())) {
+                noteEarly(call.binding());
+            }
+        }
+        prefetch();
+        for (int i = 0; i < arrivals.size(); i++) {
+            if (arrivals.get(i) instanceof BoundCall call
+                    && isCurrent(call.binding())
+                    && call.binding().plan().hints().dependent().length > 0) {
+                try {
+                    noteDependent(call.binding());
+                } catch (Failure | MalformedException _) {
+                    // The real run reports it.
+                }
+                frame.shrinkIfLarge();
+            }
+        }
+        prefetch();
+    }
+
+    /** The calls themselves were made on another core, so they are fetched first, in a loop that does nothing else. */
+    private void load(List<Arrival> arrivals) {
         int sum = 0;
-        for (int i = 0; i < requests.size(); i++) {
-            if (requests.get(i) instanceof Request.Call call && call.command() instanceof Command.Run run) {
-                byte[] arguments = run.arguments();
-                int last = arguments.length - 1;
-                sum += run.program().preparedId()
-                        + (last < 0 ? 0 : arguments[last / 3] + arguments[last * 2 / 3] + arguments[last]);
+        for (int i = 0; i < arrivals.size(); i++) {
+            if (arrivals.get(i) instanceof BoundCall call) {
+                sum += call.request().command() instanceof Command.Run run ? run.arguments().length : 0;
+                for (RowKey key : call.binding().keys()) {
+                    sum += key == null ? 0 : key.array().length;
+                }
+                for (NewRow.Built row : call.binding().rows()) {
+                    sum += row == null ? 0 : row.value()[row.value().length / 2];
+                }
             }
         }
         checksum += sum;
     }
 
-    public void add(PreparedProgram program, byte[] arguments) {
-        if (arguments.length > MAX_ARGUMENT_BYTES) {
-            return;
-        }
-        if (staged == frames.size()) {
-            frames.add(new Frame());
-        }
-        Frame frame = frames.get(staged);
-        try {
-            frame.begin(program.planFor(state.schema()), arguments, "");
-            note(frame, frame.plan().hints().early());
-            staged++;
-        } catch (Failure | MalformedException _) {
-            // The real run reports it.
-            frame.shrinkIfLarge();
-        }
+    private boolean isCurrent(Binding binding) {
+        return binding.plan().isFor(state.schema());
     }
 
-    public void finish() {
-        prefetch();
-        for (int i = 0; i < staged; i++) {
-            try {
-                noteDependent(frames.get(i));
-            } catch (Failure _) {
-                // As above.
-            }
-            frames.get(i).shrinkIfLarge();
-        }
-        prefetch();
-    }
-
-    /** Any frame will do for any run; the one that these arguments were added with just has work done already. */
-    public Frame frameFor(byte[] arguments) {
-        for (int i = taken; i < staged; i++) {
-            if (frames.get(i).hasRead(arguments)) {
-                taken = i + 1;
-                return frames.get(i);
+    private void noteEarly(Binding binding) {
+        for (KeyHints.Hint hint : binding.plan().hints().early()) {
+            RowKey key = binding.keys()[hint.key().memo()];
+            if (key != null) {
+                note(hint, key);
             }
         }
-        return spare;
     }
 
     private void prefetch() {
@@ -99,28 +88,27 @@ public final class Lookahead {
         diskRows.prefetch();
     }
 
-    private void noteDependent(Frame frame) {
-        KeyHints hints = frame.plan().hints();
+    private void noteDependent(Binding binding) {
+        frame.begin(binding, "");
+        KeyHints hints = binding.plan().hints();
         for (KeyHints.Hint source : hints.sources()) {
-            source.key().build(frame);
+            RowKey key = source.key().build(frame);
             int valueAt = frame.memory.size();
-            var rows = state.tables().table(source.table().id());
-            if (rows.get(frame.key.array(), 0, frame.key.size(), frame.memory) == Writes.NONE) {
+            if (state.tables().table(source.table().id()).get(key, frame.memory) == Writes.NONE) {
                 return;
             }
-            frame.found(source.step(), valueAt);
+            frame.found(source.step(), key, valueAt);
         }
-        note(frame, hints.dependent());
+        for (KeyHints.Hint hint : hints.dependent()) {
+            note(hint, hint.key().build(frame));
+        }
     }
 
-    private void note(Frame frame, KeyHints.Hint[] hints) {
-        for (KeyHints.Hint hint : hints) {
-            hint.key().build(frame);
-            if (hint.table().onDisk()) {
-                diskRows.willNeed(hint.table().id(), frame.key.array(), frame.key.size());
-            } else {
-                state.tables().table(hint.table().id()).willNeed(frame.key.array(), 0, frame.key.size());
-            }
+    private void note(KeyHints.Hint hint, RowKey key) {
+        if (hint.table().onDisk()) {
+            diskRows.willNeed(hint.table().id(), key.array(), key.length());
+        } else {
+            state.tables().table(hint.table().id()).willNeed(key);
         }
     }
 }

@@ -10,19 +10,32 @@ final class Plan {
     private final Action[] actions;
     private final int steps;
 
+    private final int keyMemos;
+    private final Key[] earlyKeys;
+    private final NewRow[] earlyRows;
     private final List<KeyHints.Hint> keys;
     private @Nullable KeyHints hints;
 
-    Plan(Schema schema, Action[] actions, int steps, List<KeyHints.Hint> keys) {
+    Plan(
+            Schema schema,
+            Action[] actions,
+            int steps,
+            List<Key> memoized,
+            List<NewRow> earlyRows,
+            List<KeyHints.Hint> keys) {
         this.schema = schema;
         this.actions = actions;
         this.steps = steps;
 
+        this.keyMemos = memoized.size();
+        this.earlyKeys = memoized.stream().filter(Key::isKnownEarly).toArray(Key[]::new);
+        this.earlyRows = earlyRows.toArray(NewRow[]::new);
         this.keys = keys;
     }
 
-    Schema schema() {
-        return schema;
+    @SuppressWarnings("ReferenceEquality") // A schema is never changed in place, and comparing two is slow.
+    boolean isFor(Schema current) {
+        return schema == current;
     }
 
     Action[] actions() {
@@ -31,6 +44,20 @@ final class Plan {
 
     int steps() {
         return steps;
+    }
+
+    int keyMemos() {
+        return keyMemos;
+    }
+
+    /** The keys that follow from the arguments alone. */
+    Key[] earlyKeys() {
+        return earlyKeys;
+    }
+
+    /** The same for new rows. */
+    NewRow[] earlyRows() {
+        return earlyRows;
     }
 
     /** Worked out on demand, since a program that is sent once never needs them. */

@@ -5,6 +5,7 @@ import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.program.Program;
 import io.twinlog.protocol.program.Step;
+import io.twinlog.server.state.MemoryState;
 import io.twinlog.server.state.TableRef;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +15,7 @@ public final class PreparedProgram {
     private final Program program;
     private final boolean shared;
     private final long heapBytes;
-    private @Nullable Plan plan;
+    private volatile @Nullable Plan lastPlan;
     private @Nullable Failure problem;
     private long problemRevision;
 
@@ -33,17 +34,25 @@ public final class PreparedProgram {
         return program;
     }
 
-    /** The frame is the calling thread's one. */
-    public Operation bind(byte[] arguments, String principal, Frame frame) {
-        return new Bound(this, arguments, principal, frame);
+    /**
+     * @param binding of these arguments, if there is one
+     * @param frame the calling thread's one
+     */
+    public Operation bind(byte[] arguments, @Nullable Binding binding, String principal, Frame frame) {
+        return new Bound(this, arguments, binding, principal, frame);
     }
 
-    private record Bound(PreparedProgram program, byte[] arguments, String principal, Frame frame)
-            implements Operation {
+    private record Bound(
+            PreparedProgram program,
+            byte[] arguments,
+            @Nullable Binding binding,
+            String principal,
+            Frame frame) implements Operation {
         @Override
         public void run(Workspace workspace, ByteSink result) {
-            Plan plan = program.planFor(workspace.schema());
-            frame.begin(plan, arguments, principal);
+            Plan plan = program.planFor(workspace.state);
+            frame.begin(binding != null && binding.plan() == plan ? binding : Binding.bare(plan, arguments), principal);
+
             try {
                 Action.runAll(plan.actions(), frame, workspace, result);
             } finally {
@@ -56,25 +65,36 @@ public final class PreparedProgram {
 
         @Override
         public long heapBytes() {
-            return Operation.super.heapBytes() + arguments.length + (program.shared ? 0 : program.heapBytes);
+            return Operation.super.heapBytes()
+                    + arguments.length
+                    + (binding == null ? 0 : binding.maxBytes())
+                    + (program.shared ? 0 : program.heapBytes);
         }
     }
 
-    @SuppressWarnings("ReferenceEquality") // A schema is never changed in place, and comparing two is slow.
-    Plan planFor(Schema schema) {
-        if (plan == null || plan.schema() != schema) {
-            plan = compile(schema);
+    Plan planFor(MemoryState state) {
+        Plan plan = lastPlan;
+        if (plan == null || !plan.isFor(state.schema())) {
+            plan = compile(state);
+            lastPlan = plan;
         }
         return plan;
     }
 
+    /** From any thread. */
+    @Nullable
+    Plan lastPlan() {
+        return lastPlan;
+    }
+
     /** A failure is kept too, or each small call could cost the compiling of a large program. */
-    private Plan compile(Schema schema) {
+    private Plan compile(MemoryState state) {
+        Schema schema = state.schema();
         if (problem != null && problemRevision == schema.revision()) {
             throw problem;
         }
         try {
-            return Compiler.compile(program, schema);
+            return Compiler.compile(program, schema, state.tables().store().hasher());
         } catch (Failure failure) {
             problem = failure;
             problemRevision = schema.revision();

@@ -4,12 +4,10 @@ import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Keys;
-import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.Results;
 import io.twinlog.protocol.Table;
-import io.twinlog.protocol.Values;
-import io.twinlog.protocol.Version;
 import io.twinlog.protocol.program.Step;
+import io.twinlog.server.memory.RowKey;
 import io.twinlog.server.state.TableRef;
 import io.twinlog.server.state.Writes;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A step on one row.
  *
- * @param columns the values given for the columns outside the key, by slot after the key's; null where none is given
+ * @param newRow null if the step sets no columns
  * @param expect null if the step has no expectation
  */
 record RowAction(
@@ -26,101 +24,71 @@ record RowAction(
         Table table,
         TableRef rows,
         Key key,
-        @Nullable ColumnValue[] columns,
+        @Nullable NewRow newRow,
         ColumnValue @Nullable [] expect,
-        @Nullable Operand lease,
         boolean quiet)
         implements Action {
+    /** Whether the operation writes without regard to the row that is there. */
+    static boolean replaces(Step.RowOperation operation) {
+        return operation == Step.RowOperation.PUT
+                || operation == Step.RowOperation.INSERT
+                || operation == Step.RowOperation.DELETE;
+    }
 
     @Override
     public void run(Frame frame, Workspace workspace, ByteSink result) {
-        key.build(frame);
+        RowKey rowKey = key.build(frame);
         if (operation.writes()) {
             workspace.noteWriteStep();
         }
-        boolean replaces = operation == Step.RowOperation.PUT || operation == Step.RowOperation.INSERT;
-        if (replaces) {
-            buildValue(frame, workspace);
-        }
+        boolean written = replaces(operation);
+        byte[] value = written && newRow != null ? newRow.build(frame, workspace) : null;
         int oldAt = frame.memory.size();
-        int oldLength;
-        if (replaces || operation == Step.RowOperation.DELETE) {
-            oldLength = write(frame, workspace, replaces);
-        } else {
-            boolean forWrite = operation != Step.RowOperation.GET;
-            oldLength = workspace.get(rows, frame.key.array(), frame.key.size(), forWrite, frame.memory);
-        }
+        int oldLength = written
+                ? workspace.write(rows, rowKey, value, frame.memory)
+                : workspace.get(rows, rowKey, operation != Step.RowOperation.GET, frame.memory);
         boolean existed = oldLength != Writes.NONE;
-        int keyAt = existed ? frame.found(step, oldAt) : 0;
+        if (existed) {
+            frame.found(step, rowKey, oldAt);
+        }
         // A run with a miss is thrown away, and is better used to find the next ones.
-        if (workspace.missed().isEmpty()) {
-            checkConditions(frame, existed);
+        if ((expect != null || operation == Step.RowOperation.INSERT)
+                && workspace.missed().isEmpty()) {
+            checkConditions(frame, rowKey, existed);
         }
-        boolean updates = operation == Step.RowOperation.UPSERT || (operation == Step.RowOperation.UPDATE && existed);
-        if (updates) {
-            buildValue(frame, workspace);
-            write(frame, workspace, true);
+        if (!written && newRow != null && (existed || operation == Step.RowOperation.UPSERT)) {
+            written = true;
+            value = newRow.build(frame, workspace);
+            workspace.write(rows, rowKey, value, frame.memory);
         }
-        if (!table.indexes().isEmpty() && (replaces || updates || operation == Step.RowOperation.DELETE)) {
-            byte[] old = existed ? frame.memory.copy(oldAt, oldLength) : null;
-            byte[] value = replaces || updates ? frame.value.toByteArray() : null;
-            Indexes.update(workspace, table, frame.key.toByteArray(), old, value);
+        if (written && !table.indexes().isEmpty()) {
+            Indexes.update(
+                    workspace, table, rowKey.array(), existed ? frame.memory.copy(oldAt, oldLength) : null, value);
         }
         if (!quiet) {
-            Results.writeRow(result, step, table.id(), frame.memory.array(), keyAt, frame.key.size(), oldAt, oldLength);
+            Results.writeRow(result, step, table.id(), rowKey.array(), frame.memory.array(), oldAt, oldLength);
         }
     }
 
-    private int write(Frame frame, Workspace workspace, boolean hasValue) {
-        int length = hasValue ? frame.value.size() : Writes.NONE;
-        return workspace.write(rows, frame.key.array(), frame.key.size(), frame.value.array(), length, frame.memory);
-    }
-
-    /** A column that is not given keeps its value if this step has found a row by now, and is null otherwise. */
-    private void buildValue(Frame frame, Workspace workspace) {
-        frame.value.truncate(0);
-        frame.value.writeVarLong(leaseNumber(frame, workspace));
-        int kept = frame.hasFound(step) ? frame.firstColumn(step) : Frame.NULL;
-        for (ColumnValue given : columns) {
-            int offset = given != null ? given.evaluate(frame) : kept;
-            byte[] memory = frame.memory.array();
-            kept = kept == Frame.NULL ? kept : Values.end(memory, kept);
-            frame.value.writeRaw(memory, offset, Values.end(memory, offset) - offset);
-            Failure.checkLimit(frame.value.size(), Limits.ROW_BYTES, "bytes in a row");
-        }
-    }
-
-    private long leaseNumber(Frame frame, Workspace workspace) {
-        if (lease != null) {
-            int offset = lease.evaluate(frame);
-            return frame.tag(offset) == Values.NULL ? 0 : frame.namedLease(workspace, offset);
-        }
-        long kept = frame.leaseOfRow(step);
-        return kept == 0
-                ? 0
-                : Lease.open(workspace, new Version(workspace.state.epoch(), kept), false)
-                        .number();
-    }
-
-    private void checkConditions(Frame frame, boolean existed) {
+    private void checkConditions(Frame frame, RowKey rowKey, boolean existed) {
         if (existed && operation == Step.RowOperation.INSERT) {
-            throw failure(ErrorCode.ROW_EXISTS, frame, "exists");
+            throw failure(ErrorCode.ROW_EXISTS, rowKey, "exists");
         }
         if (expect == null) {
             return;
         }
         if (!existed) {
-            throw failure(ErrorCode.CONDITION_FAILED, frame, "does not exist");
+            throw failure(ErrorCode.CONDITION_FAILED, rowKey, "does not exist");
         }
         for (ColumnValue expected : expect) {
             if (Check.order(frame, frame.column(step, expected.slot, key.length()), expected.evaluate(frame)) != 0) {
-                throw failure(ErrorCode.CONDITION_FAILED, frame, "has another value in column " + expected.name());
+                throw failure(ErrorCode.CONDITION_FAILED, rowKey, "has another value in column " + expected.name());
             }
         }
     }
 
-    private Failure failure(ErrorCode code, Frame frame, String problem) {
-        String row = Frame.describe(Keys.decode(frame.key.toByteArray()));
+    private Failure failure(ErrorCode code, RowKey rowKey, String problem) {
+        String row = Frame.describe(Keys.decode(rowKey.array()));
         return code.failure("step " + step + ": row " + row + " of table " + table.name() + " " + problem);
     }
 }

@@ -12,6 +12,7 @@ import io.twinlog.server.disk.DiskRows;
 import io.twinlog.server.disk.Fetched;
 import io.twinlog.server.disk.RowChanges;
 import io.twinlog.server.disk.Wanted;
+import io.twinlog.server.memory.RowKey;
 import io.twinlog.server.state.MemoryState;
 import io.twinlog.server.state.TableRef;
 import io.twinlog.server.state.Writes;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A transaction's view of the tables: memory rows at the tail, disk rows as published there. This class only reads;
- * its subclasses write.
+ * its subclasses write. Every key fills its array, and neither keys nor values are changed once they are given.
  *
  * <p>A disk row that has to be fetched is noted and taken as absent, so that one run finds many misses. A run with any
  * {@link #missed miss} means nothing: its caller discards it, fetches, and runs it again.
@@ -91,17 +92,17 @@ public class Workspace {
     }
 
     /** Appends the row's value and returns its length, or {@link Writes#NONE}. */
-    int get(TableRef table, byte[] key, int keyLength, boolean forWrite, ByteSink out) {
+    int get(TableRef table, RowKey key, boolean forWrite, ByteSink out) {
         int length = table.onDisk()
-                ? diskRows.get(table.id(), key, keyLength, fetched, missed, out)
-                : state.tables().table(table.id()).get(key, 0, keyLength, out);
+                ? diskRows.get(table.id(), key.array(), key.length(), fetched, missed, out)
+                : state.tables().table(table.id()).get(key, out);
         countRead(length);
         return length;
     }
 
     final byte @Nullable [] get(TableRef table, byte[] key, boolean forWrite) {
         ByteSink out = new ByteSink();
-        return get(table, key, key.length, forWrite, out) == Writes.NONE ? null : out.toByteArray();
+        return get(table, new RowKey(key), forWrite, out) == Writes.NONE ? null : out.toByteArray();
     }
 
     /**
@@ -113,6 +114,11 @@ public class Workspace {
         if (!range.isEmpty()) {
             source(table, range, rows).scan(consumer);
         }
+    }
+
+    /** True only if a scan of the keys with this first column would find nothing, and leave no trace. */
+    boolean lacksGroup(TableRef table, RowKey key) {
+        return false;
     }
 
     final RowChanges.Source source(TableRef table, KeyRange range, int rows) {
@@ -142,14 +148,14 @@ public class Workspace {
         Failure.checkLimit(bytesRead, Limits.READ_BYTES, "bytes read by a request");
     }
 
-    /** Puts, or deletes if the length is {@link Writes#NONE}. Appends the old value and returns its length, or the same. */
-    int write(TableRef table, byte[] key, int keyLength, byte[] value, int valueLength, ByteSink old) {
+    /** Puts, or deletes if the value is null. Appends the old value and returns its length, or {@link Writes#NONE}. */
+    int write(TableRef table, RowKey key, byte @Nullable [] value, ByteSink old) {
         throw readOnly();
     }
 
     /** A write whose old row the caller has, which saves a disk table from fetching it. Null deletes. */
     void overwrite(TableRef table, byte[] key, byte @Nullable [] value, byte[] old) {
-        write(table, key, key.length, value == null ? key : value, lengthOf(value), new ByteSink(old.length));
+        write(table, new RowKey(key), value, new ByteSink(old.length));
     }
 
     /** The same, for a row that no watcher sees, so that any stand-in serves as its old value. */

@@ -1,7 +1,7 @@
 package io.twinlog.server.transport;
 
 import io.twinlog.protocol.Reply;
-import io.twinlog.protocol.Request;
+import io.twinlog.server.port.Arrival;
 import io.twinlog.server.transport.RequestMemory.Loan;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -18,18 +18,21 @@ final class Backlog {
     private static final long FULL_BYTES = 8 << 20;
 
     private static final long LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    /** For a short queue. It outlasts a pause, or the slow first moments of a new lock manager. */
+    private static final long STUCK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
     private static final int REQUESTS_PER_BATCH = 128;
 
     /** Requests, and the answers to those calls that the node is not to see. */
     static final class Batch {
-        final List<Request> requests;
+        final List<Arrival> requests;
         final List<Reply.Failed> refusals;
         private final long arrivedAt;
         private Loan loan;
         private long bytes;
         private boolean taken;
 
-        private Batch(List<Request> requests, List<Reply.Failed> refusals, Loan loan, long arrivedAt) {
+        private Batch(List<Arrival> requests, List<Reply.Failed> refusals, Loan loan, long arrivedAt) {
             this.requests = requests;
             this.refusals = refusals;
             this.loan = loan;
@@ -37,7 +40,7 @@ final class Backlog {
             this.arrivedAt = arrivedAt;
         }
 
-        private boolean join(List<Request> more, List<Reply.Failed> moreRefusals, Loan moreLoan) {
+        private boolean join(List<Arrival> more, List<Reply.Failed> moreRefusals, Loan moreLoan) {
             boolean fits = !taken && requests.size() + refusals.size() + more.size() <= REQUESTS_PER_BATCH;
             Loan joined = fits ? loan.plus(moreLoan) : null;
             if (joined != null) {
@@ -74,12 +77,12 @@ final class Backlog {
 
     synchronized boolean isLate(long now) {
         return !batches.isEmpty()
-                && (now - batches.getFirst().arrivedAt > LATE_NANOS
+                && (now - batches.getFirst().arrivedAt > STUCK_NANOS
                         || (bytes > FULL_BYTES / 2 && now - overHalfSince > LATE_NANOS));
     }
 
     /** Takes over the lists and the loan. Returns true if the backlog was empty, so that the loop must be told. */
-    synchronized boolean add(List<Request> requests, List<Reply.Failed> refusals, Loan loan, long now) {
+    synchronized boolean add(List<Arrival> requests, List<Reply.Failed> refusals, Loan loan, long now) {
         if (bytes <= FULL_BYTES / 2) {
             overHalfSince = now;
         }

@@ -2,11 +2,14 @@ package io.twinlog.server.transport;
 
 import io.netty.channel.Channel;
 import io.twinlog.protocol.Reply;
+import io.twinlog.protocol.Request;
+import io.twinlog.server.port.Arrival;
 import io.twinlog.server.port.ClientConnection;
 import io.twinlog.server.security.Access;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A client's connection as the loop sees it: requests that wait for their turn, and the replies of this pass. */
@@ -18,6 +21,7 @@ final class RemoteClient implements ClientConnection {
     private final Clients clients;
     private final AtomicLong unwrittenBytes = new AtomicLong();
     private final Backlog backlog;
+    private volatile Function<List<Request>, List<Arrival>> start = Arrival::plain;
     private Backlog.@Nullable Batch batch;
 
     private int delivered;
@@ -54,14 +58,38 @@ final class RemoteClient implements ClientConnection {
 
     @Override
     public void send(Reply reply) {
+        if (makeRoom(ReplyWriter.weigh(reply))) {
+            replies.add(reply);
+        }
+    }
+
+    @Override
+    public void sendAll(List<Reply> answers, long resultBytes) {
+        if (makeRoom(ReplyWriter.weigh(answers.size(), resultBytes))) {
+            replies.addAll(answers);
+        }
+    }
+
+    /** Returns false if the connection is closed. */
+    private boolean makeRoom(long bytes) {
         if (closed) {
-            return;
+            return false;
         }
         if (replies.isEmpty()) {
             clients.flushLater(this);
         }
-        replies.add(reply);
-        replyBytes += ReplyWriter.weigh(reply);
+        replyBytes += bytes;
+        return true;
+    }
+
+    @Override
+    public void beginWorkWith(Function<List<Request>, List<Arrival>> start) {
+        this.start = start;
+    }
+
+    /** On the I/O thread. */
+    List<Arrival> beginWork(List<Request> requests) {
+        return start.apply(requests);
     }
 
     /** Sends the replies so far, then closes. */
@@ -114,7 +142,7 @@ final class RemoteClient implements ClientConnection {
             int from = delivered;
             delivered = Math.min(current.requests.size(), from + limit - given);
             if (delivered > from) {
-                node.onRequests(this, current.requests.subList(from, delivered));
+                node.onArrivals(this, current.requests.subList(from, delivered));
             }
             given += delivered - from;
             if (!closed && delivered == current.requests.size()) {

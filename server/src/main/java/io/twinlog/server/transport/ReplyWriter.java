@@ -39,6 +39,10 @@ final class ReplyWriter {
         return bytes;
     }
 
+    static long weigh(int answers, long resultBytes) {
+        return (long) answers * REPLY_OVERHEAD_BYTES + resultBytes;
+    }
+
     static ChannelFuture write(Channel channel, List<Reply> replies) {
         FrameWriter frames = FRAMES.get();
         try {

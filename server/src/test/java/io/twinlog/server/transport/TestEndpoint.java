@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.EventLoopGroup;
 import io.twinlog.protocol.Request;
+import io.twinlog.server.port.Arrival;
 import io.twinlog.server.port.ClientConnection;
 import io.twinlog.server.port.Lane;
 import io.twinlog.server.port.PeerNetwork;
@@ -105,7 +106,8 @@ final class TestEndpoint implements PeerNetwork.Listener, ClientConnection.Liste
     }
 
     @Override
-    public void onRequests(ClientConnection connection, List<Request> requests) {
+    public void onArrivals(ClientConnection connection, List<Arrival> arrivals) {
+        List<Request> requests = arrivals.stream().map(Arrival::request).toList();
         requests.forEach(request -> onRequest.accept(connection, request));
     }
 

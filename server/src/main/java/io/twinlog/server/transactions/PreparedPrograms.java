@@ -1,0 +1,59 @@
+package io.twinlog.server.transactions;
+
+import io.twinlog.protocol.Command;
+import io.twinlog.protocol.Request;
+import io.twinlog.server.port.Arrival;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.jspecify.annotations.Nullable;
+
+/** The programs that one connection has prepared. The loop adds them, and the connection's own thread binds calls to them. */
+public final class PreparedPrograms {
+    private volatile AtomicReferenceArray<@Nullable PreparedProgram> byId = new AtomicReferenceArray<>(8);
+    private int count;
+
+    /** Returns the program that it replaces. */
+    public @Nullable PreparedProgram put(int id, PreparedProgram program) {
+        if (id >= byId.length()) {
+            AtomicReferenceArray<@Nullable PreparedProgram> larger = new AtomicReferenceArray<>(2 * id);
+            for (int i = 0; i < byId.length(); i++) {
+                larger.set(i, byId.get(i));
+            }
+            byId = larger;
+        }
+        PreparedProgram replaced = byId.getAndSet(id, program);
+        count += replaced == null ? 1 : 0;
+        return replaced;
+    }
+
+    public int count() {
+        return count;
+    }
+
+    /** Null unless the reference is to a prepared program. */
+    public @Nullable PreparedProgram find(Command.ProgramRef reference) {
+        return reference.inline() == null && reference.preparedId() < byId.length()
+                ? byId.get(reference.preparedId())
+                : null;
+    }
+
+    /** From any thread. The plan that a call is bound to is that of its program's last run, and may be out of date. */
+    public List<Arrival> bind(List<Request> requests) {
+        Frame frame = new Frame();
+        List<Arrival> arrivals = new ArrayList<>(requests.size());
+        requests.forEach(request -> arrivals.add(bind(request, frame)));
+        return arrivals;
+    }
+
+    private Arrival bind(Request request, Frame frame) {
+        if (request instanceof Request.Call call && call.command() instanceof Command.WithProgram command) {
+            PreparedProgram program = find(command.program());
+            Plan plan = program == null ? null : program.lastPlan();
+            if (plan != null) {
+                return new BoundCall(call, Binding.of(plan, command.arguments(), frame));
+            }
+        }
+        return new Arrival.Plain(request);
+    }
+}
