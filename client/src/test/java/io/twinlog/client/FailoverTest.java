@@ -141,6 +141,21 @@ class FailoverTest extends ScriptedTest {
     }
 
     @Test
+    void aRefusedCallGoesAheadOfThoseThatWaitForTheWindow() {
+        Twinlog db = cluster.connect();
+        CompletableFuture<Result> oldest = write(db);
+        Stream.generate(() -> write(db)).limit(20_000).forEach(later -> {});
+        cluster.nextCall().fail(ErrorCode.OVERLOADED);
+        Received second = cluster.nextCall();
+        cluster.pass(10);
+        cluster.calls.clear();
+
+        second.done(1);
+        cluster.nextCall().done(2);
+        assertThat(cluster.outcome(oldest).version().position()).isEqualTo(2);
+    }
+
+    @Test
     void anotherClusterAtASeatsAddressGetsNoCall() {
         Twinlog db = cluster.connect();
         cluster.ofAnotherCluster.addAll(List.of(B, C));

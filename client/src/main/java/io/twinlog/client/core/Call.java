@@ -39,6 +39,9 @@ public final class Call {
     Request.@Nullable FirstSent firstSent;
 
     Reply.@Nullable Failed lastRefusal;
+    /** In the queue for the lock manager, lowest first. Zero until it has joined. */
+    long place;
+
     int retries;
     long retryAt;
 

@@ -4,12 +4,13 @@ import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Request;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
 import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -26,12 +27,14 @@ final class Session {
     private final Locator locator;
     private final LongSupplier sequences;
     private final BiConsumer<Call, Reply.Failed> onRefused;
-    private final ArrayDeque<Call> unsent = new ArrayDeque<>();
+    /** A call keeps its place through refusals and failovers, or a long backlog would make it wait its turn each time. */
+    private final PriorityQueue<Call> unsent = new PriorityQueue<>(Comparator.comparingLong(call -> call.place));
     /** By sequence number, lowest first. */
     private final Map<Long, Call> inFlight = new LinkedHashMap<>();
 
     private long bytesInFlight;
     private Request.@Nullable FirstSent known;
+    private long lastPlace;
     private long highestSettled;
     private int unconfirmed;
     private int confirmAfter = CONFIRM_EVERY;
@@ -48,11 +51,10 @@ final class Session {
     }
 
     void submit(Call call) {
-        if (isUrgent(call)) {
-            unsent.addFirst(call);
-        } else {
-            unsent.addLast(call);
+        if (call.place == 0) {
+            call.place = isUrgent(call) ? - ++lastPlace : ++lastPlace;
         }
+        unsent.add(call);
         sendWhatFits();
     }
 
@@ -63,13 +65,13 @@ final class Session {
 
     private void sendWhatFits() {
         Connection manager = locator.manager();
-        while (manager != null && !unsent.isEmpty() && fits(unsent.getFirst())) {
+        while (manager != null && !unsent.isEmpty() && fits(unsent.element())) {
             long now = timing.now();
             // What is kept back from a silent lock manager can still be refused cleanly, or sent to the next.
-            if (manager.suspect(now) && !isUrgent(unsent.getFirst())) {
+            if (manager.suspect(now) && !isUrgent(unsent.element())) {
                 return;
             }
-            Call call = unsent.removeFirst();
+            Call call = unsent.remove();
             if (now >= call.terms.deadline()) {
                 call.abandon(false, "its deadline passed before it could be sent");
                 continue;
@@ -94,13 +96,12 @@ final class Session {
         List<Call> harmless = takeInFlight(call -> !call.hasEffect);
         long now = timing.now();
         inFlight.forEach((sequence, call) -> call.sendOn(manager, sequence, now, Timing.NEVER));
-        for (int i = harmless.size() - 1; i >= 0; i--) {
-            Call call = harmless.get(i);
+        for (Call call : harmless) {
             call.firstSent = null;
             if (call.command instanceof Command.Part) {
                 call.fail(ErrorCode.CONFLICT, "the transaction's connection to the lock manager ended");
             } else {
-                unsent.addFirst(call);
+                unsent.add(call);
             }
         }
         sendWhatFits();
