@@ -50,6 +50,10 @@ final class CheckpointFetch {
         return !complete && (refused || repeats > MAX_REPEATS || !source.inTouch());
     }
 
+    String source() {
+        return source.seat;
+    }
+
     long sourceTerm() {
         return sourceTerm;
     }

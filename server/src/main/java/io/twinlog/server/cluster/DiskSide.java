@@ -11,8 +11,10 @@ import io.twinlog.server.cluster.PeerMessage.CheckpointPart;
 import io.twinlog.server.cluster.PeerMessage.CheckpointPull;
 import io.twinlog.server.port.Store;
 import io.twinlog.server.port.WriteBatch;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -48,6 +50,9 @@ final class DiskSide {
     private @Nullable DiskMember member;
     private @Nullable CheckpointFetch fetch;
     private long fetchAgainAt;
+    /** The sources whose checkpoints could not be stored. The fault may be in their files. */
+    private final Set<String> suspects = new HashSet<>();
+
     private boolean joining;
     /** The stores that are about to be set aside, whose faults are old news. */
     private List<Store> doomed = List.of();
@@ -135,6 +140,10 @@ final class DiskSide {
             writeFailure.begin(detail);
             if (member != null && store.equals(context.ports.logStore())) {
                 member.logFailed();
+            }
+            if (fetch != null) {
+                LOG.warn("The fetch from {} ends, and another source is preferred for the next", fetch.source());
+                suspects.add(fetch.source());
             }
             dropCheckpoints();
             context.requestReview();
@@ -277,6 +286,8 @@ final class DiskSide {
             LOG.debug("A checkpoint's source failed");
             fetch.installation().abandon();
             fetch = null;
+            // A suspect may be the only one that can serve.
+            suspects.clear();
             fetchAgainAt = context.now() + context.pace.heartbeat();
             // No source may be ahead of us, and none can get ahead if the majority needs us.
             running.group.raft.abandonCopy();
@@ -287,9 +298,11 @@ final class DiskSide {
             }
             Peer source = peers.chooseSource(
                     peer -> peer.standing().diskPhase() == DiskPhase.ACTIVE
-                            && peer.standing().diskHealthy(),
+                            && peer.standing().diskHealthy()
+                            && !suspects.contains(peer.seat),
                     peer -> peer.standing().diskCaughtUp() && !peer.standing().leadsDisk());
             if (source == null) {
+                suspects.clear();
                 fetchAgainAt = context.now() + context.pace.urgent();
                 return fetchAgainAt;
             }

@@ -5,7 +5,6 @@ import io.twinlog.raft.Position;
 import io.twinlog.raft.Progress;
 import io.twinlog.raft.Raft;
 import java.util.Comparator;
-import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -62,7 +61,7 @@ final class HandOvers {
             // Merely winning the memory log does not count: a node whose entries cannot pass wins it again and again.
             apartSince = Long.MAX_VALUE;
         }
-        if (!disk.logStalled()) {
+        if (own.diskHealthy()) {
             trial = Position.START;
         }
         String reason = own.leadsDisk() ? reasonToLeave(own, apart ? now - apartSince : 0) : null;
@@ -70,7 +69,7 @@ final class HandOvers {
             return;
         }
         successor(disk)
-                .filter(_ -> !disk.logStalled() || othersCanElect(disk.group.raft))
+                .filter(_ -> own.diskHealthy() || electionCanFinish(disk.group.raft))
                 .ifPresent(successor -> {
                     trial = Position.START;
                     LOG.info("{} hands the lead to {}, because {}", context.name(), successor.seat, reason);
@@ -120,17 +119,13 @@ final class HandOvers {
 
     /**
      * An election needs a majority of disks that flush. Without one, handing over would stop memory transactions too. So
-     * a leader whose log has stalled first has the others flush a new entry.
+     * a leader whose disk is unwell first sees a new entry committed.
      */
-    private boolean othersCanElect(Raft raft) {
+    private boolean electionCanFinish(Raft raft) {
         if (trial.term() != raft.term()) {
             trial = new Position(raft.proposeNothing(), raft.term());
         }
-        List<Member> flushed = raft.progress().stream()
-                .filter(progress -> progress.acknowledged() >= trial.index())
-                .map(Progress::member)
-                .toList();
-        return raft.log().configuration().hasQuorum(flushed::contains);
+        return raft.log().commitIndex() >= trial.index();
     }
 
     private boolean anyone(Predicate<Peer> matches) {

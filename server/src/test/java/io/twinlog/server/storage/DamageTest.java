@@ -222,6 +222,24 @@ class DamageTest {
         }
     }
 
+    @Test
+    void damageThatItsOwnNodeHasNotReadIsNotCopiedToAnother(@TempDir Path other) throws IOException {
+        writeTables();
+        flip(file(StoreKind.TABLES, ".sst"), 20);
+        try (DrivenStore source = new DrivenStore(data, StoreKind.TABLES);
+                DrivenStore joiner = new DrivenStore(other, StoreKind.TABLES)) {
+            joiner.put("own", "1", true);
+            Store.Installation installation = joiner.store.install();
+            source.checkpointParts().forEach(part -> installation.write(part, () -> {}));
+            List<Boolean> installed = new ArrayList<>();
+            installation.finish(() -> installed.add(true));
+            joiner.runUntil(() -> !installed.isEmpty() || !joiner.faults.isEmpty());
+            assertThat(joiner.faults).containsExactly(Store.Fault.WRITE_FAILED);
+            joiner.awaitDone(joiner.store::reopen);
+            assertThat(joiner.get("own")).contains("1");
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {".sst", "CURRENT"})
     void aMissingFileIsDamage(String suffix) throws IOException {

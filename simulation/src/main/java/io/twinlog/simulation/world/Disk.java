@@ -30,6 +30,7 @@ public final class Disk {
     private long room = 1L << 40;
     private boolean corrupt;
     private boolean corruptAgain;
+    private boolean rotten;
     private int checkpointPartBytes = 1 << 20;
 
     public Disk(World world) {
@@ -79,6 +80,15 @@ public final class Disk {
         corruptAgain = true;
     }
 
+    /** Damages a block that is never read here. Only a node that takes a checkpoint of it finds out. */
+    public void rot() {
+        rotten = true;
+    }
+
+    boolean isRotten() {
+        return rotten;
+    }
+
     public Image image() {
         return new Image(durable);
     }
@@ -114,6 +124,7 @@ public final class Disk {
         visible = new TreeMap<>(rows);
         corrupt = corruptAgain;
         corruptAgain = false;
+        rotten = false;
     }
 
     /** Keeps a prefix of the unsynced batches: often none, often all. */

@@ -5,6 +5,7 @@ import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.StoredRow;
 import io.twinlog.server.port.Store;
 import io.twinlog.server.port.WriteBatch;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** A {@link Disk} as one process has it open. It gives the least that {@link Store} promises. */
 public final class DiskStore implements Store {
     private static final long HANG_CHECK = 25 * Time.MILLISECOND;
+    private static final byte[] ROTTEN_PART = "a block that fails its checksum".getBytes(StandardCharsets.US_ASCII);
 
     /** The change shows to reads when its turn comes, which is some time before it is durable or reported. */
     private record Job(Runnable change, boolean sync, Runnable done) {}
@@ -271,7 +273,8 @@ public final class DiskStore implements Store {
                 throw new IllegalStateException("a released checkpoint was read");
             }
             int from = (int) Math.min(image.length, (long) part * partBytes);
-            DiskStore.this.read(() -> Arrays.copyOfRange(image, from, Math.min(image.length, from + partBytes)), done);
+            int to = Math.min(image.length, from + partBytes);
+            DiskStore.this.read(() -> disk.isRotten() ? ROTTEN_PART : Arrays.copyOfRange(image, from, to), done);
         }
 
         @Override
@@ -286,6 +289,9 @@ public final class DiskStore implements Store {
         @Override
         public void write(byte[] part, Runnable done) {
             checkCurrent();
+            if (Arrays.equals(part, ROTTEN_PART)) {
+                fail(Fault.WRITE_FAILED, "the copy of the tables is damaged at its source");
+            }
             image.writeRaw(part);
             submit(new Job(() -> {}, false, done));
         }

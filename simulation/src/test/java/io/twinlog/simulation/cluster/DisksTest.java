@@ -57,6 +57,19 @@ class DisksTest {
     }
 
     @Test
+    void aCheckpointThatIsDamagedAtItsSourceIsFetchedFromAnother() {
+        ToyCluster all = agedCluster();
+        ToyNode node = all.followers().getFirst();
+        all.followers().getLast().tableDisk.rot();
+        node.kill();
+        node.wipe();
+        node.start();
+        all.expectAgreement(all.nodes);
+        assertThat(all.logged("Fetching the disk tables")).isEqualTo(2);
+        assertThat(all.logged(GIVES_UP)).isZero();
+    }
+
+    @Test
     void aDiskThatLostEntriesIsExposed() {
         ToyCluster all = agedCluster();
         ToyNode node = all.followers().getFirst();
@@ -150,6 +163,17 @@ class DisksTest {
         all.world.runFor(SECOND);
         all.followers().subList(0, 2).forEach(node -> node.logDisk.hang(60 * SECOND, false));
         all.leader().logDisk.hang(60 * SECOND, false);
+        all.world.runFor(5 * SECOND);
+        assertThat(all.awaitCommits()).isLessThan(100);
+    }
+
+    @Test
+    void aLeaderWhoseTablesAreFullStaysWhenTheOthersLogsAreToo() {
+        ToyCluster all = agedCluster();
+        ToyNode leader = all.leader();
+        leader.tableDisk.setFull(true);
+        all.world.runUntil(() -> all.logged("A write to the disk failed") > 0, SECOND);
+        all.nodes.stream().filter(node -> node != leader).forEach(node -> node.logDisk.setFull(true));
         all.world.runFor(5 * SECOND);
         assertThat(all.awaitCommits()).isLessThan(100);
     }
