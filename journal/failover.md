@@ -65,6 +65,13 @@ kill**. Linux frees a process's memory before it closes its files. A small progr
 So the window now takes the same huge pages as the tables. With the heap in huge pages too, the connections of a full node closed
 after 57 to 70 ms. Nothing in the protocol can see a death sooner than the kernel tells of it.
 
+## An idle leader
+
+Heartbeats, not beacons, were most of an idle leader's work: the review that sends beacons was 3 to 5% of its profile. Each log sent its own heartbeat
+to each follower, on its own connection, through three writer threads that woke for nothing else. With nothing in flight there is no order to keep,
+so both now go on the control connection, in one packet from the loop itself, and both answers come back in one. Fewer heartbeats would
+have saved more, but would have left less of the 400 ms for a pause. A lane that is broken while idle is now noticed at its first entry.
+
 ## Where it stood then
 
 At a load average of 45 to 65:

@@ -78,7 +78,7 @@ failed as not level (497 then 572 MB), long before the log's window could fill.
 It then ran in full and passed, at `d5b4dd5` with the parallel collector, on the shared machine at a raised priority
 (`churn --fresh-ids --drift-seconds 300 --recorded-rate 200`): 109 million wave and 300,761 recorded transactions, nothing wrong and no failover.
 No commit was more than 71 ms after the last, and no disk commit more than 193 ms. The largest process held 1,821 MB in the middle third and
-1,851 MB in the last. The restarted node was ready in 5.4 s. The pause of a second did not recur, and is still unexplained.
+1,851 MB in the last. The restarted node was ready in 5.4 s. The pause of a second did not recur; see [the two pauses](#the-two-pauses).
 
 ### Size
 
@@ -90,6 +90,23 @@ Both runs gave each of 3.9 million client IDs its own user, and offered 60,000 a
 | `70f9e78` | One node with 39 GiB, on the shared machine | 27,120 | 1,769 MiB |
 
 In the first, a node was wiped under that load and was ready again in 99 s. Three nodes of 40 GB did not fit any disk to hand.
+
+## The two pauses
+
+**1,018 ms with no election.** The run's logs are gone, so this is a likely cause and not a proven one. A leader that stops causes an election in
+400 ms, so the leader was heard. One state fits: its memory lanes are stuck, over 1 MiB is in flight, and the second heartbeat on the control
+connection keeps the followers loyal. The transport replaces a connection after 1,000 ms without a receipt, which leaves 18 ms to dial and send again.
+
+Putting the simulator in that state showed something worse. If the entries never pass, that leader **stayed for ever and committed nothing**.
+And once it was made to fall silent, the memory log was handed straight back to it, since it still led the disk log. Now the second heartbeat stops
+when the oldest append is overdue, and a disk leader that cannot commit in the memory log gives up the disk log too (`FailoverTest`). Neither
+shortens a pause of one second, which the new connection ends sooner than an election would. A leader now logs any pause of a log
+over 400 ms, so the next one will say where it was.
+
+**8.2 s after `beyond-the-window`.** Four voters are beyond the window and a fifth dies, so the majority needs one of the four, and nothing can commit
+until its copy is whole. That is by design: a voter acknowledges nothing that it could not serve. The 8.2 s were on a host at a load of 40 to 95.
+At full size on 24 idle cores, shortly after cf31179, the same scenario paused for 1,731 ms in one run: 0.3 s to reconnect and elect, 1.28 s for the first
+of five copies, and 0.1 s to register. No copy was repeated. The five joiners chose only two of the three followers as sources, which was left as it is.
 
 ## What it found
 

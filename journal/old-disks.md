@@ -30,6 +30,33 @@ check never ends, and a witness that comes into reach later still counts.
 to open RocksDB, while already answering beacons. When all nodes restart, the only one that knows better could have been passed over
 for being slow. A seat that answers but is still opening is now waited for, up to 4.8 s, because its disk may also hang.
 
+## A disk from when there was one seat
+
+Found by reading. A cluster grows from one seat to three, and the founder's old disk comes back. By its own roster it is the whole
+cluster, so it had nobody to ask, passed at once, and committed a second history under the same cluster id, although the two nodes that
+knew better were in reach. Their next beacon could be 700 ms away. Asking the seats in the node's settings is not enough, since a machine
+restored from a snapshot has the old settings too. So a lone voter now listens for 1.6 s at every start but its first. That is what a
+restart of a one-node cluster pays.
+
+## A disk that refused a write
+
+Such a node used to store nothing until it was restarted.
+
+| option | verdict |
+| --- | --- |
+| Retry the write | Unsafe: after a failed `fsync`, Linux may mark the pages clean, and the next one succeeds |
+| Exit, and let a supervisor restart it | Takes the node out of the memory group. Disks that fill together would reset the memory tables |
+| Reopen inside the store, and replay what was not synced | Looks like a hang to the rest, but needs its own copy of every unflushed write, and the simulator would not run it |
+| Reopen at once, until it works | The member is gone while the disk is full, so with every disk full there is no lock manager |
+| **Keep the member, probe beside the stores, then reopen both as a new boot** | Chosen: it is the path of a restart, which every seed already runs |
+
+A disk that was condemned stays so: if setting it aside is what failed, that is what is tried again. On three nodes with real full file
+systems, one node and then two at once were back within 2 s of having room, under a load whose history passed the checker.
+
+The test with every disk full showed an older fault. The leader handed over at its first failed write, no election could be flushed,
+and memory transactions stopped too. The same happened when a majority hung and one follower did not. A leader whose disk is unwell now
+proposes an empty entry, and hands over only once that has committed.
+
 ## What is left
 
 - A rollback that no node in reach knows of. The leader knows of an acknowledgement at once, and the others within 700 ms.

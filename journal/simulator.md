@@ -30,11 +30,12 @@ A seed costs about 0.15 s of a core on a crowded machine. About 30% of that is t
 | 1 in 26,000 | New seats restarted before their tables were flushed. Their logs named them as voters, their roster did not, and they never looked for each other | 0a78a19 |
 | 1 in 101,000 | An interactive transaction deleted an absent disk row and wrote memory rows, so it committed in memory alone, and was seen. A reset took its reply. The client reasoned that a disk commit leaves a record, found none, and ran the function again in the new epoch. It now reports `erased` whenever a memory table was written | 1d1a537 |
 | 1 in the next 20,000 | A leader told a voter to fetch the disk tables, and died. The next leader's log reached back far enough, but the voter went on asking for tables newer than its own, which nobody could have without its vote. A failed fetch now goes back to the log | 70ad983 |
-| 1 in the next 49,000 | A damaged disk failed again while its files were being set aside. The second fault was taken for old news, and the node waited for ever for its store. It now sets the store aside again | `DiskSide.setAside` |
+| 1 in the next 49,000 | A damaged disk failed again while its files were being set aside. The second fault was taken for old news, and the node waited for ever for its store. It now sets the store aside again | 6c7b7bc |
+| 1 in the next 106,000 | A full disk refused a write to a store that was about to be set aside. The store was then replaced, but the node remembered the refusal and waited for a restart. A node now [recovers by itself](old-disks.md#a-disk-that-refused-a-write), and the simulator no longer restarts it | cf31179 |
 
-Six were stalls or lost clients, one a wrong error, and one a function that took effect twice. The doubled function came at the very
+Seven were stalls or lost clients, one a wrong error, and one a function that took effect twice. The doubled function came at the very
 end of a run of 101,000 seeds, so defects as rare may well remain. Each has a
-scripted test (`CatchUpTest`, `CommitRacesTest`, `ScenarioTest`) but the fourth and the last, whose fixes were checked by replaying their seeds.
+scripted test (`CatchUpTest`, `CommitRacesTest`, `ScenarioTest`, `DisksTest`) but the fourth, whose fix was checked by replaying its seed.
 
 Failures that were the simulator's own:
 
@@ -100,23 +101,17 @@ run, some at 58588e4, only for breakages that the seeds missed at first or now. 
 | The disk log is not synced; an old disk passes | 14; 57, no progress | |
 | There is never a reset; silence is evidence | 1, no progress; 17, reset without cause | |
 | A schema change takes no table lock | 0, a dropped table is written | |
-| A finished copy drops the acknowledged entries after it | none | none: see below |
+| A finished copy drops the acknowledged entries after it | none | `aCopyOlderThanAVotersLogLosesNothingThatItAcknowledged` |
 
 One failure is not counted: with the follower's round removed, seed 29 failed, but from the simulator's own mistake with the last reads.
 
-Two breakages pass both the seeds and the scripted tests:
+Two breakages cannot be reached by any seed:
 
 - **The memory state's check of the registration** is moot here. Only a node that leads both logs proposes, it stops before
   it applies anyone else's entry, and Raft never puts an older leader's entry after a newer one's. It stays as a cheap guard.
 - **Keeping acknowledged entries after a copy** matters only if the copy is older than the voter's own log. A voter copies
-  only when its log cannot reach the leader's window, so the source would have to be further behind still. Whether that can
-  lose a write was not shown either way.
+  only when its log cannot reach the leader's window, and the window's start is committed on a majority without it. That majority holds every
+  committed entry that the voter does, so a node loses no write this way. The core alone can, and its test tells a voter to copy.
 
 "A node that the reset names is up before it has heard so" is nearly moot too: the beacon that asks carries the roster, so
 whoever answers has heard. Only the joiners' half of that rule is caught.
-
-## One seed still fails
-
-Of 106,474 new seeds at `6c7b7bc`, 640552000067734 fails for lack of progress. One node's disk is both corrupt and full; it gives up its vote, a write
-fails, and the node then says that it must be restarted, which is its documented behaviour. The run never restarts it. The other eight nodes
-are ready. Whether the simulator should restart that node, or the node should recover by itself, is not settled.

@@ -72,7 +72,7 @@ final class BootCheck {
     private boolean mayBeSought(Configuration voters) {
         return boots.count() > 1
                 && voters.hasQuorum(disk::equals)
-                && context.now() - context.startedAt < context.pace.calm() + context.pace.silence();
+                && context.now() - context.startedAt < context.pace.patience();
     }
 
     /** A node that is still reading its disk is in reach, and may be the only one that knows better. Its disk may also hang. */
