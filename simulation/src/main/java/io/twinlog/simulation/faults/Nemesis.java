@@ -135,7 +135,7 @@ public final class Nemesis {
             case BAD_LINKS -> network.worsenLinks();
             case SLOW_DISK -> victims.forEach(disks::slowDown);
             case HUNG_DISK -> victims.forEach(disks::hang);
-            case FULL_DISK -> disks.fill(first);
+            case FULL_DISK -> victims.forEach(disks::fill);
             case EMPTY_DISK -> victims.forEach(disks::empty);
             case CORRUPT_DISK -> victims.forEach(disks::corrupt);
             case OLD_DISK -> useOldDisk(first);

@@ -4,6 +4,7 @@ import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.server.port.Lane;
 import io.twinlog.simulation.world.Dice;
 import io.twinlog.simulation.world.Network;
 import java.util.List;
@@ -101,7 +102,7 @@ class RandomClusterFaultsTest {
 
         private void disturb(ToyNode node) {
             ToyNode victim = gentle ? badDisk : node;
-            switch (dice.nextInt(20)) {
+            switch (dice.nextInt(23)) {
                 case 0 -> victim.kill();
                 case 1 -> victim.restart();
                 case 2 -> victim.host.setPowered(false);
@@ -116,6 +117,10 @@ class RandomClusterFaultsTest {
                 case 11 -> spoilDisk();
                 case 12 -> changeSeats(node);
                 case 13 -> all.nodes.forEach(Run::revive);
+                case 14 ->
+                    dice.some(all.nodes, dice.pick(1, 1, all.nodes.size())).forEach(this::fillADisk);
+                case 15 -> node.port.setBlocked(dice.pick(List.of(Lane.values())), true);
+                case 16 -> crashWhileSeatsChange(node);
                 default -> revive(node);
             }
         }
@@ -141,6 +146,29 @@ class RandomClusterFaultsTest {
             }
         }
 
+        private void fillADisk(ToyNode node) {
+            dice.pick(List.of(node.logDisk, node.tableDisk)).setFull(true);
+        }
+
+        /** The two groups change their voters within milliseconds of each other, which no unaimed fault would hit. */
+        private void crashWhileSeatsChange(ToyNode at) {
+            if (!changesSeats || gentle) {
+                return;
+            }
+            all.network.heal();
+            all.nodes.forEach(Run::revive);
+            int begun = all.logged("The seats change from");
+            changeSeats(at);
+            for (int waited = 0; waited < 3000 && all.logged("The seats change from") == begun; waited++) {
+                all.world.runFor(MILLISECOND);
+            }
+            for (ToyNode victim : dice.some(all.nodes, 1 + dice.nextInt(all.nodes.size()))) {
+                all.world.runFor(dice.between(0, 3 * MILLISECOND));
+                dice.pick(List.<Runnable>of(victim::kill, victim::restart, victim.task::pause))
+                        .run();
+            }
+        }
+
         private void changeSeats(ToyNode at) {
             if (changesSeats && at.running()) {
                 List<ToyNode> seated = dice.some(all.nodes, 3 + dice.nextInt(all.nodes.size() - 2));
@@ -155,6 +183,9 @@ class RandomClusterFaultsTest {
         }
 
         private static void revive(ToyNode node) {
+            node.logDisk.setFull(false);
+            node.tableDisk.setFull(false);
+            Stream.of(Lane.values()).forEach(lane -> node.port.setBlocked(lane, false));
             if (node.running()) {
                 node.task.resume();
             } else {
