@@ -5,7 +5,9 @@ import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Keys;
 import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.StoredRow;
+import io.twinlog.server.memory.KeyedHash;
 import io.twinlog.server.memory.MemoryStore;
+import io.twinlog.server.memory.RowKey;
 import io.twinlog.server.state.DiskKeys;
 import io.twinlog.server.state.PublishedRows;
 import io.twinlog.server.state.Writes;
@@ -45,6 +47,11 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
         this.maxRecentBytes = maxRecentBytes;
     }
 
+    /** A key that is given with its hash must have this one's, of the whole key. */
+    public KeyedHash hasher() {
+        return store.hasher();
+    }
+
     public long cacheBytes() {
         return cache.usedBytes();
     }
@@ -73,7 +80,7 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
             if (writes.onDisk() && writes.keyLength() <= Limits.KEY_BYTES) {
                 setStoreKey(writes.tableId(), writes.array(), writes.keyOffset(), writes.keyLength());
                 recent.add(diskIndex, storeKey, writes);
-                cache.update(storeKey, writes);
+                cache.update(writes);
             }
         }
         shareBudget();
@@ -111,9 +118,8 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
     }
 
     /** Notes a row for the next {@link #prefetch}. */
-    public void willNeed(int tableId, byte[] key, int keyLength) {
-        setStoreKey(tableId, key, 0, keyLength);
-        cache.willNeed(storeKey.array(), storeKey.size());
+    public void willNeed(int tableId, RowKey key) {
+        cache.willNeed(tableId, key);
     }
 
     /** Brings the noted rows, if they are in the row cache, into the processor's. */
@@ -122,15 +128,15 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
     }
 
     /** Appends the row and returns its length, or {@link Writes#NONE} if there is none or it has to be fetched. */
-    public int get(
-            int tableId, byte[] key, int keyLength, @Nullable Fetched fetched, List<Wanted> missed, ByteSink out) {
-        setStoreKey(tableId, key, 0, keyLength);
-        int length = cache.get(storeKey, out);
-        if (length != RowCache.UNKNOWN) {
-            return length;
-        }
+    public int get(int tableId, RowKey key, @Nullable Fetched fetched, List<Wanted> missed, ByteSink out) {
+        int length = cache.get(tableId, key, out);
+        return length != RowCache.UNKNOWN ? length : getUncached(tableId, key, fetched, missed, out);
+    }
+
+    private int getUncached(int tableId, RowKey key, @Nullable Fetched fetched, List<Wanted> missed, ByteSink out) {
+        setStoreKey(tableId, key.array(), key.offset(), key.length());
         int at = out.size();
-        length = recent.get(storeKey, out);
+        int length = recent.get(storeKey, out);
         if (length == RowCache.UNKNOWN) {
             byte[] wanted = storeKey.toByteArray();
             Found found = fetched == null ? null : fetched.row(wanted);
@@ -144,7 +150,7 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
                     ? Writes.NONE
                     : out.writeRaw(rows.getFirst().value()).size() - at;
         }
-        cache.offer(storeKey, out.array(), at, length);
+        cache.offer(tableId, key, out.array(), at, length);
         return length;
     }
 

@@ -23,10 +23,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns a program's names into tables and slots, and reports all that is wrong with it whatever its arguments. */
 final class Compiler {
-    private static final Key NO_COLUMNS = new Key(new ColumnValue[0], null, Frame.NO_MEMO);
+    private static final Key NO_COLUMNS = new Key(new ColumnValue[0], null, false, Frame.NO_MEMO);
 
     private final Schema schema;
-    private final KeyedHash hasher;
+    private final KeyedHash memoryHasher;
+    private final KeyedHash diskHasher;
     /** By step number, the table of each row step so far; null for other steps. */
     private final List<@Nullable Table> rowTables = new ArrayList<>();
 
@@ -36,13 +37,14 @@ final class Compiler {
     /** Steps from this number on cannot be referred to by what is being compiled. */
     private int visibleSteps;
 
-    private Compiler(Schema schema, KeyedHash hasher) {
+    private Compiler(Schema schema, KeyedHash memoryHasher, KeyedHash diskHasher) {
         this.schema = schema;
-        this.hasher = hasher;
+        this.memoryHasher = memoryHasher;
+        this.diskHasher = diskHasher;
     }
 
-    static Plan compile(Program program, Schema schema, KeyedHash hasher) {
-        Compiler compiler = new Compiler(schema, hasher);
+    static Plan compile(Program program, Schema schema, KeyedHash memoryHasher, KeyedHash diskHasher) {
+        Compiler compiler = new Compiler(schema, memoryHasher, diskHasher);
         Action[] actions = compiler.actions(program.steps());
         return new Plan(
                 schema, actions, compiler.rowTables.size(), compiler.memoized, compiler.earlyRows, compiler.hints);
@@ -196,14 +198,15 @@ final class Compiler {
 
     /** No step runs twice, so a key that is made from an earlier step's row stays the same for the rest of the run too. */
     private Key key(Table table, ColumnValue[] columns) {
-        KeyedHash hashedBy = table.definition().ordered() ? null : hasher;
+        boolean onDisk = TableRef.of(table).onDisk();
+        KeyedHash hasher = onDisk ? diskHasher : table.definition().ordered() ? null : memoryHasher;
+        boolean memoize = memoized.size() < Frame.MEMOS;
+        Key key = new Key(columns, hasher, onDisk, memoize ? memoized.size() : Frame.NO_MEMO);
         for (Key earlier : memoized) {
-            if (earlier.isSameAs(columns)) {
-                return new Key(columns, hashedBy, earlier.memo());
+            if (earlier.isSameAs(key)) {
+                return new Key(columns, hasher, onDisk, earlier.memo());
             }
         }
-        boolean memoize = memoized.size() < Frame.MEMOS;
-        Key key = new Key(columns, hashedBy, memoize ? memoized.size() : Frame.NO_MEMO);
         if (memoize) {
             memoized.add(key);
         }

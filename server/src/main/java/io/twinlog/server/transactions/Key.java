@@ -8,15 +8,17 @@ import io.twinlog.protocol.Values;
 import io.twinlog.server.memory.KeyedHash;
 import io.twinlog.server.memory.RowKey;
 import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A compiled key, or the start of one.
  *
- * @param hasher null unless it is for a hashed table
+ * @param hasher null unless it is for a hashed table or a disk table
+ * @param hashedWhole false if the hash is of the first column
  * @param memo its place in the frame, so that it is built once however many steps use it; or {@link Frame#NO_MEMO}
  */
-record Key(ColumnValue[] columns, @Nullable KeyedHash hasher, int memo) {
+record Key(ColumnValue[] columns, @Nullable KeyedHash hasher, boolean hashedWhole, int memo) {
     int length() {
         return columns.length;
     }
@@ -45,7 +47,8 @@ record Key(ColumnValue[] columns, @Nullable KeyedHash hasher, int memo) {
         }
         checkBytes(key.size());
         byte[] bytes = key.toByteArray();
-        return new RowKey(bytes, 0, bytes.length, hasher == null ? RowKey.UNHASHED : hasher.tag(bytes, 0, firstLength));
+        int hash = hasher == null ? RowKey.UNHASHED : hasher.tag(bytes, 0, hashedWhole ? bytes.length : firstLength);
+        return new RowKey(bytes, 0, bytes.length, hash);
     }
 
     private static void checkBytes(int bytes) {
@@ -56,9 +59,10 @@ record Key(ColumnValue[] columns, @Nullable KeyedHash hasher, int memo) {
         return build(frame).array();
     }
 
-    /** Whether the two always come out the same. */
-    boolean isSameAs(ColumnValue[] other) {
-        if (other.length != columns.length) {
+    /** Whether the two always come out the same, their hashes too. */
+    boolean isSameAs(Key key) {
+        ColumnValue[] other = key.columns;
+        if (other.length != columns.length || !Objects.equals(key.hasher, hasher) || key.hashedWhole != hashedWhole) {
             return false;
         }
         for (int i = 0; i < other.length; i++) {

@@ -106,7 +106,7 @@ public final class Lookahead {
 
     private void note(KeyHints.Hint hint, RowKey key) {
         if (hint.table().onDisk()) {
-            diskRows.willNeed(hint.table().id(), key.array(), key.length());
+            diskRows.willNeed(hint.table().id(), key);
         } else {
             state.tables().table(hint.table().id()).willNeed(key);
         }

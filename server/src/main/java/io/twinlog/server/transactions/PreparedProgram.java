@@ -5,7 +5,6 @@ import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.program.Program;
 import io.twinlog.protocol.program.Step;
-import io.twinlog.server.state.MemoryState;
 import io.twinlog.server.state.TableRef;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -50,7 +49,7 @@ public final class PreparedProgram {
             Frame frame) implements Operation {
         @Override
         public void run(Workspace workspace, ByteSink result) {
-            Plan plan = program.planFor(workspace.state);
+            Plan plan = program.planFor(workspace);
             frame.begin(binding != null && binding.plan() == plan ? binding : Binding.bare(plan, arguments), principal);
 
             try {
@@ -72,10 +71,10 @@ public final class PreparedProgram {
         }
     }
 
-    Plan planFor(MemoryState state) {
+    Plan planFor(Workspace workspace) {
         Plan plan = lastPlan;
-        if (plan == null || !plan.isFor(state.schema())) {
-            plan = compile(state);
+        if (plan == null || !plan.isFor(workspace.schema())) {
+            plan = compile(workspace);
             lastPlan = plan;
         }
         return plan;
@@ -88,13 +87,14 @@ public final class PreparedProgram {
     }
 
     /** A failure is kept too, or each small call could cost the compiling of a large program. */
-    private Plan compile(MemoryState state) {
-        Schema schema = state.schema();
+    private Plan compile(Workspace workspace) {
+        Schema schema = workspace.schema();
         if (problem != null && problemRevision == schema.revision()) {
             throw problem;
         }
         try {
-            return Compiler.compile(program, schema, state.tables().store().hasher());
+            return Compiler.compile(
+                    program, schema, workspace.state.tables().store().hasher(), workspace.diskRows.hasher());
         } catch (Failure failure) {
             problem = failure;
             problemRevision = schema.revision();

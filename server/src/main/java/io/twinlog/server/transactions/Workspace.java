@@ -35,7 +35,7 @@ public class Workspace {
     static final int BYTES_PER_ROW_OF_WORK = 256;
 
     final MemoryState state;
-    private final DiskRows diskRows;
+    final DiskRows diskRows;
     private final List<Wanted> missed = new ArrayList<>();
     private @Nullable Fetched fetched;
     private int rowsRead;
@@ -94,7 +94,7 @@ public class Workspace {
     /** Appends the row's value and returns its length, or {@link Writes#NONE}. */
     int get(TableRef table, RowKey key, boolean forWrite, ByteSink out) {
         int length = table.onDisk()
-                ? diskRows.get(table.id(), key.array(), key.length(), fetched, missed, out)
+                ? diskRows.get(table.id(), key, fetched, missed, out)
                 : state.tables().table(table.id()).get(key, out);
         countRead(length);
         return length;

@@ -7,6 +7,7 @@ import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.Keys;
 import io.twinlog.protocol.StoredRow;
 import io.twinlog.protocol.Value;
+import io.twinlog.server.memory.RowKey;
 import io.twinlog.server.port.Store;
 import io.twinlog.server.state.DiskKeys;
 import io.twinlog.server.state.TableRef;
@@ -23,6 +24,8 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Publishes, settles, trims and fetches in random order, and compares every read with a plain map. */
 class DiskRowsTest {
@@ -57,6 +60,33 @@ class DiskRowsTest {
         assertThat(answered).isGreaterThan(2_000);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {2_000, 10_000_000})
+    void theCacheKeepsThousandsOfTablesApartWithinItsBudget(int budget) {
+        Random random = new Random(7);
+        try (DiskRows rows = new DiskRows(1, budget, 3_000)) {
+            for (int step = 0; step < 50_000; step++) {
+                int table = random.nextBoolean() ? random.nextInt(3) : random.nextInt(6_000);
+                byte[] key = key(random.nextInt(20));
+                byte[] value = DiskKeys.row(table, key);
+                store.put(value, value);
+                RowKey hashed = new RowKey(key, 0, key.length, rows.hasher().tag(key, 0, key.length));
+                Fetched fetched = new Fetched();
+                List<Wanted> missed = new ArrayList<>();
+                ByteSink out = new ByteSink();
+                if (rows.get(table, hashed, fetched, missed, out) == Writes.NONE) {
+                    rows.accept(List.of(fetch(missed.getFirst())), fetched);
+                    rows.get(table, new RowKey(key), fetched, missed, out);
+                }
+                rows.poll(step, 0);
+
+                assertThat(out.toByteArray()).isEqualTo(value);
+                assertThat(rows.cacheBytes()).isBetween(0L, (long) budget);
+            }
+            assertThat(rows.misses()).isLessThan(49_000);
+        }
+    }
+
     private int read(DiskRows rows, long key, boolean scan, Fetched fetched, List<Wanted> missed) {
         Map<Long, Integer> seen = new LinkedHashMap<>();
         ByteSink out = new ByteSink();
@@ -65,7 +95,7 @@ class DiskRowsTest {
                     .scan(row ->
                             seen.put(((Value.Int64) Keys.decode(row.key()).getFirst()).value(), (int) row.value()[0])
                                     == null);
-        } else if (rows.get(TABLE.id(), key(key), key(key).length, fetched, missed, out) != Writes.NONE) {
+        } else if (rows.get(TABLE.id(), new RowKey(key(key)), fetched, missed, out) != Writes.NONE) {
             seen.put(key, (int) out.array()[0]);
         }
         if (!missed.isEmpty()) {
