@@ -38,6 +38,10 @@ knew better were in reach. Their next beacon could be 700 ms away. Asking the se
 restored from a snapshot has the old settings too. So a lone voter now listens for 1.6 s at every start but its first. That is what a
 restart of a one-node cluster pays.
 
+Empty disks had the same hole. The first three seats of a cluster that had grown, wiped and started with their first list, founded a second cluster
+and answered clients from empty tables, while the others' beacons were arriving. Only listed seats were asked for a charter. Now any node that
+lists this one counts, a beacon goes out as soon as a connection to an absent seat opens, and a founder listens for 400 ms first.
+
 ## A disk that refused a write
 
 Such a node used to store nothing until it was restarted.

@@ -6,13 +6,15 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds a cluster for a disk that has none. The first seat by name founds one when every listed seat is there and blank;
+ * Finds a cluster for a disk that has none. The first seat by name founds one when every listed seat is there and blank,
+ * and no cluster has come looking for it for a while;
  * the others, and any later stranger, take the charter from whoever has it. So a crash half way loses nothing: either the
  * charter reached a disk and spreads from there, or it was never told.
  */
 final class Founding {
     private final Context context;
     private final Peers peers;
+    private long listeningSince = Long.MAX_VALUE;
 
     Founding(Context context, Peers peers) {
         this.context = context;
@@ -22,15 +24,19 @@ final class Founding {
     /** The charter that this disk should take now, if any. */
     @Nullable
     Charter find(Identity identity, long restoredEpoch) {
-        for (Peer peer : peers.seated()) {
-            Charter theirs = peer.inTouch() ? peer.report().charter() : null;
-            // A restored folder must not be drawn into the cluster that it is meant to replace.
-            if (theirs != null && (identity.restoredFrom() == 0 || identity.restoredFrom() == theirs.restoredFrom())) {
-                return theirs;
-            }
+        listeningSince = Math.min(listeningSince, context.now());
+        List<Peer> hosts =
+                peers.heard().stream().filter(peer -> mayJoin(peer, identity)).toList();
+        if (!hosts.isEmpty()) {
+            return hosts.stream()
+                    .filter(Peer::inTouch)
+                    .findFirst()
+                    .map(peer -> peer.report().charter())
+                    .orElse(null);
         }
         List<Seat> seats = context.settings.seats();
         if (!seats.getFirst().name().equals(context.name())
+                || context.now() - listeningSince < context.pace.silence()
                 || !obstacle(identity).isEmpty()) {
             return null;
         }
@@ -42,6 +48,16 @@ final class Founding {
                 ? 1
                 : Math.max(restoredEpoch + 1, context.ports.clock().wallMillis());
         return new Charter(context.newId(), context.newId(), seats, founders, identity.restoredFrom(), firstEpoch);
+    }
+
+    /** Our list of seats may be from before the cluster grew, so a node that lists us counts as much as one that we list. */
+    private boolean mayJoin(Peer peer, Identity identity) {
+        Charter theirs = peer.report().charter();
+        return theirs != null
+                && (peers.seated().contains(peer)
+                        || peer.report().roster().allSeats().contains(context.name()))
+                // A restored folder must not be drawn into the cluster that it is meant to replace.
+                && (identity.restoredFrom() == 0 || identity.restoredFrom() == theirs.restoredFrom());
     }
 
     /** What stands in the way of founding a cluster; empty if nothing does. */

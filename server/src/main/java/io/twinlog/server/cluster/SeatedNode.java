@@ -131,7 +131,13 @@ final class SeatedNode implements Participant {
     @Override
     public void onConnected(String address) {
         for (String seat : context.namesAt(address)) {
-            peers.get(seat).connected();
+            Peer peer = peers.get(seat);
+            if (!peer.heard()) {
+                // A node that has just started must hear of this cluster before it founds another.
+                peer.beaconDueAt = 0;
+                context.requestReview();
+            }
+            peer.connected();
         }
     }
 

@@ -11,6 +11,7 @@ import io.twinlog.simulation.world.Disk;
 import io.twinlog.simulation.world.DiskStore;
 import io.twinlog.simulation.world.Task;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -29,6 +30,24 @@ class DisksTest {
         assertThat(all.nodes.getFirst().cluster.whyUnavailable()).contains("n3");
         all.nodes.getLast().start();
         all.expectAgreement(all.nodes);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void wipedFoundersWithTheirFirstListRejoinTheClusterThatHasGrown(int founders) {
+        for (long seed = 0; seed < 5; seed++) {
+            ToyCluster all = ToyCluster.running(seed, founders);
+            List<ToyNode> first = List.copyOf(all.nodes);
+            long cluster = all.leader().cluster.clusterId();
+            IntStream.rangeClosed(0, founders).forEach(_ -> all.addNode());
+            assertThat(all.changeSeats(all.leader(), all.nodes).done()).isTrue();
+            first.forEach(ToyNode::kill);
+            first.forEach(ToyNode::wipe);
+            all.world.runFor(5 * SECOND + seed * 140 * MILLISECOND);
+            first.forEach(ToyNode::start);
+            all.expectAgreement(all.nodes);
+            assertThat(all.nodes).allMatch(node -> node.cluster.clusterId() == cluster);
+        }
     }
 
     @Test
