@@ -190,7 +190,7 @@ public final class LockManager {
         scheduler.queue().runSome();
         diskCommits.propose();
         wait = Math.min(wait, settler.poll(nowNanos));
-        if (sequencer.isReadyToPropose() || !tailReaders.isEmpty()) {
+        if (sequencer.waitNanos(nowNanos) == 0 || !tailReaders.isEmpty()) {
             tailReaders.forEach(reader -> sequencer.afterCommit(reader.get()));
             tailReaders.clear();
             sequencer.propose();
@@ -200,8 +200,9 @@ public final class LockManager {
 
     /** The nanoseconds until work that commits have made possible since the last {@link #poll} can be done. */
     public long waitNanos(long nowNanos) {
-        boolean now = diskCommits.hasWork() || sequencer.isReadyToPropose() || leases.hasWork();
-        return now || !tailReaders.isEmpty() ? 0 : Math.min(scheduler.queue().waitNanos(), indexes.waitNanos(nowNanos));
+        boolean now = diskCommits.hasWork() || leases.hasWork() || !tailReaders.isEmpty();
+        long queued = Math.min(scheduler.queue().waitNanos(), indexes.waitNanos(nowNanos));
+        return now ? 0 : Math.min(queued, sequencer.waitNanos(nowNanos));
     }
 
     /** Undoes all that is not committed and answers nobody: clients ask the next lock manager. */

@@ -26,6 +26,14 @@ final class Sequencer {
      */
     private static final int SMALL_ENTRIES_IN_FLIGHT = 2;
 
+    /**
+     * After an entry the next stays open this long for each answer that it held, up to a limit. A lone caller's round trip
+     * is longer than its pause, and a crowd's calls share fewer messages.
+     */
+    private static final long PAUSE_PER_ANSWER_NANOS = 40_000;
+
+    private static final long LONGEST_PAUSE_NANOS = 250_000;
+
     /** An entry that was proposed, with the rows that it replaced and the state after it. */
     record Proposed(long index, byte[] entry, byte[] undo, Cut after, HeldAnswers answers) {}
 
@@ -39,6 +47,7 @@ final class Sequencer {
     private int emptySize;
     private long proposedBytes;
     private long heldBytes;
+    private long pausedUntilNanos = Long.MIN_VALUE;
 
     Sequencer(EngineContext context, long registration) {
         this.context = context;
@@ -109,12 +118,19 @@ final class Sequencer {
         }
     }
 
-    boolean isReadyToPropose() {
+    /** The nanoseconds until the open entry should be proposed; zero for now. */
+    long waitNanos(long nowNanos) {
         boolean wanted = entry.size() > emptySize || !open.isEmpty();
-        return wanted && proposed.size() < SMALL_ENTRIES_IN_FLIGHT;
+        if (!wanted || proposed.size() >= SMALL_ENTRIES_IN_FLIGHT) {
+            return Long.MAX_VALUE;
+        }
+        return nowNanos < pausedUntilNanos ? pausedUntilNanos - nowNanos : 0;
     }
 
     void propose() {
+        pausedUntilNanos =
+                context.clock().nowNanos() + Math.min(LONGEST_PAUSE_NANOS, open.count() * PAUSE_PER_ANSWER_NANOS);
+
         byte[] bytes = entry.toByteArray();
         proposed.add(new Proposed(context.logs().proposeMemory(bytes), bytes, undo.toByteArray(), memory.tail(), open));
         proposedBytes += bytes.length + (long) undo.size();

@@ -72,9 +72,14 @@ public final class Node implements ClientConnection.Listener, AutoCloseable {
         return cluster.ready() && engine.isWhole();
     }
 
+    /** The first thing that {@link #poll} does, for a driver that wants the answers before it delivers more requests. */
+    public void applyCommitted() {
+        cluster.poll();
+    }
+
     /** Ends a pass. Returns the nanoseconds until the next is due; zero means at once. */
     public long poll() {
-        cluster.poll();
+        applyCommitted();
         long wait = engine.poll();
         wait = Math.min(wait, cluster.poll());
         announceSeats();

@@ -94,12 +94,21 @@ public final class Server implements NodeHandle, AutoCloseable {
         authenticator = settings.rootHash() == null ? Authenticator.OPEN : followCredentials(settings.rootHash());
         SeatPort.Guard guard = new SeatPort.Guard(settings.tls(), authenticator, settings.maxClients());
         own(new SeatPort(loop, peers, clients, guard)).listen(settings.listen(), ioThreads);
-        loop.start(() -> {
-            clients.deliver();
-            long sleepNanos = node.poll();
-            peers.flush();
-            return clients.flush(node.engine().epoch()) ? 0 : sleepNanos;
-        });
+        loop.start(() -> pass(clients, peers));
+    }
+
+    /** Returns the nanoseconds until the next is due. */
+    private long pass(Clients clients, TcpPeerNetwork peers) {
+        // Answers that the acknowledgements just read have freed must not wait while new requests run.
+        if (clients.hasRequests()) {
+            node.applyCommitted();
+            clients.flush(node.engine().epoch());
+        }
+        clients.deliver();
+        long sleepNanos = node.poll();
+        peers.flush();
+        clients.flush(node.engine().epoch());
+        return clients.hasRequests() ? 0 : sleepNanos;
     }
 
     private <T extends AutoCloseable> T own(T part) {

@@ -90,15 +90,18 @@ public final class Clients {
         unflushed.add(client);
     }
 
-    /** Ends a pass of the loop. Returns whether requests wait for the next. */
-    public boolean flush(long currentEpoch) {
+    public boolean hasRequests() {
+        return !line.isEmpty();
+    }
+
+    /** Sends the replies so far. */
+    public void flush(long currentEpoch) {
         if (epoch != currentEpoch) {
             epoch = currentEpoch;
         }
         unflushed.forEach(this::flush);
         unflushed.clear();
         cutOffHoarders();
-        return !line.isEmpty();
     }
 
     private void flush(RemoteClient client) {

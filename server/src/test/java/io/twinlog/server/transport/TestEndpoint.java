@@ -47,7 +47,8 @@ final class TestEndpoint implements PeerNetwork.Listener, ClientConnection.Liste
         loop.start(() -> {
             clients.deliver();
             peers.flush();
-            return clients.flush(EPOCH) ? 0 : TimeUnit.MILLISECONDS.toNanos(100);
+            clients.flush(EPOCH);
+            return clients.hasRequests() ? 0 : TimeUnit.MILLISECONDS.toNanos(100);
         });
         port = seat.listen(new InetSocketAddress(InetAddress.getLoopbackAddress(), wantedPort), ioThreads)
                 .getPort();
