@@ -12,6 +12,7 @@ import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
+import org.rocksdb.Priority;
 import org.rocksdb.WALRecoveryMode;
 
 /** RocksDB's settings for one store. Half of its memory is block cache, and half is two memtables. */
@@ -48,6 +49,8 @@ final class RocksOptions implements AutoCloseable {
             options.setEnableBlobFiles(true).setMinBlobSize(SMALLEST_BLOB_BYTES);
             options.setMaxBytesForLevelBase(memtableBytes / 2).setTargetFileSizeBase(memtableBytes / 4);
         }
+        // Both stores share these pools. With a thread for each, a slow flush of the tables cannot hold up the log's.
+        options.getEnv().setBackgroundThreads(2, Priority.HIGH).setBackgroundThreads(4, Priority.LOW);
         options.setTableFormatConfig(tables)
                 .setCompressionType(
                         kind == StoreKind.TABLES ? CompressionType.LZ4_COMPRESSION : CompressionType.NO_COMPRESSION)
