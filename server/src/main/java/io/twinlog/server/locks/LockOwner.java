@@ -1,9 +1,9 @@
 package io.twinlog.server.locks;
 
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** One transaction's locks, and those who wait for them. */
@@ -12,14 +12,15 @@ public final class LockOwner {
     private final long serial;
     private final Runnable onWound;
     final List<Lock> held = new ArrayList<>();
-    final Set<Runnable> waitersWithoutLocks = new LinkedHashSet<>();
-    final Set<Runnable> waitersWithLocks = new LinkedHashSet<>();
     int ranges;
     long bytes;
     boolean committing;
 
     @Nullable
     Lock wanted;
+
+    /** Each with whether it takes locks. Null until there is one, as there seldom is. */
+    private @Nullable Map<Runnable, Boolean> waiters;
 
     /**
      * @param age lower is older
@@ -47,13 +48,32 @@ public final class LockOwner {
 
     /** Runs the waiter once, when these locks go. It must not touch any lock there and then. Returns its cancellation. */
     public Runnable whenReleased(Runnable waiter, boolean takesLocks) {
-        Set<Runnable> waiters = takesLocks ? waitersWithLocks : waitersWithoutLocks;
-        waiters.add(waiter);
-        return () -> waiters.remove(waiter);
+        Map<Runnable, Boolean> line = waiters != null ? waiters : new LinkedHashMap<>();
+        waiters = line;
+        line.put(waiter, takesLocks);
+        return () -> line.remove(waiter);
+    }
+
+    /** Those that take no locks go first: they finish in one step and so delay nobody. */
+    void wakeWaiters() {
+        Map<Runnable, Boolean> line = waiters;
+        if (line != null) {
+            waiters = null;
+            wake(line, false);
+            wake(line, true);
+        }
+    }
+
+    private static void wake(Map<Runnable, Boolean> line, boolean thoseWithLocks) {
+        line.forEach((waiter, takesLocks) -> {
+            if (takesLocks == thoseWithLocks) {
+                waiter.run();
+            }
+        });
     }
 
     public int waiterCount() {
-        return waitersWithLocks.size() + waitersWithoutLocks.size();
+        return waiters == null ? 0 : waiters.size();
     }
 
     boolean isOlderThan(LockOwner other) {

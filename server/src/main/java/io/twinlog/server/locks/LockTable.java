@@ -4,9 +4,7 @@ import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Limits;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +27,9 @@ public final class LockTable {
     private static final int FEW_LOCKS = 16;
 
     private final Int2ObjectHashMap<LockTree> tables = new Int2ObjectHashMap<>();
+    /** What the last search found. It is empty between calls. */
+    private final List<Lock> overlapping = new ArrayList<>();
+
     private int count;
     private long bytes;
     private long searched;
@@ -48,44 +49,64 @@ public final class LockTable {
         if (holdsFew && holds(owner, owner.held, tableId, span, exclusive)) {
             return null;
         }
-        List<Lock> overlapping = overlapping(tableId, span, exclusive || !holdsFew);
-        if (!holdsFew && holds(owner, overlapping, tableId, span, exclusive)) {
-            return null;
+        LockTree node =
+                tables.computeIfAbsent(tableId, (int _) -> new LockTree()).nodeFor(span);
+        try {
+            searched += node.findAround(span, exclusive || !holdsFew, overlapping);
+            boolean held = !holdsFew && holds(owner, overlapping, tableId, span, exclusive);
+            return held ? null : add(owner, tableId, span, exclusive, node);
+        } finally {
+            overlapping.clear();
+            prune(tableId, node);
         }
+    }
+
+    private @Nullable LockOwner add(LockOwner owner, int tableId, Span span, boolean exclusive, LockTree node) {
         checkRoom(owner, span);
         LockOwner blocker = null;
         int waitersAhead = 0;
         for (Lock lock : overlapping) {
             LockOwner other = lock.owner();
-            if (other == owner || !(exclusive || lock.exclusive())) {
-                continue;
-            }
-            if (other.committing || other.isOlderThan(owner)) {
+            if (conflicts(lock, owner, exclusive) && goesFirst(other, owner)) {
                 // Behind the youngest, so that the waiters for a hot row form a chain and each release wakes one.
                 blocker = blocker == null || blocker.isOlderThan(other) ? other : blocker;
                 waitersAhead += lock.granted() ? 0 : 1;
-            } else if (lock.granted() && !other.held.isEmpty()) {
-                release(other);
-                other.wounded();
             }
         }
         if (waitersAhead >= WAITERS_AHEAD) {
             throw ErrorCode.OVERLOADED.failure(waitersAhead + " transactions already wait for the same lock");
         }
-        LockTree node =
-                tables.computeIfAbsent(tableId, (int _) -> new LockTree()).nodeFor(span);
-        Lock lock = new Lock(owner, tableId, span, exclusive, blocker == null, node);
-        node.add(lock);
+        Lock added = new Lock(owner, tableId, span, exclusive, blocker == null, node);
+        node.add(added);
         count++;
         bytes += span.lockBytes();
         if (blocker == null) {
-            owner.held.add(lock);
+            owner.held.add(added);
             owner.bytes += span.lockBytes();
             owner.ranges += span.isPrefix() ? 0 : 1;
         } else {
-            owner.wanted = lock;
+            owner.wanted = added;
+        }
+        // Only now, or the last victim would take the node with it.
+        for (Lock lock : overlapping) {
+            LockOwner other = lock.owner();
+            if (lock.granted()
+                    && conflicts(lock, owner, exclusive)
+                    && !goesFirst(other, owner)
+                    && !other.held.isEmpty()) {
+                release(other);
+                other.wounded();
+            }
         }
         return blocker;
+    }
+
+    private static boolean conflicts(Lock lock, LockOwner owner, boolean exclusive) {
+        return lock.owner() != owner && (exclusive || lock.exclusive());
+    }
+
+    private static boolean goesFirst(LockOwner other, LockOwner owner) {
+        return other.committing || other.isOlderThan(owner);
     }
 
     private static boolean holds(LockOwner owner, List<Lock> among, int tableId, Span span, boolean exclusive) {
@@ -113,15 +134,17 @@ public final class LockTable {
 
     /** For a write that takes no locks because it happens in one step: who holds any lock on this row, if anyone. */
     public @Nullable LockOwner holderOf(int tableId, byte[] key, int keyLength) {
-        if (count == 0 || !tables.containsKey(tableId)) {
+        LockTree root = count == 0 ? null : tables.get(tableId);
+        if (root == null) {
             return null;
         }
-        for (Lock lock : overlapping(tableId, Span.prefix(Arrays.copyOf(key, keyLength)), true)) {
-            if (lock.granted()) {
-                return lock.owner();
-            }
+        searched += root.findOnRow(key, keyLength, overlapping);
+        LockOwner holder = null;
+        for (int i = 0; holder == null && i < overlapping.size(); i++) {
+            holder = overlapping.get(i).granted() ? overlapping.get(i).owner() : null;
         }
-        return null;
+        overlapping.clear();
+        return holder;
     }
 
     /** Gives up the owner's place in line, just before it tries again. */
@@ -132,39 +155,32 @@ public final class LockTable {
         }
     }
 
-    /** Waiters that take no locks are woken first: they finish in one step and so delay nobody. */
     public void release(LockOwner owner) {
         stopWaiting(owner);
         owner.held.forEach(this::remove);
         owner.held.clear();
         owner.ranges = 0;
         owner.bytes = 0;
-        owner.waitersWithoutLocks.forEach(Runnable::run);
-        owner.waitersWithoutLocks.clear();
-        owner.waitersWithLocks.forEach(Runnable::run);
-        owner.waitersWithLocks.clear();
+        owner.wakeWaiters();
     }
 
     /** Locks held and waited for, up to a limit. */
     public List<Lock> list(int limit) {
         List<Lock> all = new ArrayList<>();
-        tables.values().forEach(root -> root.findOverlapping(Span.TABLE, true, all));
+        tables.values().forEach(root -> root.findAround(Span.TABLE, true, all));
         return all.subList(0, Math.min(limit, all.size()));
-    }
-
-    private List<Lock> overlapping(int tableId, Span span, boolean sharedToo) {
-        List<Lock> found = new ArrayList<>();
-        LockTree root = tables.get(tableId);
-        searched += root == null ? 0 : root.findOverlapping(span, sharedToo, found);
-        return found;
     }
 
     private void remove(Lock lock) {
         lock.node.remove(lock);
         count--;
         bytes -= lock.span().lockBytes();
-        if (Objects.requireNonNull(tables.get(lock.tableId())).isEmpty()) {
-            tables.remove(lock.tableId());
+        prune(lock.tableId(), lock.node);
+    }
+
+    private void prune(int tableId, LockTree node) {
+        if (node.prune()) {
+            tables.remove(tableId);
         }
     }
 }

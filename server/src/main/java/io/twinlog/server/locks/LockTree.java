@@ -54,11 +54,15 @@ final class LockTree {
         this.column = column;
     }
 
-    boolean isEmpty() {
-        return firstExclusive == null && firstShared == null && (children == null || children.isEmpty());
+    private boolean isEmpty() {
+        return !hasLocks() && (children == null || children.isEmpty());
     }
 
-    /** From the root: where a lock on the span sits. It must be given one at once. */
+    private boolean hasLocks() {
+        return firstExclusive != null || firstShared != null;
+    }
+
+    /** From the root: where a lock on the span sits. It must be given one at once, or be pruned. */
     LockTree nodeFor(Span span) {
         LockTree node = this;
         for (int at = 0, end = span.sharedPrefixLength(); at < end; ) {
@@ -91,9 +95,15 @@ final class LockTree {
         // Else one dead lock in the old generation would keep every later lock on its row alive.
         lock.previous = null;
         lock.next = null;
-        for (LockTree node = this; node.parent != null && node.isEmpty(); node = node.parent) {
+    }
+
+    /** Takes this node and those above it out of the tree, as far as they are empty. Returns whether the root is. */
+    boolean prune() {
+        LockTree node = this;
+        for (; node.parent != null && node.isEmpty(); node = node.parent) {
             Objects.requireNonNull(node.parent.children).remove(node.column);
         }
+        return node.isEmpty();
     }
 
     private void setFirst(boolean exclusive, @Nullable Lock lock) {
@@ -104,17 +114,38 @@ final class LockTree {
         }
     }
 
-    /** From the root: adds the locks that overlap the span, and returns how many locks and nodes it looked at. */
-    int findOverlapping(Span span, boolean sharedToo, List<Lock> found) {
+    /** From the span's own node: adds the locks that overlap it, and returns how many locks and nodes it looked at. */
+    int findAround(Span span, boolean sharedToo, List<Lock> found) {
         int looked = 0;
+        for (LockTree above = parent; above != null; above = above.parent) {
+            looked += above.findHere(span, sharedToo, found);
+        }
+        return looked + findHereAndBelow(span, sharedToo, found);
+    }
+
+    /** The same from the root, for a row that has no node unless it is locked. */
+    int findOnRow(byte[] key, int keyLength, List<Lock> found) {
         LockTree node = this;
-        for (int at = 0, end = span.sharedPrefixLength(); node != null && at < end; ) {
-            looked += node.findHere(span, sharedToo, found);
-            Column next = Column.at(span.from(), at);
-            node = node.children == null ? null : node.children.get(next);
+        boolean anyLocks = hasLocks();
+        for (int at = 0; at < keyLength && node.children != null; ) {
+            Column next = Column.at(key, at);
+            LockTree child = node.children.get(next);
+            if (child == null) {
+                break;
+            }
+            node = child;
+            anyLocks |= node.hasLocks();
             at = next.end;
         }
-        return node == null ? looked : looked + node.findHereAndBelow(span, sharedToo, found);
+        if (!anyLocks) {
+            return 0;
+        }
+        Span row = Span.prefix(Arrays.copyOf(key, keyLength));
+        int looked = 0;
+        for (; node != null; node = node.parent) {
+            looked += node.findHere(row, true, found);
+        }
+        return looked;
     }
 
     private int findHereAndBelow(Span span, boolean sharedToo, List<Lock> found) {

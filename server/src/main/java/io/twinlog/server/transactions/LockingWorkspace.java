@@ -13,10 +13,8 @@ import io.twinlog.server.state.MemoryState;
 import io.twinlog.server.state.SchemaChange;
 import io.twinlog.server.state.TableRef;
 import io.twinlog.server.state.Writes;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,10 +28,20 @@ public final class LockingWorkspace extends WritingWorkspace {
     /** @param original the row before the transaction; an empty stand-in if it was overwritten unread */
     private record Pending(byte @Nullable [] value, byte @Nullable [] original) {}
 
+    private record Overwritten(
+            NavigableMap<byte[], Pending> rows,
+            byte[] key,
+            @Nullable Pending earlier) {}
+
     private final LockOwner owner;
     private final Map<TableRef, NavigableMap<byte[], Pending>> pending = new LinkedHashMap<>();
-    private final Deque<Runnable> undoOfRun = new ArrayDeque<>();
+    private final List<Overwritten> undoOfRun = new ArrayList<>();
     private @Nullable SchemaChange schemaChange;
+    // The totals before the last run.
+    private boolean earlierRanWriteStep;
+    private int earlierWriteCount;
+    private long earlierWriteBytes;
+    private long earlierGrowthBytes;
 
     public LockingWorkspace(MemoryState state, DiskRows diskRows, LockTable locks, LockOwner owner) {
         super(state, diskRows, locks);
@@ -49,25 +57,24 @@ public final class LockingWorkspace extends WritingWorkspace {
         super.begin();
         locks.stopWaiting(owner);
         undoOfRun.clear();
-        boolean ran = ranWriteStep;
-        int count = writeCount;
-        long bytes = writeBytes;
-        long growth = growthBytes;
-        undoOfRun.push(() -> {
-            ranWriteStep = ran;
-            writeCount = count;
-            writeBytes = bytes;
-            growthBytes = growth;
-            schemaChange = null;
-        });
+        earlierRanWriteStep = ranWriteStep;
+        earlierWriteCount = writeCount;
+        earlierWriteBytes = writeBytes;
+        earlierGrowthBytes = growthBytes;
     }
 
     /** The locks stay, and so do the writes of an interactive transaction's earlier parts. */
     @Override
     public void discard() {
         while (!undoOfRun.isEmpty()) {
-            undoOfRun.pop().run();
+            Overwritten last = undoOfRun.removeLast();
+            last.rows.compute(last.key, (_, _) -> last.earlier);
         }
+        ranWriteStep = earlierRanWriteStep;
+        writeCount = earlierWriteCount;
+        writeBytes = earlierWriteBytes;
+        growthBytes = earlierGrowthBytes;
+        schemaChange = null;
     }
 
     private void lock(TableRef table, Span span, boolean exclusive) {
@@ -174,7 +181,7 @@ public final class LockingWorkspace extends WritingWorkspace {
         } else {
             own.put(key, new Pending(value, original));
         }
-        undoOfRun.push(() -> own.compute(key, (_, _) -> earlier));
+        undoOfRun.add(new Overwritten(own, key, earlier));
         countWrite(table, key.length, lengthOf(value), lengthOf(old));
     }
 

@@ -30,6 +30,17 @@ class LockTableTest {
     }
 
     @Test
+    void theLockThatWoundsARowsOnlyHolderStays() {
+        LockOwner old = owner(1);
+        locks.acquire(owner(2), TABLE, prefix(1, 1), true);
+
+        assertThat(locks.acquire(old, TABLE, prefix(1, 1), true)).isNull();
+
+        assertThat(locks.acquire(owner(3), TABLE, prefix(1, 1), false)).isSameAs(old);
+        assertThat(wounded).containsExactly(2L);
+    }
+
+    @Test
     void nothingWoundsACommit() {
         LockOwner young = owner(2);
         locks.acquire(young, TABLE, prefix(1, 1), true);
@@ -59,6 +70,8 @@ class LockTableTest {
             spans.add(Span.range(key(a), null));
             for (int b = 0; b < 3; b++) {
                 spans.add(prefix(a, b));
+                spans.add(Span.range(key(a, b), Keys.endOfPrefix(key(a))));
+                spans.add(Span.range(Keys.endOfPrefix(key(a)), key(a + 1, b)));
                 spans.add(Span.range(key(a, b), key(a + 1, 1)));
                 spans.add(Span.range(key(a), Keys.successor(key(a, b))));
             }
@@ -67,7 +80,12 @@ class LockTableTest {
             for (Span wanted : spans) {
                 LockTable table = new LockTable();
                 table.acquire(owner(1), TABLE, held, false);
+                for (int i = 0; i < 16; i++) {
+                    byte[] row = key(i / 4, i % 4);
+                    assertThat(table.holderOf(TABLE, row, row.length) != null).isEqualTo(contains(held, row));
+                }
                 assertThat(table.acquire(owner(2), TABLE, wanted, true) != null).isEqualTo(shareAKey(held, wanted));
+                assertThat(held.covers(wanted)).isEqualTo(boundsWithin(wanted, held));
             }
         }
     }
@@ -84,8 +102,18 @@ class LockTableTest {
     }
 
     private static boolean contains(Span span, byte[] key) {
-        return Arrays.compareUnsigned(span.from(), key) <= 0
-                && (span.to() == null || Arrays.compareUnsigned(key, span.to()) < 0);
+        byte[] end = endOf(span);
+        return Arrays.compareUnsigned(span.from(), key) <= 0 && (end == null || Arrays.compareUnsigned(key, end) < 0);
+    }
+
+    private static byte[] endOf(Span span) {
+        return span.isPrefix() ? Keys.endOfPrefix(span.from()) : span.end();
+    }
+
+    private static boolean boundsWithin(Span inner, Span outer) {
+        return Arrays.compareUnsigned(outer.from(), inner.from()) <= 0
+                && (endOf(outer) == null
+                        || (endOf(inner) != null && Arrays.compareUnsigned(endOf(inner), endOf(outer)) <= 0));
     }
 
     private LockOwner owner(long age) {
