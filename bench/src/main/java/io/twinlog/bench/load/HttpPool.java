@@ -37,15 +37,16 @@ import org.jspecify.annotations.Nullable;
 /** Posts JSON over kept-alive connections, one request at a time on each. The JDK's client is too slow to load a node. */
 public final class HttpPool implements AutoCloseable {
     private static final int CONNECTIONS = 576;
-    private static final int THREADS = 4;
     private static final int REPLY_BYTES = 1 << 20;
 
     private record Target(String address, ChannelPool channels) {}
 
-    private final EventLoopGroup threads = new MultiThreadIoEventLoopGroup(THREADS, NioIoHandler.newFactory());
+    private final EventLoopGroup threads;
     private final List<Target> targets;
 
     public HttpPool(List<String> addresses, Duration timeout) {
+        // A thread for each node, or the one that serves the most would set the rate.
+        threads = new MultiThreadIoEventLoopGroup(addresses.size(), NioIoHandler.newFactory());
         AbstractChannelPoolHandler setUp = new AbstractChannelPoolHandler() {
             @Override
             public void channelCreated(Channel channel) {

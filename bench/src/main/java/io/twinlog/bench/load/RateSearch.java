@@ -15,6 +15,7 @@ public final class RateSearch {
     private static final double STEP = 0.88;
     private static final int SMALL_STEPS = 8;
     private static final double PRECISION = 1.04;
+    private static final double ROOMY = 0.5;
     private static final double KEPT_UP = 0.98;
 
     private RateSearch() {}
@@ -23,7 +24,7 @@ public final class RateSearch {
     public static Optional<Figures> find(
             Driver driver, double peakRate, double p99LimitMs, Duration length, Consumer<String> progress) {
         long limitMicros = (long) (p99LimitMs * 1000);
-        return search(peakRate, rate -> {
+        return search(peakRate, p99LimitMs, rate -> {
             double allowedSlow = rate * length.toMillis() / 1000 / 100;
             Figures figures = driver.run(
                     rate,
@@ -40,7 +41,7 @@ public final class RateSearch {
         });
     }
 
-    static Optional<Figures> search(double peakRate, DoubleFunction<Optional<Figures>> run) {
+    static Optional<Figures> search(double peakRate, double p99LimitMs, DoubleFunction<Optional<Figures>> run) {
         DoubleFunction<Optional<Figures>> trial = offered -> run.apply(offered).or(() -> run.apply(offered));
         double rate = Math.max(LOWEST_RATE, peakRate * STEP);
         double failing = Double.POSITIVE_INFINITY;
@@ -59,6 +60,10 @@ public final class RateSearch {
             if (figures.isPresent()) {
                 best = figures;
                 rate = higher;
+                // So much room, so close to a rate that failed, means that the failure was the machine's.
+                if (failing / rate <= PRECISION && figures.get().p99Ms() < p99LimitMs * ROOMY) {
+                    failing = Double.POSITIVE_INFINITY;
+                }
             } else {
                 failing = higher;
             }

@@ -77,6 +77,7 @@ class DriverTest {
     void theSearchEndsJustBelowTheLimit(int limit) {
         Optional<Figures> best = RateSearch.search(
                 100_000,
+                10,
                 rate -> Optional.of(Figures.of(rate, new Tally(), new Tally())).filter(_ -> rate <= limit));
         assertThat(best.orElseThrow().rate()).isBetween(limit / 1.04, (double) limit);
     }
@@ -85,7 +86,7 @@ class DriverTest {
     @ValueSource(ints = {1, 2, 3, 4})
     void oneNoisyRunDoesNotLowerTheResult(int noisy) {
         AtomicInteger runs = new AtomicInteger();
-        Optional<Figures> best = RateSearch.search(100_000, rate -> {
+        Optional<Figures> best = RateSearch.search(100_000, 10, rate -> {
             boolean held = runs.incrementAndGet() != noisy && rate <= 99_000;
             return Optional.of(Figures.of(rate, new Tally(), new Tally())).filter(_ -> held);
         });
@@ -94,7 +95,18 @@ class DriverTest {
     }
 
     @Test
+    void theSearchClimbsAgainAfterANoisySpell() {
+        AtomicInteger runs = new AtomicInteger();
+        Optional<Figures> best = RateSearch.search(100_000, 10, rate -> {
+            boolean held = runs.incrementAndGet() > 10 && rate <= 99_000;
+            return Optional.of(Figures.of(rate, new Tally(), new Tally())).filter(_ -> held);
+        });
+
+        assertThat(best.orElseThrow().rate()).isBetween(99_000 / 1.04, 99_000.0);
+    }
+
+    @Test
     void theSearchFindsNothingIfNoRatePasses() {
-        assertThat(RateSearch.search(100_000, _ -> Optional.empty())).isEmpty();
+        assertThat(RateSearch.search(100_000, 10, _ -> Optional.empty())).isEmpty();
     }
 }
