@@ -46,10 +46,12 @@ public final class BackupSource implements AdminHandler {
         ClusterStatus now = status.get();
         Consumer<String> answer = json ->
                 connection.send(new Reply.Done(sequence, now.epoch(), 0, json.getBytes(StandardCharsets.US_ASCII)));
+        Runnable refuse = () -> connection.send(
+                new Reply.Failed(sequence, now.epoch(), ErrorCode.UNAVAILABLE, now.node() + " has not caught up"));
         Input argument = Json.parse(admin.argument());
         switch (admin.action()) {
             case POSITION -> answer.accept(Long.toString(leads(now) ? now.disk().commitIndex() : 0));
-            case BEGIN -> begin(connection, now, argument.integer(0, Long.MAX_VALUE), answer);
+            case BEGIN -> begin(connection, argument.integer(0, Long.MAX_VALUE), answer, refuse);
             case READ -> read(connection, (int) argument.integer(0, Integer.MAX_VALUE), answer);
             default -> throw ErrorCode.BAD_REQUEST.failure("there is no action " + Failure.quote(admin.action()));
         }
@@ -59,22 +61,38 @@ public final class BackupSource implements AdminHandler {
         return now.ready() && now.node().equals(now.disk().leader());
     }
 
-    private void begin(ClientConnection connection, ClusterStatus now, long index, Consumer<String> answer) {
+    private void begin(ClientConnection connection, long index, Consumer<String> answer, Runnable refuse) {
         if (owner != null) {
-            throw ErrorCode.BAD_REQUEST.failure(now.node() + " is already serving a backup");
+            throw ErrorCode.BAD_REQUEST.failure(status.get().node() + " is already serving a backup");
         }
-        if (!now.ready() || now.disk().appliedIndex() < index) {
-            throw ErrorCode.UNAVAILABLE.failure(now.node() + " has not caught up");
+        if (!hasApplied(index)) {
+            refuse.run();
+            return;
         }
         owner = connection;
-        tables.verify(() -> tables.checkpoint(made -> {
-            if (connection.equals(owner)) {
-                checkpoint = made;
-                answer.accept(Long.toString(made.totalBytes()));
+        tables.verify(() -> {
+            // The check is long, and the tables may have been reopened or set aside meanwhile.
+            if (hasApplied(index)) {
+                tables.checkpoint(made -> lend(made, connection, answer));
             } else {
-                made.release();
+                onClosed(connection);
+                refuse.run();
             }
-        }));
+        });
+    }
+
+    private boolean hasApplied(long index) {
+        ClusterStatus now = status.get();
+        return now.ready() && now.disk().appliedIndex() >= index;
+    }
+
+    private void lend(Store.Checkpoint made, ClientConnection connection, Consumer<String> answer) {
+        if (connection.equals(owner)) {
+            checkpoint = made;
+            answer.accept(Long.toString(made.totalBytes()));
+        } else {
+            made.release();
+        }
     }
 
     private void read(ClientConnection connection, int part, Consumer<String> answer) {

@@ -1,0 +1,78 @@
+package io.twinlog.server.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinlog.protocol.Command;
+import io.twinlog.protocol.Reply;
+import io.twinlog.server.cluster.ClusterStatus;
+import io.twinlog.server.port.ClientConnection;
+import io.twinlog.server.storage.DiskFaults;
+import io.twinlog.server.storage.RocksStore;
+import io.twinlog.server.storage.StoreKind;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(60)
+class BackupSourceTest implements ClientConnection {
+    private final BlockingQueue<Runnable> loop = new LinkedBlockingQueue<>();
+    private final List<Reply> replies = new ArrayList<>();
+    private long applied = 10;
+
+    @Test
+    void tablesThatWentBackWhileTheyWereCheckedGiveNoBackup(@TempDir Path data)
+            throws IOException, InterruptedException {
+        try (RocksStore tables =
+                new RocksStore(data, StoreKind.TABLES, 16 << 20, DiskFaults.NONE, loop::add, (_, _, _) -> {})) {
+            BackupSource source = new BackupSource(tables, this::status);
+            source.handle(this, 1, new Command.Admin(BackupSource.BEGIN, "10"));
+            applied = 3;
+            assertThat(nextReply()).isInstanceOf(Reply.Failed.class);
+
+            applied = 10;
+            source.handle(this, 2, new Command.Admin(BackupSource.BEGIN, "10"));
+            assertThat(nextReply()).isInstanceOf(Reply.Done.class);
+        }
+    }
+
+    private Reply nextReply() throws InterruptedException {
+        while (replies.isEmpty()) {
+            loop.take().run();
+        }
+        return replies.removeFirst();
+    }
+
+    private ClusterStatus status() {
+        ClusterStatus.Log log = new ClusterStatus.Log("n1", 1, applied, applied, applied);
+        return new ClusterStatus("n1", 1, true, 1, 0, "", "", log, log, List.of(), List.of(), true, 0, null);
+    }
+
+    @Override
+    public void send(Reply reply) {
+        replies.add(reply);
+    }
+
+    @Override
+    public boolean congested() {
+        return false;
+    }
+
+    @Override
+    public String principal() {
+        return "";
+    }
+
+    @Override
+    public boolean isAdmin() {
+        return true;
+    }
+
+    @Override
+    public void close() {}
+}
