@@ -68,4 +68,5 @@ proposes an empty entry, and hands over only once that has committed.
 - A node gives up its vote when only its tables are damaged, although its log could have kept it. One path for both was simpler.
 
 A disk that has given up is marked as one that may never found a cluster. Without the mark, damage to every disk would have looked
-like a first start, and the nodes would have come up healthy and empty.
+like a first start, and the nodes would have come up healthy and empty. A crash just before the mark is written leaves only the tables to show
+that the disk was used, so their first write is always flushed.

@@ -105,9 +105,12 @@ final class DiskTables {
         return writesBegunAt.isEmpty() ? 0 : context.now() - writesBegunAt.getFirst();
     }
 
-    /** Whether enough has been applied since the last flush to make the next write one. */
+    /**
+     * Whether enough has been applied since the last flush to make the next write one. The very first is one, so that
+     * tables which have lost their log never pass for blank.
+     */
     boolean flushDue() {
-        return applied.bytes() >= flushAtBytes;
+        return storedHeader == null || applied.bytes() >= flushAtBytes;
     }
 
     void apply(List<Entry> entries, boolean flush, Consumer<LogMark> written) {

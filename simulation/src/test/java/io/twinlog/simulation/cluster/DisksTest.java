@@ -5,6 +5,7 @@ import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.twinlog.server.cluster.ClusterSettings;
 import io.twinlog.server.cluster.RestoreMark;
 import io.twinlog.server.port.WriteBatch;
 import io.twinlog.simulation.world.Disk;
@@ -365,6 +366,23 @@ class DisksTest {
         all.nodes.forEach(ToyNode::start);
         all.world.runFor(20 * SECOND);
         assertThat(all.nodes).allMatch(node -> node.cluster.clusterId() == 0);
+    }
+
+    /** As after a crash between setting a damaged log aside and noting that in the new one. */
+    @Test
+    void aYoungDiskThatHasLostItsLogNeverPassesForAFirstStart() {
+        for (int seed = 0; seed < 10; seed++) {
+            ToyCluster all = new ToyCluster(seed, 1);
+            ToyNode node = all.nodes.getFirst();
+            node.settings = node.settings.with(ClusterSettings.Sizes.DEFAULT);
+            node.start();
+            all.expectAgreement(all.nodes);
+            node.kill();
+            node.logDisk.wipe();
+            node.start();
+            all.world.runFor(5 * SECOND);
+            assertThat(node.cluster.clusterId()).isZero();
+        }
     }
 
     @Test
