@@ -8,7 +8,9 @@ import io.twinlog.server.state.DiskState;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -51,8 +53,8 @@ public final class StoreReader implements DiskReader {
 
     private static final class Line {
         final Deque<Item> queue = new ArrayDeque<>();
+        final Set<Read> inFlight = new LinkedHashSet<>();
         final int maxInFlight;
-        int inFlight;
 
         Line(int maxInFlight) {
             this.maxInFlight = maxInFlight;
@@ -99,8 +101,9 @@ public final class StoreReader implements DiskReader {
     public void poll() {
         if (loads != state.loads()) {
             loads = state.loads();
-            shortFetches.inFlight = 0;
-            longFetches.inFlight = 0;
+            // A store that has failed never calls back.
+            List.copyOf(shortFetches.inFlight).forEach(read -> read.end(List.of()));
+            List.copyOf(longFetches.inFlight).forEach(read -> read.end(List.of()));
         }
         int queued = shortFetches.queue.size();
         startReads(shortFetches);
@@ -131,7 +134,7 @@ public final class StoreReader implements DiskReader {
             byte[] to = first.to();
             if (!needsMore(line.queue.getFirst().fetch)) {
                 finish(line.queue.removeFirst().fetch, null);
-            } else if (!state.isLoaded() || line.inFlight >= line.maxInFlight) {
+            } else if (!state.isLoaded() || line.inFlight.size() >= line.maxInFlight) {
                 return;
             } else if (to == null) {
                 getRows(line);
@@ -190,19 +193,21 @@ public final class StoreReader implements DiskReader {
         Read(Line line, List<Item> items) {
             this.line = line;
             this.items = items;
-            line.inFlight++;
+            line.inFlight.add(this);
         }
 
-        /** Items past the last page go back to the head of the line. */
+        /** Items past the last page go back to the head of the line, and all do if the store's content was replaced. */
         void end(List<Store.Page> pages) {
-            boolean sameContent = startedUnder == state.loads();
-            line.inFlight -= sameContent ? 1 : 0;
-            items.subList(pages.size(), items.size()).reversed().forEach(line.queue::addFirst);
-            for (int i = 0; i < pages.size(); i++) {
+            if (!line.inFlight.remove(this)) {
+                return;
+            }
+            int answered = startedUnder == state.loads() ? pages.size() : 0;
+            for (int i = items.size() - 1; i >= answered; i--) {
+                line.queue.addFirst(items.get(i));
+            }
+            for (int i = 0; i < answered; i++) {
                 Item item = items.get(i);
-                finish(
-                        item.fetch,
-                        sameContent ? new Found(item.wanted, pages.get(i), oldest, state.settledThrough()) : null);
+                finish(item.fetch, new Found(item.wanted, pages.get(i), oldest, state.settledThrough()));
             }
         }
     }
