@@ -30,8 +30,13 @@ public final class StoreReader implements DiskReader {
     /** Past this in all unfinished fetches together, each stops as soon as it has something. */
     private static final int UNFINISHED_BYTES = 16 << 20;
 
-    /** About the longest wait for a short fetch, past which new ones are refused. */
-    private static final long WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    /**
+     * About the longest wait for a short fetch, past which new ones are refused. A refusal costs nearly as much as an
+     * answer, so this is as long as it can be and still be well within a caller's patience.
+     */
+    private static final long WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private static final long MEASURED_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     /** A line this short is no overload, however slow the disk. */
     private static final int ALWAYS_QUEUED = 512;
 
@@ -112,14 +117,14 @@ public final class StoreReader implements DiskReader {
     }
 
     /**
-     * A burst may queue at will. Once the line has stood for the longest wait, it has room for as many as left it in
-     * that time, so the disk stays busy and nothing that is accepted waits much longer.
+     * A burst may queue at will. A line that lasts has its speed measured, and room for as many as the disk serves in
+     * the longest wait, so the disk stays busy and nothing that is accepted waits much longer.
      */
     @Override
     public boolean isOverloaded() {
         long now = clock.nowNanos();
         int queued = shortFetches.queue.size();
-        if (queued < ALWAYS_QUEUED || now - measuredSinceNanos >= WAIT_NANOS) {
+        if (queued < ALWAYS_QUEUED || now - measuredSinceNanos >= MEASURED_NANOS) {
             roomInLine =
                     queued < ALWAYS_QUEUED ? Long.MAX_VALUE : startedSince * WAIT_NANOS / (now - measuredSinceNanos);
             measuredSinceNanos = now;

@@ -73,7 +73,7 @@ class StoreReaderTest {
     }
 
     @Test
-    void atThreeTimesItsSpeedTheDiskStaysBusyAndWhatIsTakenWaitsLittle() {
+    void atThreeTimesItsSpeedTheDiskStaysBusyAndWhatIsTakenWaitsASecond() {
         List<Long> waits = new ArrayList<>();
         for (now = 0; now < 3_000 * MILLISECOND; now += MILLISECOND) {
             long asked = now;
@@ -86,7 +86,6 @@ class StoreReaderTest {
         }
 
         assertThat(waits).hasSizeGreaterThan(95_000);
-        assertThat(Collections.max(waits)).isLessThan(300 * MILLISECOND);
-        assertThat(Collections.max(waits.subList(30_000, waits.size()))).isLessThan(130 * MILLISECOND);
+        assertThat(Collections.max(waits)).isBetween(900 * MILLISECOND, 1_100 * MILLISECOND);
     }
 }
