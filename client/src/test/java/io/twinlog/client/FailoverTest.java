@@ -195,6 +195,19 @@ class FailoverTest extends ScriptedTest {
     }
 
     @Test
+    void aShedCallMakesNoExceptionsOfThoseThatItOvertook() {
+        Twinlog db = cluster.connect(Twinlog.options(A).retryRefusals(false));
+        Stream.generate(() -> write(db)).limit(3).forEach(result -> {});
+        List<Received> calls = Stream.generate(cluster::nextCall).limit(3).toList();
+        calls.get(2).fail(ErrorCode.OVERLOADED);
+        calls.get(0).done(1);
+        cluster.pass(50);
+        Request.Confirm confirm = (Request.Confirm) cluster.otherRequests.get(cluster.otherRequests.size() - 1);
+        assertThat(confirm.below()).isEqualTo(calls.get(1).call().sequence());
+        assertThat(confirm.except()).isEmpty();
+    }
+
+    @Test
     void programsArePreparedOnceUntilTheConnectionIsFullAndThenSentWhole() {
         Twinlog db = cluster.connect();
         for (int i = 0; i < 1100; i++) {

@@ -124,7 +124,9 @@ final class Session {
     }
 
     void onFailed(Reply.Failed failed) {
-        Call call = settle(failed.sequence());
+        // A shed call leaves no record, and overtakes all that wait. Confirming it would list each of those as an
+        // exception.
+        Call call = failed.code() == ErrorCode.OVERLOADED ? remove(failed.sequence()) : settle(failed.sequence());
         if (call != null) {
             call.firstSent = null;
             onRefused.accept(call, failed);
@@ -133,12 +135,17 @@ final class Session {
     }
 
     private @Nullable Call settle(long sequence) {
-        Call call = inFlight.remove(sequence);
+        Call call = remove(sequence);
         if (call != null) {
-            bytesInFlight -= call.bytes;
             highestSettled = Math.max(highestSettled, sequence);
             unconfirmed++;
         }
+        return call;
+    }
+
+    private @Nullable Call remove(long sequence) {
+        Call call = inFlight.remove(sequence);
+        bytesInFlight -= call == null ? 0 : call.bytes;
         return call;
     }
 
