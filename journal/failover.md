@@ -72,6 +72,10 @@ to each follower, on its own connection, through three writer threads that woke 
 so both now go on the control connection, in one packet from the loop itself, and both answers come back in one. Fewer heartbeats would
 have saved more, but would have left less of the 400 ms for a pause. A lane that is broken while idle is now noticed at its first entry.
 
+`bench measure idle` on 24 cores of one machine gave 1.9% of a core at 95c25c3 (one run), and 1.9, 1.6 and 1.6% afterwards, the last two at c1f11fa. The 2.6% of
+an earlier run was on a noisier host, so the gain is small. What is left is mostly the kernel's sending and waking. At c1f11fa the gap was 52 ms after a kill
+of an idle leader, and 450 ms after a freeze, in one run each.
+
 ## Where it stood then
 
 At a load average of 45 to 65:

@@ -46,6 +46,7 @@ No run of an unmodified store had a wrong answer or an anomaly.
 | `70f9e78` | One 8-core VM, 5 nodes, full | `lock-manager`, `power` | 15 of 15 passed |
 | `70f9e78` | Two cores | `short`, as in CI | Passed in 137 s |
 | `d98465f` | Shared, 9 nodes, full | All groups but `clocks` and the churn, in one run | 33 of 33 passed: 104 million wave and 146,981 recorded transactions, 8 resets. After `beyond-the-window` nothing committed for 8.2 s |
+| `c1f11fa` | Eight shared cores, 5 nodes, 2,000/s | All groups but `clocks` and the churn | 33 of 33 passed: 117,916 recorded transactions, 8 resets |
 
 ### Nine separate machines, full size
 

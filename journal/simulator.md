@@ -17,7 +17,7 @@ and be shown to notice when a rule is gone.
 - **Schema changes are checked against a plain map**, replayed in version order, since every answer carries a version.
   That is simpler than a search for cycles, and exact. It gives up on a table after an answer that has no exact place.
 
-A seed costs about 0.15 s of a core on a crowded machine. About 30% of that is the cluster layer's review and gossip.
+A core runs about 850 seeds a minute, or 400 on a crowded machine. About 30% of that is the cluster layer's review and gossip.
 
 ## What it found
 
