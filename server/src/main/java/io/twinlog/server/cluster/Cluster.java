@@ -65,6 +65,7 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
         return context.roster().revision();
     }
 
+    @Override
     public List<String> seatAddresses() {
         return context.roster().allSeats().stream().map(context::addressOf).toList();
     }

@@ -1,6 +1,7 @@
 package io.twinlog.server.cluster;
 
 import io.twinlog.server.port.Lane;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The two logs, as the transaction engine sees them. */
@@ -29,6 +30,9 @@ public interface Logs {
 
     /** The address of the node that is, or is about to be, the lock manager; empty if none is known. */
     String leaderAddress();
+
+    /** Those of all seats, this node's too. */
+    List<String> seatAddresses();
 
     /** In one line for users, why there is no lock manager, naming any silent seats and the command that helps. */
     String whyUnavailable();

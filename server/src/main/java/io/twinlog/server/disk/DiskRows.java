@@ -215,7 +215,8 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
         return any;
     }
 
-    private boolean isUsable(Found found) {
+    /** Whether the recent writes, laid over this, give the rows as published. */
+    public boolean isUsable(Found found) {
         return recent.floor() <= found.oldest() && found.newest() <= published;
     }
 

@@ -13,7 +13,7 @@ import java.util.List;
 public record Found(Wanted wanted, Store.Page page, long oldest, long newest) {
     private static final int ROW_OVERHEAD = 64;
 
-    long bytes() {
+    public long bytes() {
         long bytes = 0;
         for (StoredRow row : page.rows()) {
             bytes += ROW_OVERHEAD + row.key().length + row.value().length;

@@ -10,12 +10,13 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Fetches from this node's table store, a bounded number of reads at a time, with many rows in each. */
+/** Fetches from this node's table store, a bounded number of reads at a time, with many rows in each. When single rows have to wait for that, other nodes take some. */
 public final class StoreReader implements DiskReader {
     private static final int READS_IN_FLIGHT = 32;
     /** Fetches of more rows than this have a line of their own, so that a single row never waits behind them. */
@@ -39,6 +40,23 @@ public final class StoreReader implements DiskReader {
     private static final long MEASURED_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     /** A line this short is no overload, however slow the disk. */
     private static final int ALWAYS_QUEUED = 512;
+
+    /** How long the line must have stood before others help, which costs a round trip. */
+    private static final long RELIEF_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
+
+    private static final int KEYS_PER_HELPER = 64;
+
+    /** Other nodes' table stores. */
+    public interface Relief {
+        /** Null if none can take more now. */
+        @Nullable
+        Helper idlest();
+    }
+
+    public interface Helper {
+        /** Always calls back, soon but not at once, with whichever of the rows it got, by key. */
+        void get(List<Wanted> rows, Consumer<Map<byte[], Found>> done);
+    }
 
     private static final class Fetch {
         final List<Found> found = new ArrayList<>();
@@ -69,9 +87,11 @@ public final class StoreReader implements DiskReader {
     private final Store store;
     private final DiskState state;
     private final Clock clock;
+    private final Relief relief;
     private final Line shortFetches = new Line(READS_IN_FLIGHT);
     private final Line longFetches = new Line(LONG_READS_IN_FLIGHT);
     private long loads;
+    private long standingSinceNanos = Long.MAX_VALUE;
     /** When the line of short fetches was last short, or else when its speed was last taken. */
     private long measuredSinceNanos;
 
@@ -79,10 +99,11 @@ public final class StoreReader implements DiskReader {
     private long roomInLine = Long.MAX_VALUE;
     private long unfinishedBytes;
 
-    public StoreReader(Store store, DiskState state, Clock clock) {
+    public StoreReader(Store store, DiskState state, Clock clock, Relief relief) {
         this.store = store;
         this.state = state;
         this.clock = clock;
+        this.relief = relief;
     }
 
     @Override
@@ -113,7 +134,52 @@ public final class StoreReader implements DiskReader {
         int queued = shortFetches.queue.size();
         startReads(shortFetches);
         startReads(longFetches);
+        askHelpers();
         startedSince += queued - shortFetches.queue.size();
+    }
+
+    private void askHelpers() {
+        Deque<Item> queue = shortFetches.queue;
+        if (!queue.isEmpty()) {
+            standingSinceNanos = Math.min(standingSinceNanos, clock.nowNanos());
+            boolean helped = clock.nowNanos() - standingSinceNanos >= RELIEF_NANOS;
+            while (helped && startsWithRow(queue) && needsMore(queue.getFirst().fetch)) {
+                helped = askHelper(queue);
+            }
+        }
+        standingSinceNanos = queue.isEmpty() ? Long.MAX_VALUE : standingSinceNanos;
+    }
+
+    private boolean askHelper(Deque<Item> queue) {
+        Helper helper = relief.idlest();
+        if (helper == null) {
+            return false;
+        }
+        List<Item> items = takeRows(queue, KEYS_PER_HELPER);
+        helper.get(items.stream().map(Item::wanted).toList(), byKey -> {
+            for (Item item : items) {
+                Found found = byKey.get(item.wanted.from());
+                if (found != null) {
+                    finish(item.fetch, found);
+                } else {
+                    queue.addFirst(item);
+                    startedSince--;
+                }
+            }
+        });
+        return true;
+    }
+
+    private static boolean startsWithRow(Deque<Item> queue) {
+        return !queue.isEmpty() && queue.getFirst().wanted.to() == null;
+    }
+
+    private static List<Item> takeRows(Deque<Item> queue, int most) {
+        List<Item> items = new ArrayList<>();
+        while (items.size() < most && startsWithRow(queue)) {
+            items.add(queue.removeFirst());
+        }
+        return items;
     }
 
     /**
@@ -151,12 +217,7 @@ public final class StoreReader implements DiskReader {
     }
 
     private void getRows(Line line) {
-        List<Item> items = new ArrayList<>();
-        while (items.size() < KEYS_PER_READ
-                && !line.queue.isEmpty()
-                && line.queue.getFirst().wanted.to() == null) {
-            items.add(line.queue.removeFirst());
-        }
+        List<Item> items = takeRows(line.queue, KEYS_PER_READ);
         List<byte[]> keys = new ArrayList<>(items.size());
         items.forEach(item -> keys.add(item.wanted.from()));
         Read read = new Read(line, items);

@@ -4,27 +4,31 @@ import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.server.cluster.Logs;
 import io.twinlog.server.disk.DiskReader;
+import io.twinlog.server.disk.DiskRows;
 import io.twinlog.server.disk.Found;
 import io.twinlog.server.disk.StoreReader;
 import io.twinlog.server.disk.Wanted;
 import io.twinlog.server.port.Clock;
 import io.twinlog.server.port.Store;
 import io.twinlog.server.state.DiskState;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
-/** Where a node's disk rows come from: its table store, or on a read replica the node that feeds it. */
+/** Where a node's disk rows come from: its table store, helped on the lock manager by the followers'; or on a read replica the node that feeds it. */
 final class DiskSource implements DiskReader {
     private final Logs logs;
     private final Clock clock;
+    private final FollowerReads followers;
     private final StoreReader store;
     private final PeerCalls calls;
 
-    DiskSource(Logs logs, Clock clock, Store tables, DiskState disk, PeerCalls calls) {
+    DiskSource(Logs logs, Clock clock, Store tables, DiskState disk, DiskRows rows, PeerCalls calls) {
         this.logs = logs;
         this.clock = clock;
-        this.store = new StoreReader(tables, disk, clock);
+        this.followers = new FollowerReads(logs, clock, calls, rows::isUsable);
+        this.store = new StoreReader(tables, disk, clock, followers);
         this.calls = calls;
     }
 
@@ -48,18 +52,29 @@ final class DiskSource implements DiskReader {
         return store.isOverloaded();
     }
 
-    void answerReplica(ByteSource question, Consumer<byte[]> reply) {
-        // A replica does not say when it gives up, but it is known how soon it does.
+    void answerPeer(ByteSource question, Consumer<byte[]> reply) {
+        // A peer does not say when it gives up, but none waits longer than this.
         long deadline = clock.nowNanos() + TimeUnit.MILLISECONDS.toNanos(LocalReads.PATIENCE_MS);
-        fetch(
-                question.readList(Wanted::read),
-                () -> clock.nowNanos() > deadline,
-                found -> reply.accept(
-                        new ByteSink().writeList(found, Found::write).toByteArray()));
+        List<Wanted> wanted = question.readList(Wanted::read);
+        long maxBytes = question.hasRemaining() ? question.readVarLong() : Long.MAX_VALUE;
+        fetch(wanted, () -> clock.nowNanos() > deadline, found -> reply.accept(encode(found, maxBytes)));
+    }
+
+    private static byte[] encode(List<Found> found, long maxBytes) {
+        List<Found> sent = new ArrayList<>();
+        long room = maxBytes;
+        for (Found one : found) {
+            if (one.bytes() <= room) {
+                room -= one.bytes();
+                sent.add(one);
+            }
+        }
+        return new ByteSink().writeList(sent, Found::write).toByteArray();
     }
 
     /** Starts the reads that wait for the table store. */
     void poll() {
+        followers.giveUpOnLateAnswers();
         store.poll();
     }
 }

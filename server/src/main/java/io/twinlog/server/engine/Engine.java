@@ -55,7 +55,7 @@ public final class Engine implements MemoryMachine, AutoCloseable {
         calls = new PeerCalls(logs, clock, ports.random().nextLong(), this::answerPeer);
         barrier = new ReadBarrier(logs, calls);
         watches = new Watches(logs, settings.historyBytes());
-        diskSource = new DiskSource(logs, clock, ports.tableStore(), disk, calls);
+        diskSource = new DiskSource(logs, clock, ports.tableStore(), disk, diskRows, calls);
         EngineContext context = new EngineContext(
                 settings,
                 clock,
@@ -232,7 +232,7 @@ public final class Engine implements MemoryMachine, AutoCloseable {
     private void answerPeer(PeerCalls.Question question, ByteSource argument, Consumer<byte[]> reply) {
         LockManager manager = role.manager();
         if (question == PeerCalls.Question.DISK_ROWS) {
-            diskSource.answerReplica(argument, reply);
+            diskSource.answerPeer(argument, reply);
         } else if (manager == null) {
             reply.accept(new ByteSink().writeVarLong(0).toByteArray());
         } else {

@@ -17,7 +17,7 @@ final class PeerCalls {
     enum Question {
         /** To the lock manager: one more than a position that is committed and covers all that is acknowledged, or 0. */
         CONFIRMED_POSITION(Lane.CONTROL),
-        /** From a read replica: rows of the table store. */
+        /** From a read replica or the lock manager: rows of the table store. A limit on their bytes may follow. */
         DISK_ROWS(Lane.BULK);
 
         private final Lane lane;

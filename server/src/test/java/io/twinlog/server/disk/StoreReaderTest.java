@@ -40,17 +40,21 @@ class StoreReaderTest {
                     return null;
                 });
         state.load(List.of());
-        reader = new StoreReader(store, state, new Clock() {
-            @Override
-            public long nowNanos() {
-                return now;
-            }
+        reader = new StoreReader(
+                store,
+                state,
+                new Clock() {
+                    @Override
+                    public long nowNanos() {
+                        return now;
+                    }
 
-            @Override
-            public long wallMillis() {
-                return 0;
-            }
-        });
+                    @Override
+                    public long wallMillis() {
+                        return 0;
+                    }
+                },
+                () -> null);
     }
 
     private void fetch(Consumer<List<Found>> done) {

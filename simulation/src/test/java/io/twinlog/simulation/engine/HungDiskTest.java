@@ -77,9 +77,9 @@ class HungDiskTest extends EngineScenario {
     void newMissesAreRefusedAtOnceWhileTheLineOfReadsStands() {
         await(increment(db, "cached", DISK));
         Twinlog client = connectWithoutRetries();
-        manager().tableDisk().hang(SECOND, true);
+        cluster.nodes().forEach(node -> node.tableDisk().hang(SECOND, true));
         List<CompletableFuture<Result>> burst = many(2_000, number -> increment(client, numbered(number), DISK));
-        cluster.runFor(300 * MILLISECOND);
+        cluster.runFor(600 * MILLISECOND);
 
         long start = cluster.world().now();
         assertFails(increment(client, "cold", DISK), ErrorCode.OVERLOADED, "reads", "disk");
