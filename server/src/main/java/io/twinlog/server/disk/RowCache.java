@@ -55,11 +55,10 @@ final class RowCache {
         this.budgetBytes = budgetBytes;
     }
 
-    void willNeed(int tableId, RowKey key) {
+    @Nullable
+    MemoryTable rows(int tableId) {
         Table table = tables.get(tableId);
-        if (table != null) {
-            table.rows.willNeed(key);
-        }
+        return table == null ? null : table.rows;
     }
 
     long usedBytes() {

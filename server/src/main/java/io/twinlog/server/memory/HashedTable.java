@@ -68,7 +68,7 @@ final class HashedTable extends AbstractTable {
         }
     }
 
-    long homeSlot(int hash) {
-        return index.homeSlot(hash);
+    long[] directory() {
+        return index.directory();
     }
 }
