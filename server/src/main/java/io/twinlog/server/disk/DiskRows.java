@@ -7,7 +7,6 @@ import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.StoredRow;
 import io.twinlog.server.memory.KeyedHash;
 import io.twinlog.server.memory.MemoryStore;
-import io.twinlog.server.memory.MemoryTable;
 import io.twinlog.server.memory.RowKey;
 import io.twinlog.server.state.DiskKeys;
 import io.twinlog.server.state.PublishedRows;
@@ -118,9 +117,14 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
         refusingMisses = refuse;
     }
 
-    /** The cached rows of a table, for a prefetch alone. Another thread may ask, and then may get a wrong answer. */
-    public @Nullable MemoryTable cachedRows(int tableId) {
-        return cache.rows(tableId);
+    /** Notes a row for the next {@link #prefetch}. */
+    public void willNeed(int tableId, RowKey key) {
+        cache.willNeed(tableId, key);
+    }
+
+    /** Brings the noted rows, if they are in the row cache, into the processor's. */
+    public void prefetch() {
+        store.prefetch();
     }
 
     /** Appends the row and returns its length, or {@link Writes#NONE} if there is none or it has to be fetched. */

@@ -55,10 +55,11 @@ final class RowCache {
         this.budgetBytes = budgetBytes;
     }
 
-    @Nullable
-    MemoryTable rows(int tableId) {
+    void willNeed(int tableId, RowKey key) {
         Table table = tables.get(tableId);
-        return table == null ? null : table.rows;
+        if (table != null) {
+            table.rows.willNeed(key);
+        }
     }
 
     long usedBytes() {

@@ -20,16 +20,13 @@ import io.twinlog.server.manager.LockManager;
 import io.twinlog.server.port.Arrival;
 import io.twinlog.server.port.ClientConnection;
 import io.twinlog.server.port.Clock;
-import io.twinlog.server.port.Crew;
 import io.twinlog.server.port.Ports;
 import io.twinlog.server.state.DiskState;
 import io.twinlog.server.state.MemoryState;
 import io.twinlog.server.transactions.BoundCall;
-import io.twinlog.server.transactions.Lookahead;
 import io.twinlog.server.watches.Watches;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Routes client requests and committed entries to the parts of the engine, and gives each its turn. */
@@ -45,11 +42,7 @@ public final class Engine implements MemoryMachine, AutoCloseable {
     private final Applier applier;
     private final Role role;
     private final Links links = new Links();
-    private final Crew crew;
-    /** One for each of the crew. */
-    private final List<Lookahead> lookaheads;
-
-    private Arrivals arrivals = new Arrivals();
+    private final Arrivals arrivals = new Arrivals();
 
     private LocalReads reads;
     private @Nullable Link linkInTurn;
@@ -58,8 +51,6 @@ public final class Engine implements MemoryMachine, AutoCloseable {
         this.logs = logs;
         this.clock = ports.clock();
         this.disk = disk;
-        crew = ports.crew();
-        lookaheads = Stream.generate(Lookahead::new).limit(crew.size()).toList();
         diskRows = new DiskRows(ports.random().nextLong(), settings.cacheBytes(), settings.recentBytes());
         calls = new PeerCalls(logs, clock, ports.random().nextLong(), this::answerPeer);
         barrier = new ReadBarrier(logs, calls);
@@ -93,8 +84,7 @@ public final class Engine implements MemoryMachine, AutoCloseable {
     public void onArrivals(ClientConnection connection, List<Arrival> requests) {
         Link link = links.of(connection);
         for (int i = 0; i < requests.size(); i++) {
-            arrivals.add(link, requests.get(i));
-            if (arrivals.isFull()) {
+            if (arrivals.add(link, requests.get(i))) {
                 serveArrivals();
             }
         }
@@ -102,29 +92,24 @@ public final class Engine implements MemoryMachine, AutoCloseable {
 
     private void serveArrivals() {
         role.stopIfDeposed();
-        if (arrivals.parts() == 0) {
+        if (arrivals.requests.isEmpty()) {
             return;
         }
-        Arrivals batch = arrivals;
-        arrivals = new Arrivals();
-        MemoryState memory = memory();
-        crew.relay(
-                batch.parts(),
-                (member, part) -> lookaheads.get(member).warm(batch.requests(part), memory, diskRows),
-                part -> serve(batch.links(part), batch.requests(part)));
-    }
-
-    private void serve(List<Link> from, List<Arrival> requests) {
+        LockManager manager = role.manager();
+        if (manager != null) {
+            manager.lookAhead(arrivals.requests);
+        }
         long now = clock.nowNanos();
-        for (int i = 0; i < requests.size(); i++) {
-            Link link = from.get(i);
+        for (int i = 0; i < arrivals.requests.size(); i++) {
+            Link link = arrivals.links.get(i);
             if (link != linkInTurn) {
                 linkInTurn = link;
                 applier.context().effort().beginConnectionTurn();
                 link.noteHeard();
             }
-            serve(link, requests.get(i), now);
+            serve(link, arrivals.requests.get(i), now);
         }
+        arrivals.clear();
     }
 
     private void serve(Link link, Arrival arrival, long nowNanos) {

@@ -13,24 +13,26 @@ public final class Effort {
 
     private static final long EACH_RUN = 20;
 
-    private long spent;
-    private long spentInPass;
+    private static final long LONG_RUN = 1_000;
 
-    /** For one connection's requests. A pass has many such turns, which together may take only two whole ones. */
+    private long spent;
+    private long spentOnLongRuns;
+
+    /** For one connection's requests. A pass has many such turns, and their long runs together may take only two. */
     public void beginConnectionTurn() {
-        spent = spentInPass >= 2 * TURN ? TURN : 0;
+        spent = spentOnLongRuns >= 2 * TURN ? TURN : 0;
     }
 
     /** For the runs that have waited, at the end of each pass. */
     public void beginOwnTurn() {
         spent = 0;
-        spentInPass = 0;
+        spentOnLongRuns = 0;
     }
 
     public void countRun(Workspace workspace) {
         long work = EACH_RUN + workspace.work();
         spent += work;
-        spentInPass += work;
+        spentOnLongRuns += work >= LONG_RUN ? work : 0;
     }
 
     public boolean isTurnOver() {

@@ -7,12 +7,14 @@ import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Request;
 import io.twinlog.server.locks.LockTable;
+import io.twinlog.server.port.Arrival;
 import io.twinlog.server.state.CallId;
 import io.twinlog.server.state.Session;
 import io.twinlog.server.transactions.Binding;
 import io.twinlog.server.transactions.Frame;
 import io.twinlog.server.transactions.Lease;
 import io.twinlog.server.transactions.LeaseOperations;
+import io.twinlog.server.transactions.Lookahead;
 import io.twinlog.server.transactions.Operation;
 import io.twinlog.server.transactions.SchemaChanges;
 import java.util.ArrayList;
@@ -35,7 +37,7 @@ public final class LockManager {
     private final long registration;
     private final LockTable locks = new LockTable();
     private final Frame frame = new Frame();
-
+    private final Lookahead lookahead;
     private final Sequencer sequencer;
     private final DiskCommits diskCommits;
     private final Settler settler;
@@ -51,7 +53,7 @@ public final class LockManager {
     public LockManager(EngineContext context, long registration) {
         this.context = context;
         this.registration = registration;
-
+        lookahead = new Lookahead(context.memory(), context.diskRows());
         sequencer = new Sequencer(context, registration);
         diskCommits = new DiskCommits(context, registration, sequencer, locks);
         diskCommits.publish();
@@ -80,6 +82,11 @@ public final class LockManager {
         if (client != null && client.session != null) {
             sessions.confirm(client, confirm);
         }
+    }
+
+    /** Warms the processor's cache for these requests, which are about to be run. */
+    public void lookAhead(List<Arrival> arrivals) {
+        lookahead.warm(arrivals);
     }
 
     public void call(Link link, Request.Call request, @Nullable Binding binding, long nowNanos) {

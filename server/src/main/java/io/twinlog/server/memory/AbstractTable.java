@@ -109,7 +109,7 @@ abstract sealed class AbstractTable implements MemoryTable permits OrderedTable,
     @Override
     public final void willNeed(RowKey key) {
         checkReadable();
-        set.prefetcher.add(this, key);
+        set.prefetcher.add(this, hashOf(key), key);
     }
 
     @Override
@@ -123,7 +123,7 @@ abstract sealed class AbstractTable implements MemoryTable permits OrderedTable,
         return new RowKey(key, keyOffset, keyLength, hash(key, keyOffset, keyLength));
     }
 
-    final int hashOf(RowKey key) {
+    private int hashOf(RowKey key) {
         return key.hash() == RowKey.UNHASHED ? hash(key.array(), key.offset(), key.length()) : key.hash();
     }
 
@@ -152,7 +152,7 @@ abstract sealed class AbstractTable implements MemoryTable permits OrderedTable,
     /** Refuses all further use, which would read memory that is no longer the table's. */
     final void retire() {
         checkWritable();
-
+        set.prefetcher.forget();
         retired = true;
     }
 

@@ -14,6 +14,8 @@ final class HashIndex {
     /** At this depth every hash has a home of its own. */
     private static final int MAX_DEPTH = TaggedAddress.TAG_BITS - Segment.HOME_BITS;
 
+    private static final int DEPTH_BITS = 5;
+    private static final long ONE_ENTRY = TaggedAddress.of(1 << DEPTH_BITS, 0);
     private static final int SPLIT_AT = Segment.HOME_SLOTS * 3 / 4;
     private static final int MERGED_LIMIT = Segment.HOME_SLOTS * 3 / 8;
     /** A merge fails if the entries are bunched, so it is not tried at every delete. */
@@ -21,13 +23,13 @@ final class HashIndex {
 
     private final Heap heap;
     private final int owner;
-    /** Each element is a {@link TaggedAddress} of a segment, whose tag is the depth. */
+    /**
+     * Each element is an {@link TaggedAddress} of a segment. Its tag holds the depth and, in the first of the
+     * segment's elements, the number of entries above that.
+     */
     private long[] directory = new long[1];
 
     private int directoryShift = TaggedAddress.TAG_BITS;
-
-    /** A segment's number of entries, at the place of its first element. Apart, since other threads read the directory. */
-    private short[] counts = new short[1];
 
     HashIndex(Heap heap, int owner) {
         this.heap = heap;
@@ -37,16 +39,8 @@ final class HashIndex {
 
     /** Where a search for the hash begins. Finding that loads nothing from the segment. */
     long homeSlot(int hash) {
-        return homeSlot(directory, hash);
-    }
-
-    static long homeSlot(long[] directory, int hash) {
-        long element = directory[(int) (((long) hash * directory.length) >>> TaggedAddress.TAG_BITS)];
-        return Segment.homeSlot(TaggedAddress.block(element), TaggedAddress.tag(element), hash);
-    }
-
-    long[] directory() {
-        return directory;
+        long entry = directory[hash >>> directoryShift];
+        return Segment.homeSlot(TaggedAddress.block(entry), depthIn(entry), hash);
     }
 
     /** The slot that holds the hash, or where it belongs. */
@@ -65,7 +59,7 @@ final class HashIndex {
         int depth = depthOf(hash);
         if ((countOf(hash) < SPLIT_AT || depth == MAX_DEPTH)
                 && Segment.insert(segmentOf(hash), depth, slot, TaggedAddress.of(hash, block))) {
-            counts[countIndex(hash)]++;
+            directory[countIndex(hash)] += ONE_ENTRY;
         } else {
             split(segmentOf(hash), depth);
             insert(seek(hash), hash, block);
@@ -75,7 +69,7 @@ final class HashIndex {
     void remove(long slot, int hash) {
         int depth = depthOf(hash);
         Segment.remove(segmentOf(hash), depth, slot);
-        counts[countIndex(hash)]--;
+        directory[countIndex(hash)] -= ONE_ENTRY;
         if (countOf(hash) % MERGE_INTERVAL == 0) {
             while (depth > 0 && merge(hash, depth)) {
                 depth--;
@@ -137,27 +131,28 @@ final class HashIndex {
     private void install(long segment, int depth, int count) {
         int first = Segment.firstHash(segment) >>> directoryShift;
         Arrays.fill(directory, first, first + (span(depth) >>> directoryShift), TaggedAddress.of(depth, segment));
-        counts[first] = (short) count;
+        directory[first] += count * ONE_ENTRY;
     }
 
     private void doubleDirectory() {
         long[] wider = new long[2 * directory.length];
-        short[] widerCounts = new short[wider.length];
         for (int i = 0; i < wider.length; i++) {
             wider[i] = directory[i / 2];
-            widerCounts[i] = counts[i / 2];
         }
         directory = wider;
-        counts = widerCounts;
         directoryShift--;
     }
 
     private int depthOf(int hash) {
-        return TaggedAddress.tag(directory[hash >>> directoryShift]);
+        return depthIn(directory[hash >>> directoryShift]);
+    }
+
+    private static int depthIn(long entry) {
+        return TaggedAddress.tag(entry) & ((1 << DEPTH_BITS) - 1);
     }
 
     private int countOf(int hash) {
-        return counts[countIndex(hash)];
+        return TaggedAddress.tag(directory[countIndex(hash)]) >>> DEPTH_BITS;
     }
 
     private int countIndex(int hash) {

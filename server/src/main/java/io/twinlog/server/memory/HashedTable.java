@@ -68,7 +68,7 @@ final class HashedTable extends AbstractTable {
         }
     }
 
-    long[] directory() {
-        return index.directory();
+    long homeSlot(int hash) {
+        return index.homeSlot(hash);
     }
 }

@@ -1,38 +1,19 @@
 package io.twinlog.server.memory;
 
-import io.twinlog.protocol.ByteSink;
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Collects the keys of a batch, from any tables, and then searches for them all in step: every hash slot, then every
- * node of a level, then every row. So a batch waits for memory once for each level.
- *
- * <p>It may be used while another thread changes, drops or closes the tables. It writes nothing of theirs, every address
- * that it can come upon is {@link io.twinlog.server.offheap.AddressSpace readable}, and each search ends. What it reads
- * may then be nonsense, which can make it load the wrong lines or throw a {@link RuntimeException}.
+ * Collects the keys of a batch, from any of a store's tables, and then searches for them all in step:
+ * every hash slot, then every node of a level, then every row. So a batch waits for memory once for
+ * each level. It keeps no address from one call to the next, and so no change can make it unsafe. A key
+ * whose bytes have changed since it was added can only lead to the wrong leaf, which costs time alone.
  */
-public final class Prefetcher {
-
+final class Prefetcher {
     private static final int CAPACITY = 512;
-    private static final int MAX_TABLES = 8;
     private static final int MAX_ROWS_PER_KEY = 8;
 
-    /**
-     * Where a table's searches begin. It is read from the table once a batch, because each read takes a cache line away from
-     * the thread that is writing to the table.
-     */
-    private record Start(MemoryTable table, long @Nullable [] directory, long root) {
-        int hashOf(RowKey key) {
-            return directory == null || key.hash() != RowKey.UNHASHED
-                    ? key.hash()
-                    : ((AbstractTable) table).hashOf(key);
-        }
-    }
-
     private final CacheWarmer warmer = new CacheWarmer();
-    private final Start[] known = new Start[MAX_TABLES];
-    private final Start[] starts = new Start[CAPACITY];
+    private final AbstractTable[] tables = new AbstractTable[CAPACITY];
     private final RowKey[] keys = new RowKey[CAPACITY];
     private final int[] hashes = new int[CAPACITY];
 
@@ -43,79 +24,44 @@ public final class Prefetcher {
     private final int[] open = new int[CAPACITY];
 
     private int count;
-    private int knownCount;
 
-    public void add(MemoryTable rows, RowKey key) {
+    void add(AbstractTable table, int hash, RowKey key) {
         if (count == CAPACITY) {
             run();
         }
-        Start start = startOf(rows);
-        starts[count] = start;
+        tables[count] = table;
         keys[count] = key;
-        hashes[count++] = start.hashOf(key);
+        hashes[count++] = hash;
     }
 
-    private Start startOf(MemoryTable table) {
-        for (int i = 0; i < Math.min(knownCount, MAX_TABLES); i++) {
-            if (known[i].table == table) {
-                return known[i];
-            }
-        }
-        Start start = table instanceof HashedTable hashed
-                ? new Start(table, hashed.directory(), 0)
-                : new Start(table, null, ((OrderedTable) table).root(0));
-        known[knownCount++ % MAX_TABLES] = start;
-        return start;
-    }
-
-    private static long blockFrom(long homeSlot, int hash) {
-        return HashIndex.blockAt(Segment.seek(homeSlot, hash), hash);
-    }
-
-    /** Appends what is probably the key's value, and returns true. It gives up on a large one. */
-    public boolean peek(MemoryTable rows, RowKey key, ByteSink out) {
-        Start start = startOf(rows);
-        int hash = start.hashOf(key);
-        long block = start.directory == null ? start.root : blockFrom(HashIndex.homeSlot(start.directory, hash), hash);
-        for (int level = 0; level < RowTrees.MAX_HEIGHT && block != 0 && Block.kind(block) == Block.NODE; level++) {
-            int found = TreeNode.search(block, key.array(), key.offset(), key.length());
-            if (TreeNode.isLeaf(block)) {
-                block = found < 0 ? 0 : TreeNode.keyBlock(block, found);
-            } else {
-                block = TreeNode.child(block, TreeNode.countUpTo(found));
-            }
-        }
-        return block != 0 && Rows.peekValue(block, out);
-    }
-
-    public void forget() {
+    void forget() {
         Arrays.fill(keys, 0, count, null);
         count = 0;
-        knownCount = 0;
     }
 
-    public void run() {
+    void run() {
         for (int i = 0; i < count; i++) {
-            long[] directory = starts[i].directory;
-            if (directory != null) {
-                places[i] = HashIndex.homeSlot(directory, hashes[i]);
+            if (tables[i] instanceof HashedTable table) {
+                places[i] = table.homeSlot(hashes[i]);
                 warmer.addRange(places[i], Segment.PROBE_SLOTS * TaggedAddress.BYTES);
             }
         }
         warmer.load();
         int left = 0;
         for (int i = 0; i < count; i++) {
-            places[i] = starts[i].directory == null ? starts[i].root : blockFrom(places[i], hashes[i]);
+            places[i] = tables[i] instanceof HashedTable
+                    ? HashIndex.blockAt(Segment.seek(places[i], hashes[i]), hashes[i])
+                    : tables[i].root(hashes[i]);
             // Whether a key is there is as good as random, so this has no branch.
             open[left] = i;
             left += Long.signum(places[i]);
         }
         for (int i = 0; i < left; i++) {
-            if (starts[open[i]].directory != null) {
+            if (tables[open[i]] instanceof HashedTable) {
                 warmer.addBlock(places[open[i]]);
             }
         }
-        for (int level = 0; level < RowTrees.MAX_HEIGHT && left > 0; level++) {
+        while (left > 0) {
             warmer.load();
             left = descendOneLevel(left);
         }

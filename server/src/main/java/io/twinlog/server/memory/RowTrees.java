@@ -9,7 +9,7 @@ import io.twinlog.server.offheap.Memory;
  */
 final class RowTrees {
     /** A node splits in at worst 8 and 56, so no tree that fits the address space is this high. */
-    static final int MAX_HEIGHT = 16;
+    private static final int MAX_HEIGHT = 16;
 
     private static final int SMALLEST_CAPACITY = 4;
     private static final int GROWTH_FACTOR = 4;

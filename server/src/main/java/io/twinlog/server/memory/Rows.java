@@ -1,6 +1,5 @@
 package io.twinlog.server.memory;
 
-import io.twinlog.protocol.ByteSink;
 import io.twinlog.server.offheap.Memory;
 
 /**
@@ -70,17 +69,6 @@ final class Rows {
             Memory.read(piece + PIECE_DATA, target, offset + done, Math.min(PIECE_CAPACITY, length - done));
             piece = Memory.getLong(piece + PIECE_NEXT);
         }
-    }
-
-    /** Appends the value of a block that may be changing, or no row at all. Returns false if it is not a small row's. */
-    static boolean peekValue(long block, ByteSink out) {
-        int length = Block.valueLength(block);
-        if (Block.kind(block) != Block.ROW || !isInline(Block.keyLength(block), length)) {
-            return false;
-        }
-        int at = out.reserve(length);
-        Memory.read(valueAddress(block), out.array(), at, length);
-        return true;
     }
 
     /** Copies the key, and the value after it, to the start of the array. */

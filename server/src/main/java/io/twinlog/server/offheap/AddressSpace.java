@@ -11,9 +11,6 @@ import java.lang.invoke.MethodHandle;
  * One range of addresses that the process sets aside for all its tables, and the system calls that
  * put memory behind a chunk of it or take that away. Addresses alone cost nothing. Since a place is
  * then an offset into the range, an index entry has room for it and for a good part of a hash.
- *
- * <p>Every address can be read at any time, and gives zeros where there is no memory. So a thread that only looks ahead
- * can follow a stale pointer without harm.
  */
 public final class AddressSpace {
     public static final int BITS = 38;
@@ -23,7 +20,7 @@ public final class AddressSpace {
     public static final int CHUNK_BYTES = 1 << CHUNK_BITS;
 
     private static final boolean LINUX = System.getProperty("os.name").equals("Linux");
-    private static final int PROT_READ = 1;
+    private static final int PROT_NONE = 0;
     private static final int PROT_READ_WRITE = 3;
     private static final int MAP_PRIVATE_ANONYMOUS = 2 | (LINUX ? 0x20 : 0x1000);
     private static final int MAP_FIXED = 0x10;
@@ -35,9 +32,7 @@ public final class AddressSpace {
     private static final MethodHandle MADVISE =
             function("madvise", FunctionDescriptor.ofVoid(JAVA_LONG, JAVA_LONG, JAVA_INT));
 
-    /** With a spare chunk on either side, for a read at a nonsensical distance from the first or last address. */
-    static final long BASE =
-            (Math.ceilDiv(map(0, BYTES + 3L * CHUNK_BYTES, PROT_READ, 0), CHUNK_BYTES) + 1) * CHUNK_BYTES;
+    static final long BASE = Math.ceilDiv(map(0, BYTES + CHUNK_BYTES, PROT_NONE, 0), CHUNK_BYTES) * CHUNK_BYTES;
 
     private AddressSpace() {}
 
@@ -55,7 +50,7 @@ public final class AddressSpace {
     }
 
     static void release(int chunk) {
-        map(BASE + startOf(chunk), CHUNK_BYTES, PROT_READ, MAP_FIXED);
+        map(BASE + startOf(chunk), CHUNK_BYTES, PROT_NONE, MAP_FIXED);
     }
 
     /** Only a hint: a kernel without huge pages refuses it, and the chunk works all the same. */

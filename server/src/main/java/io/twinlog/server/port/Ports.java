@@ -3,10 +3,4 @@ package io.twinlog.server.port;
 import java.util.random.RandomGenerator;
 
 /** Everything that one node is given. */
-public record Ports(
-        Clock clock, RandomGenerator random, PeerNetwork network, Store logStore, Store tableStore, Crew crew) {
-    /** For a node that has only its loop. */
-    public Ports(Clock clock, RandomGenerator random, PeerNetwork network, Store logStore, Store tableStore) {
-        this(clock, random, network, logStore, tableStore, Crew.NONE);
-    }
-}
+public record Ports(Clock clock, RandomGenerator random, PeerNetwork network, Store logStore, Store tableStore) {}

@@ -45,9 +45,6 @@ public final class Server implements NodeHandle, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Server.class);
     private static final long HAND_OVER_SECONDS = 5;
 
-    /** With fewer, a thread that spins for its turn would take a core from the sockets. */
-    private static final int CORES_FOR_A_CREW = 8;
-
     private final ServerSettings settings;
     private final Deque<AutoCloseable> parts;
     private final Loop loop;
@@ -87,9 +84,8 @@ public final class Server implements NodeHandle, AutoCloseable {
         ioThreads = Sockets.threads("client-io", Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4));
         own(() -> Sockets.stop(ioThreads));
         TcpPeerNetwork peers = own(new TcpPeerNetwork(loop, settings.tls()));
-        CrewThreads crew = own(new CrewThreads(Runtime.getRuntime().availableProcessors() >= CORES_FOR_A_CREW ? 2 : 1));
         var random = new SplittableRandom(new SecureRandom().nextLong());
-        node = new Node(nodeSettings(), new Ports(new SystemClock(), random, peers, logStore, tableStore, crew));
+        node = new Node(nodeSettings(), new Ports(new SystemClock(), random, peers, logStore, tableStore));
         own(node);
         own(loop);
         peers.deliverTo(node.peers());

@@ -59,9 +59,7 @@ public final class MemoryTables {
     /** Puts, or deletes if the length is {@link Writes#NONE}. Returns the length of the old row, or the same. */
     public int write(int id, RowKey key, byte[] value, int offset, int length, ByteSink undo) {
         int lengthAt = undo.reserve(Integer.BYTES);
-        if (id == TableRef.LEASES.id()) {
-            leaseWrites++;
-        }
+        leaseWrites += id == TableRef.LEASES.id() ? 1 : 0;
         int oldLength;
         if (length == Writes.NONE) {
             oldLength = table(id).remove(key, undo);

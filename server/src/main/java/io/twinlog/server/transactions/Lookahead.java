@@ -2,56 +2,55 @@ package io.twinlog.server.transactions;
 
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.Failure;
+import io.twinlog.protocol.MalformedException;
 import io.twinlog.server.disk.DiskRows;
-import io.twinlog.server.memory.MemoryTable;
-import io.twinlog.server.memory.Prefetcher;
 import io.twinlog.server.memory.RowKey;
 import io.twinlog.server.port.Arrival;
 import io.twinlog.server.state.MemoryState;
-import java.util.Arrays;
+import io.twinlog.server.state.Writes;
 import java.util.List;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Brings the rows that a batch of programs will need into this thread's cache, all together, before any of them runs.
- * One at a time, each lookup would wait for main memory twice. It only reads, and no answer depends on what it finds,
- * so it may run while another thread changes the tables.
+ * Brings the rows that a batch of programs will need into the processor's cache, all together, before any of them
+ * runs. One at a time, each lookup would wait for main memory twice. It changes nothing, so it may guess wrong.
  */
 public final class Lookahead {
-    private static final int TABLES = 16;
+    public static final int BATCH = 64;
 
-    // The tables of this batch. Looking one up each time would fight the running thread for cache lines.
-    private final int[] tableIds = new int[TABLES];
-    private final @Nullable MemoryTable[] tables = new MemoryTable[TABLES];
-
+    private final MemoryState state;
+    private final DiskRows diskRows;
     private final Frame frame = new Frame();
-    private final Prefetcher prefetcher = new Prefetcher();
 
     /** Keeps the compiler from removing the loads. */
     @SuppressWarnings("UnusedVariable")
     private int checksum;
 
-    public void warm(List<Arrival> arrivals, MemoryState state, DiskRows diskRows) {
-        load(arrivals);
-        Arrays.fill(tableIds, -1);
-        try {
-            forEachBinding(arrivals, binding -> noteEarly(binding, state, diskRows));
-            prefetcher.run();
-            forEachBinding(arrivals, binding -> noteDependent(binding, state, diskRows));
-            prefetcher.run();
-        } catch (RuntimeException _) {
-            // A table was read half changed. The runs only take longer.
-            prefetcher.forget();
-        }
+    public Lookahead(MemoryState state, DiskRows diskRows) {
+        this.state = state;
+        this.diskRows = diskRows;
     }
 
-    private static void forEachBinding(List<Arrival> arrivals, Consumer<Binding> action) {
+    public void warm(List<Arrival> arrivals) {
+        load(arrivals);
         for (int i = 0; i < arrivals.size(); i++) {
-            if (arrivals.get(i) instanceof BoundCall call) {
-                action.accept(call.binding());
+            if (arrivals.get(i) instanceof BoundCall call && isCurrent(call.binding())) {
+                noteEarly(call.binding());
             }
         }
+        prefetch();
+        for (int i = 0; i < arrivals.size(); i++) {
+            if (arrivals.get(i) instanceof BoundCall call
+                    && isCurrent(call.binding())
+                    && call.binding().plan().hints().dependent().length > 0) {
+                try {
+                    noteDependent(call.binding());
+                } catch (Failure | MalformedException _) {
+                    // The real run reports it.
+                }
+                frame.shrinkIfLarge();
+            }
+        }
+        prefetch();
     }
 
     /** The calls themselves were made on another core, so they are fetched first, in a loop that does nothing else. */
@@ -71,53 +70,45 @@ public final class Lookahead {
         checksum += sum;
     }
 
-    private void noteEarly(Binding binding, MemoryState state, DiskRows diskRows) {
+    private boolean isCurrent(Binding binding) {
+        return binding.plan().isFor(state.schema());
+    }
+
+    private void noteEarly(Binding binding) {
         for (KeyHints.Hint hint : binding.plan().hints().early()) {
-            note(rowsOf(hint, state, diskRows), binding.keys()[hint.key().memo()]);
+            RowKey key = binding.keys()[hint.key().memo()];
+            if (key != null) {
+                note(hint, key);
+            }
         }
     }
 
-    private void noteDependent(Binding binding, MemoryState state, DiskRows diskRows) {
-        KeyHints hints = binding.plan().hints();
-        if (hints.dependent().length == 0) {
-            return;
-        }
+    private void prefetch() {
+        state.tables().store().prefetch();
+        diskRows.prefetch();
+    }
+
+    private void noteDependent(Binding binding) {
         frame.begin(binding, "");
-        try {
-            for (KeyHints.Hint source : hints.sources()) {
-                MemoryTable rows = rowsOf(source, state, diskRows);
-                RowKey key = source.key().build(frame);
-                int valueAt = frame.memory.size();
-                if (rows == null || !prefetcher.peek(rows, key, frame.memory)) {
-                    return;
-                }
-                frame.found(source.step(), key, valueAt);
+        KeyHints hints = binding.plan().hints();
+        for (KeyHints.Hint source : hints.sources()) {
+            RowKey key = source.key().build(frame);
+            int valueAt = frame.memory.size();
+            if (state.tables().table(source.table().id()).get(key, frame.memory) == Writes.NONE) {
+                return;
             }
-            for (KeyHints.Hint hint : hints.dependent()) {
-                note(rowsOf(hint, state, diskRows), hint.key().build(frame));
-            }
-        } catch (Failure _) {
-            // The real run reports it.
-        } finally {
-            frame.shrinkIfLarge();
+            frame.found(source.step(), key, valueAt);
+        }
+        for (KeyHints.Hint hint : hints.dependent()) {
+            note(hint, hint.key().build(frame));
         }
     }
 
-    private void note(@Nullable MemoryTable rows, @Nullable RowKey key) {
-        if (rows != null && key != null) {
-            prefetcher.add(rows, key);
+    private void note(KeyHints.Hint hint, RowKey key) {
+        if (hint.table().onDisk()) {
+            diskRows.willNeed(hint.table().id(), key);
+        } else {
+            state.tables().table(hint.table().id()).willNeed(key);
         }
-    }
-
-    private @Nullable MemoryTable rowsOf(KeyHints.Hint hint, MemoryState state, DiskRows diskRows) {
-        int id = hint.table().id();
-        int slot = id % TABLES;
-        if (tableIds[slot] != id) {
-            tableIds[slot] = id;
-            tables[slot] = hint.table().onDisk()
-                    ? diskRows.cachedRows(id)
-                    : state.tables().find(id);
-        }
-        return tables[slot];
     }
 }
