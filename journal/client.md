@@ -59,6 +59,48 @@ not from the last attach. Commit a858119 fixed that. The rest was spent waiting 
 attach as lock manager and 45 to 65 ms for its first transaction, probably in code that had never run. The server and the machine's load
 changed between the rows too, so most of the gain is not the client's.
 
+## Under overload
+
+Four clients with 100,000 calls open each, on three nodes, two alternating runs. A refused call used to join the back of its client's queue, and so
+waited out the whole backlog after each refusal.
+
+| A refused call | p50, s | p99, s | Slowest, s | Calls a second |
+| --- | --- | --- | --- | --- |
+| goes to the back | 0.39, 0.37 | 2.3, 2.1 | 6.2, 7.0 | 656,000, 754,000 |
+| **keeps its place** (269792c) | 0.53, 0.49 | 0.98, 0.76 | 3.4, 2.3 | 691,000, 780,000 |
+
+Halving the window at each refusal, as TCP does, was ruled out on paper. `overloaded` also means that the disks are stalled, and a small window
+full of disk commits would then hold up the client's memory transactions.
+
+A shed call is answered ahead of the thousands that wait, and confirming it listed them all as exceptions: 7% of the lock manager's loop.
+It leaves no record, so it is no longer confirmed for its own sake (d1a87ec). `overload` kept 74, 74, 76 and 87% of the peak before, and 81, 88 and 95% after.
+The peak that it divides by varies by as much, so the gain is likely and not proven.
+
+The refusals after a failover were not the client's doing. The node shed any queue whose head was 50 ms old, however short, and a new lock manager
+is that slow at first. With 250 ms for a short queue, `handover` at 60,000 a second went from 15,390 refusals to none. At 400,000 a
+second the slowest call of a failover took 557 ms against a gap of 98, probably because a follower has never compiled the code that runs programs.
+
+## A thousand clients
+
+The lock manager's loop is the limit: it is 98% busy, the I/O threads 60 to 75% and the driver's threads 30%. Each frame holds one call, and everything kept for
+a connection is a cache miss. `thousand-clients --devices 200000` on 24 cores, one run each unless noted:
+
+| Attempt | Flat out | With p99 within 10 ms |
+| --- | --- | --- |
+| At 7dde227 | 266,000 to 301,000 | 175,000 |
+| **One plan for equal programs of all connections** | 361,000 | |
+| And one write task for each I/O thread, and more of those threads | 363,000 to 391,000 | 247,000 |
+| And confirming every 100 ms beside a call, not every 25 ms alone (fda617d) | 372,000 | 237,000 |
+| And holding calls while others are in flight, as Nagle does | 334,000 | 220,000 |
+
+Only the first is kept. The second, with the woken connections prefetched in groups as well, was no faster than the first in three alternating pairs on a loaded
+host (143,000 against 153,000). The loop's profile is then flat: a fifth is hand-overs, 6% outcomes, and 2 to 3% each the connection's programs and its lease.
+
+## Leaving
+
+Half of all short commands took 250 ms longer than the rest. The JVM's exit waits up to 300 ms for threads in native code, and the
+event thread sat in its select until the next tick. It now parks when it has no sockets (2d24626): `table list` fell from 0.54 to 0.30 s.
+
 ## What the broker example changed
 
 The first API had a lease with a listener, an epoch listener and a bulk insert. Sketching the broker on it showed three things:

@@ -21,6 +21,9 @@ An admission (700 bytes of JSON) cost the gateway about 70 µs of CPU: 3.3 cores
 32-core machine at a load of about 60 from other work. Of the Java samples, building the program was 21%, parsing 11% and writing the answer 10%;
 no single method stood out, so nothing was tuned.
 
+The benchmark's 51,000 admissions a second were the driver's limit: [its heap](load-driver.md#the-drivers-heap-was-the-limit), and perhaps its four threads for nine nodes.
+The same gateway holds 132,000 on 24 cores (45c525e). Over a third of its threads' time is in the kernel, 18% building the program and 11% parsing.
+
 ## What failed
 
 Two limits that looked sound ran a 512 MB heap out when they were tried.
@@ -46,3 +49,5 @@ Jackson's `ObjectMapper` and Netty's buffers (for a UTF-8 check). Without those 
 
 An archive of classes (`-XX:+AutoCreateSharedArchive`) took the 1.16 s version to 0.74 s, but the run that makes it took 2.7 s, and
 each subcommand needs its own after each build. It was left out.
+JDK 25's ahead-of-time cache took `get` from 395 to 260 ms, but costs over 2 s to make for each JVM and build, and was left out too. The order of the
+class path and dropping `--add-opens` made no difference. Commands that stream rows now get the optimising compiler, which halved `import` (3.4 to 1.7 s for a million rows).
