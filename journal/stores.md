@@ -20,6 +20,12 @@ point with a mark of its own: the last synced sequence number, in a side file. T
 synced itself, so it can only understate; writing it is 5% of the log writer's CPU. A dry run in read-only mode comes first, because a
 real recovery discards the damaged log. `DamageTest` holds each case.
 
+The mark misses a hole. With two log files, RocksDB replays an older one that was cut exactly between two records, or is missing, without
+complaint, and goes on to the newer, so the last sequence number is right. All four such cases in `DamageTest` opened with synced
+writes gone. `track_and_verify_wals_in_manifest` records the synced size of each closed file, and catches them. Its successor
+`track_and_verify_wals` would also see a hole among writes that were not synced, but is marked experimental, and a false alarm after a power cut
+could condemn every disk.
+
 What is left: after a power cut the mark may be as old as the kernel's write-back delay, and damage to writes since then passes for a
 torn tail. The other nodes' record of what this disk acknowledged is the second guard.
 
@@ -43,9 +49,28 @@ Uniform gets of 20 million rows of 200 random bytes (4.2 GB, in the page cache),
 | 16 | 16 | 701,000 | 21 | 386 |
 
 Two arenas had been chosen to keep the process small. Every miss allocates and frees a block, so more readers only lengthened
-the queue. Eight arenas give three times the target of 150,000. Reads that miss the page cache too were not measured here.
+the queue. Eight arenas give three times the target of 150,000. Reads that miss the page cache too are in [large-tables.md](large-tables.md).
 
 Indexes and filters are partitioned and live in the block cache, and the last level has no filter, so the store's memory does not grow with its data.
+
+## What RocksDB rewrites
+
+A log's keys only grow, so its files should move down the levels untouched. They did not: every write also has the ballot, whose key sorts first, so each flush overlaps
+the whole level below and rewrites it. The table store's state keys do the same to a table that is loaded in order.
+
+Megabytes of files written by one node, write-ahead log aside, for 45 s of 20,000 small commits a second, and for a load of 3.3 GB:
+
+| Log store | Commits | Load | | Table store | Commits | Load |
+| --- | --- | --- | --- | --- | --- | --- |
+| Defaults: a first level of 256 MB | 4,126 | 12,445 | | Defaults: merge at 4 files, into 256 MB | 1,818 | 16,490 |
+| Universal compaction | 4,836 | 17,337 | | Universal compaction | 1,492 | 21,852 |
+| A first level of 16 MB | 2,100 | 8,175 | | Into 100 MB | 1,884 | 11,648 |
+| Values from 2 KiB in blob files | 3,886 | 3,343 | | At 8 files | 1,071 | 14,597 |
+| Values from 64 B in blob files | 1,075 | 3,330 | | At 8, into 50 MB | 1,836 | 12,107 |
+| **The same, and a first level of 4 MB** | **913** | **3,331** | | **At 8, into 100 MB** | **1,152** | **11,059** |
+
+Cutting files at key prefixes changed little. Blob files need no garbage collection here, since a log is cut from its start and whole files die; `DamageTest` shows that damage in one
+is reported. More files in level 0 cost a read a filter probe each, so those filters are pinned.
 
 ## Group commit
 

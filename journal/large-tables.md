@@ -1,0 +1,66 @@
+# Disk tables that do not fit in memory
+
+## The problem
+
+With a user for each of 3.9 million client IDs, nearly every admission misses the row cache twice: 66,000 reads a second under the wave.
+Nine 3-core machines with 15 GB each committed 13,000 to 30,000 of the 60,000 offered, and calls failed at their deadlines.
+
+## Size was not the cause; the page cache was
+
+The old code (95c25c3) holds 60,000 a second against 17 GB, on three 8-core machines and on nine 3-core ones, as long as the users'
+files are in the page cache. Dropping that every second (`echo 1 > /proc/sys/vm/drop_caches`; *cold* below) brings the old figure back. The first
+run had loaded its filler after its users, on machines with less memory than data, so it was probably cold; that was not recorded.
+
+| Wrong guess | What was measured |
+| --- | --- |
+| Running twice, and the hand-overs, fill the loop | The loop was 54% busy, and a quarter of that was waking other threads |
+| Partitioned indexes thrash the block cache | A warm get costs 8 to 14 µs. A clock cache, a larger share for indexes, pinning level 0, `multiGet` and `mmap` all gave 8 to 12 in runs whose order mattered as much |
+| Level 0 is backed up after the load | It had three files |
+
+Cold, there were two limits. The pool had a reader for every two cores, so four reads at a time; a reader waits for the disk, and cores have nothing to do with it.
+And only the lock manager read. A read from these virtual disks costs about 30 µs of kernel time, which a 3-core machine cannot afford 66,000 times.
+
+## Options
+
+Committed a second, of 60,000 offered, cold for 20 to 30 s. `bench wave --connect … --user-per-device --filler-gb N`, one run each.
+The lock manager was not always on the same machine, and machines differ.
+
+| | Three of 8 cores, 20 GB | The same, 30,000 reads a second for each disk | Nine of 3 cores, 17 GB |
+| --- | --- | --- | --- |
+| 95c25c3: 4 readers | 31,000 to 48,000 | | 19,000 to 28,000 |
+| 32 readers; refuse after 100 ms of queue (2e752cc) | 60,000 | 31,000 | 26,000 to 40,000 |
+| 32 readers; refuse after 1 s (much as e6e7f2e) | | 23,000 to 44,000, with 200,000 calls open | 33,000 to 45,000 |
+| **And followers read too** (bed66ca), all of them cold | | **60,000** | **60,000**, at p50 30 to 55 ms |
+
+**Followers.** A fetch says which commits the store had, and is used only if the recent writes cover that span ([mixed-commits.md](mixed-commits.md)).
+That holds for anybody's store, and read replicas already asked this way, so the protocol did not change. Followers take from the head of the
+lock manager's own line, once it has stood for 3 ms. Sending each miss to a follower as it arrives was dropped on paper: with two lines, refusing
+because one is long starves the other. A follower that is late, stale or dead costs its 64 rows 100 ms, and is then left alone for half a second.
+Giving each follower a range of keys would also add up their page caches. That was not built.
+
+Ordinary seeds seldom queue a read, so the simulator was also run on a scratch build that asks followers first, for every row.
+
+**Refusing.** The line has room for as many reads as it served in a second, and past that a request is refused at its first miss, before it waits.
+The first choice was 100 ms, and it was a mistake. A refusal costs nearly as much CPU as a commit, and the driver retries within 64 ms. Once warm again, the nine
+worked off their backlog at 67,000 a second while refusing 200,000; with 1 s they refused none and did 75,000 to 105,000. With three nodes and the driver on 8 cores and
+20,000 disk commits beside, 100 ms was still refusing 280,000 a second after a minute and a half, and 1 s refused none.
+
+With every disk held to 8,000 reads a second, three nodes committed 14,000 to 24,000 in each second, refused the rest as `overloaded`, and timed out nothing.
+A caller whose deadline is under a second can still time out in the line.
+
+## The sizes that were run
+
+All offered 60,000 a second, with a user for each client ID. The users and permissions are 1.8 GB, and the rest is filler that nothing reads.
+No call failed and no answer was wrong.
+
+| Nodes | Each holds | Commit | Result | Most resident |
+| --- | --- | --- | --- | --- |
+| Seven, on 24 cores of one machine. The filler's files were hard links to one loaded store, and all was in the page cache | 40.6 GB | bcb703b | 30 s: p50 1.0, p99 1.8 ms | 1,541 MiB |
+| Nine 3-core machines with 12 GiB of memory and 24 GB of disk | 17 GB | bed66ca | 100 s, 30 of them cold: p50 17, p99 170 ms. Warm, p50 7 ms | 1,729 MiB |
+| Three 8-core machines with 24 GB of disk; one wiped under the load | 21 GB | 2e752cc | Its tables were back in 111 s. Over 240 s, p99 6.2 ms | 1,675 MiB |
+| Three linked as above, on 8 cores shared with other work; one wiped, and rebuilt into a RAM disk | 40.7 GB | 592078a | Ready in 247 s. The wave fell up to 9 s behind and caught up | 1,647 MiB |
+
+Nine linked nodes did not fit, because each writes about 3 GB of its own. A rebuild runs at the 200 MiB a second that a checkpoint is allowed.
+Seven minutes of `--user-per-device --fresh-ids` on three nodes took the lock manager to 1,871 MiB (c1fbdfd).
+
+Loading found a hazard too. Two followers fell behind, so the other seven kept 12 GB of disk log for them, and their disks filled up. The extra log is now limited by the free room.

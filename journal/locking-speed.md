@@ -1,0 +1,37 @@
+# The speed of transactions that take locks
+
+Two goals were missed: 20,000 disk and mixed commits a second with the wave's p99 within 10 ms (it was 71), and 60,000 interactive admissions (54,000).
+Much of both misses was the driver's growing heap and a busy host. The unchanged server, measured again under a profiler, had a p99 of 14 ms.
+
+## What survives a young collection
+
+The lock manager collects four times a second under the disk load, so a pause of 3 ms is the wave's p99. Two things made pauses long.
+
+**Recent writes.** Each published disk row stayed in a `TreeMap` for up to half a second: 10,000 rows of four objects each, copied by two collections.
+Keeping them for less time would starve a long request, whose earlier fetches are good only while the writes since then are kept. They now live in
+an ordered table off the heap, and take their room from the row cache. The usual pause went from 2 to 9 ms to about 1 ms.
+
+**Dead locks.** A released lock still pointed to its neighbours. Every interactive admission locks its lease's row, so one dead lock in the old generation
+kept all later ones alive, with their transactions. The collector had a fifth as much CPU as the loop. The fix is two assignments; its effect alone was not measured.
+
+## Steps
+
+`bench measure disk`, nine nodes and the driver on 24 cores, one run each. All reached 19,900 to 20,000 disk commits a second.
+
+| | The wave's p99, ms | The disk commits' p99, ms |
+| --- | --- | --- |
+| 95c25c3, under a profiler for half the run | 13.8 | 168 |
+| Recent writes off the heap | 8.4 | 182 |
+| [Less rewriting in RocksDB](stores.md#what-rocksdb-rewrites) | 6.1 | 97 |
+| c1fbdfd, with other work on the loop | 4.5 | 68 |
+
+The disk commits' own tail is probably the one disk that nine nodes flush their tables to at the same moment: a single node has a p99 of 2 ms at that rate.
+
+Taking a lock used to descend the tree twice and build three lists and bounds that were seldom used. With one descent, and no sets or closures until somebody waits,
+interactive admissions flat out on distinct keys rose by 4 to 23% in six alternating pairs (c1fbdfd; three nodes and the driver on 8 cores, 120,000 to 201,000 before).
+
+## What limits interactive admissions now
+
+One client ID gets 0.6% of the admissions, and its lock is held from the first answer, which waits for the memory log, until the client's commit arrives.
+That is over a millisecond, so its line grows without end from about 95,000 admissions a second on nine nodes, and p99 jumps from 9 ms to 200. Answering a read before its
+log round would halve that time on other keys but not on this one, where the row just read is the previous holder's uncommitted write; and an attempt is promised only committed rows.
