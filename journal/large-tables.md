@@ -38,7 +38,8 @@ lock manager's own line, once it has stood for 3 ms. Sending each miss to a foll
 because one is long starves the other. A follower that is late, stale or dead costs its 64 rows 100 ms, and is then left alone for half a second.
 Giving each follower a range of keys would also add up their page caches. That was not built.
 
-Ordinary seeds seldom queue a read, so the simulator was also run on a scratch build that asks followers first, for every row.
+Ordinary seeds seldom queue a read, so the simulator was also run on a scratch build that asks followers first, for every row: 29,700 seeds, with no wrong answer.
+Two stalled, for reasons that have nothing to do with reads, and stall on the ordinary build too. Warm and flat out, with three nodes on 8 cores, asking followers cost 3 to 4% on a fast machine (320,000 a second) and gained half or more on a slow one.
 
 **Refusing.** The line has room for as many reads as it served in a second, and past that a request is refused at its first miss, before it waits.
 The first choice was 100 ms, and it was a mistake. A refusal costs nearly as much CPU as a commit, and the driver retries within 64 ms. Once warm again, the nine
@@ -47,6 +48,8 @@ worked off their backlog at 67,000 a second while refusing 200,000; with 1 s the
 
 With every disk held to 8,000 reads a second, three nodes committed 14,000 to 24,000 in each second, refused the rest as `overloaded`, and timed out nothing.
 A caller whose deadline is under a second can still time out in the line.
+
+With everything in the page cache, `bench measure cache-misses --seconds 4` finds 168,000 a second within 10 ms on nine nodes (e6e7f2e, 24 cores).
 
 ## The sizes that were run
 
@@ -63,4 +66,4 @@ No call failed and no answer was wrong.
 Nine linked nodes did not fit, because each writes about 3 GB of its own. A rebuild runs at the 200 MiB a second that a checkpoint is allowed.
 Seven minutes of `--user-per-device --fresh-ids` on three nodes took the lock manager to 1,871 MiB (c1fbdfd).
 
-Loading found a hazard too. Two followers fell behind, so the other seven kept 12 GB of disk log for them, and their disks filled up. The extra log is now limited by the free room.
+Loading found a hazard too. A follower fell behind, so the other eight kept 12 GB of disk log for it, and their disks filled up. The extra log is now limited by the free room.

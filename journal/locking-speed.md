@@ -24,8 +24,10 @@ kept all later ones alive, with their transactions. The collector had a fifth as
 | Recent writes off the heap | 8.4 | 182 |
 | [Less rewriting in RocksDB](stores.md#what-rocksdb-rewrites) | 6.1 | 97 |
 | c1fbdfd, with other work on the loop | 4.5 | 68 |
+| bed66ca | 3.6 | 57 |
 
 The disk commits' own tail is probably the one disk that nine nodes flush their tables to at the same moment: a single node has a p99 of 2 ms at that rate.
+At `--disk-rate 40000` the cluster keeps up, but the wave's p99 is 39 ms.
 
 Taking a lock used to descend the tree twice and build three lists and bounds that were seldom used. With one descent, and no sets or closures until somebody waits,
 interactive admissions flat out on distinct keys rose by 4 to 23% in six alternating pairs (c1fbdfd; three nodes and the driver on 8 cores, 120,000 to 201,000 before).
@@ -33,5 +35,6 @@ interactive admissions flat out on distinct keys rose by 4 to 23% in six alterna
 ## What limits interactive admissions now
 
 One client ID gets 0.6% of the admissions, and its lock is held from the first answer, which waits for the memory log, until the client's commit arrives.
-That is over a millisecond, so its line grows without end from about 95,000 admissions a second on nine nodes, and p99 jumps from 9 ms to 200. Answering a read before its
+That is over a millisecond. `bench measure interactive --seconds 4` found 93,000 a second at 592078a and 108,000 at bed66ca; a little above that p99 jumps from 9 ms to 200
+while the median stays near 3, which points to that one line. Answering a read before its
 log round would halve that time on other keys but not on this one, where the row just read is the previous holder's uncommitted write; and an attempt is promised only committed rows.
