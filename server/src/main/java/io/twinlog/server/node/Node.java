@@ -15,6 +15,7 @@ import io.twinlog.server.port.PeerNetwork;
 import io.twinlog.server.port.Ports;
 import io.twinlog.server.port.Store;
 import io.twinlog.server.state.DiskState;
+import io.twinlog.server.transactions.BoundCall;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -90,6 +91,10 @@ public final class Node implements ClientConnection.Listener, AutoCloseable {
     public void onArrivals(ClientConnection connection, List<Arrival> arrivals) {
         int from = 0;
         for (int i = 0; i < arrivals.size(); i++) {
+            // Looking into a bound call here would fetch it from another core, one at a time.
+            if (arrivals.get(i) instanceof BoundCall) {
+                continue;
+            }
             Request request = arrivals.get(i).request();
             if (request instanceof Request.Hello hello) {
                 if (!greet(connection, hello)) {

@@ -16,6 +16,7 @@ public final class ByteRing implements AutoCloseable {
     private static final int BYTES_PER_SLOT = 256;
 
     private static final int FIRST_SLOTS = 16;
+    private static final byte[] NOTHING = {};
 
     private final long capacity;
     private final int chunkBytes;
@@ -40,15 +41,21 @@ public final class ByteRing implements AutoCloseable {
 
     /** Adds a record and evicts the oldest to make room. One that is larger than the ring evicts all, itself too. */
     public void append(long index, byte[] bytes) {
+        append(index, NOTHING, bytes, bytes.length);
+    }
+
+    /** The same for a record in two parts. */
+    public void append(long index, byte[] header, byte[] body, int bodyLength) {
+        long length = (long) header.length + bodyLength;
         if (index <= Math.max(lastIndex(), evictedUpTo)) {
             throw new IllegalArgumentException("index " + index + " is not above the last");
         }
-        while (count > 0 && (count == maxCount || sizeInBytes() + bytes.length > capacity)) {
+        while (count > 0 && (count == maxCount || sizeInBytes() + length > capacity)) {
             evictedUpTo = indexes[head];
             head = slot(1);
             count--;
         }
-        if (bytes.length > capacity) {
+        if (length > capacity) {
             evictedUpTo = index;
             return;
         }
@@ -60,8 +67,9 @@ public final class ByteRing implements AutoCloseable {
         indexes[slot(count)] = index;
         starts[slot(count)] = end;
         count++;
-        transfer(bytes, end, true);
-        end += bytes.length;
+        transfer(header, header.length, end, true);
+        transfer(body, bodyLength, end + header.length, true);
+        end += length;
     }
 
     /** A copy of the record, or null if it was evicted or never there. */
@@ -72,7 +80,7 @@ public final class ByteRing implements AutoCloseable {
         }
         long start = starts[slot(low)];
         byte[] bytes = new byte[(int) ((low + 1 == count ? end : starts[slot(low + 1)]) - start)];
-        transfer(bytes, start, false);
+        transfer(bytes, bytes.length, start, false);
         return bytes;
     }
 
@@ -129,12 +137,12 @@ public final class ByteRing implements AutoCloseable {
         return low;
     }
 
-    private void transfer(byte[] bytes, long start, boolean intoRing) {
-        for (int done = 0; done < bytes.length; ) {
+    private void transfer(byte[] bytes, int total, long start, boolean intoRing) {
+        for (int done = 0; done < total; ) {
             long at = (start + done) % capacity;
             MemorySegment chunk = chunk((int) (at / chunkBytes));
             int offset = (int) (at % chunkBytes);
-            int length = Math.min(bytes.length - done, chunkBytes - offset);
+            int length = Math.min(total - done, chunkBytes - offset);
             if (intoRing) {
                 MemorySegment.copy(bytes, done, chunk, JAVA_BYTE, offset, length);
             } else {

@@ -84,7 +84,7 @@ public final class DirectWorkspace extends WritingWorkspace {
     void checkLease(Version granted, String principal) {
         long leaseWrites = state.tables().leaseWrites();
         if (leaseWrites != checkedAtLeaseWrites
-                || !granted.equals(checkedLease)
+                || granted.compareTo(checkedLease) != 0
                 || !principal.equals(checkedPrincipal)) {
             super.checkLease(granted, principal);
             checkedLease = granted;

@@ -58,7 +58,9 @@ public final class Lookahead {
         int sum = 0;
         for (int i = 0; i < arrivals.size(); i++) {
             if (arrivals.get(i) instanceof BoundCall call) {
-                sum += call.request().command() instanceof Command.Run run ? run.arguments().length : 0;
+                sum += call.request().command() instanceof Command.Run run && run.arguments().length > 0
+                        ? run.arguments()[run.arguments().length - 1]
+                        : 0;
                 for (RowKey key : call.binding().keys()) {
                     sum += key == null ? 0 : key.array().length;
                 }

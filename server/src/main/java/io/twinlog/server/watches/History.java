@@ -27,9 +27,11 @@ final class History implements AutoCloseable {
     }
 
     void add(long logIndex, long lastPosition, byte[] undo, int undoLength) {
-        ByteSink record =
-                new ByteSink(2 * Long.BYTES + undoLength).writeLong(logIndex).writeLong(lastPosition);
-        ring.append(next++, record.writeRaw(undo, 0, undoLength).array());
+        byte[] header = new ByteSink(2 * Long.BYTES)
+                .writeLong(logIndex)
+                .writeLong(lastPosition)
+                .array();
+        ring.append(next++, header, undo, undoLength);
     }
 
     /** Null if the record, or its entry, is no longer kept. */
