@@ -83,7 +83,8 @@ No commit was more than 71 ms after the last, and no disk commit more than 193 m
 
 ### Size
 
-Both runs gave each of 3.9 million client IDs its own user, and offered 60,000 a second. **Both missed that rate**, so calls failed at their deadlines.
+These were the first runs; [Large tables](large-tables.md) has what was done about them, and the later figures.
+Both gave each of 3.9 million client IDs its own user, and offered 60,000 a second. **Both missed that rate**, so calls failed at their deadlines.
 
 | commit | nodes and disk tables | committed a second | most resident |
 | --- | --- | --- | --- |

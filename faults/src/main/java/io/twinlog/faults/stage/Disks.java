@@ -80,7 +80,7 @@ public final class Disks {
     public void corrupt(String node, RandomGenerator random) {
         chronicle.fault("corrupt the disk of " + node);
         forEachPath(cluster.dataFolder(node), path -> {
-            if (path.toString().matches(".*[0-9]\\.(sst|log)") && Files.size(path) > 4 * DAMAGED_BYTES) {
+            if (path.toString().matches(".*[0-9]\\.(sst|log|blob)") && Files.size(path) > 4 * DAMAGED_BYTES) {
                 invert(path, random.nextLong(Files.size(path) / 2));
             }
         });
