@@ -32,10 +32,12 @@ A core runs about 850 seeds a minute, or 400 on a crowded machine. About 30% of 
 | 1 in the next 20,000 | A leader told a voter to fetch the disk tables, and died. The next leader's log reached back far enough, but the voter went on asking for tables newer than its own, which nobody could have without its vote. A failed fetch now goes back to the log | 70ad983 |
 | 1 in the next 49,000 | A damaged disk failed again while its files were being set aside. The second fault was taken for old news, and the node waited for ever for its store. It now sets the store aside again | 6c7b7bc |
 | 1 in the next 106,000 | A full disk refused a write to a store that was about to be set aside. The store was then replaced, but the node remembered the refusal and waited for a restart. A node now [recovers by itself](old-disks.md#a-disk-that-refused-a-write), and the simulator no longer restarts it | cf31179 |
+| 1 in the next 110,000 | A founder told clients the cluster's id, and lost its disk before another seat had the charter. The seats founded again, and those clients refused them for good. The id is now told from the first epoch on | `Cluster.clusterId` |
+| Another run, at bed66ca | Eight joiners copied from a lone lock manager with a window of 4 KB. Each part cost an entry, which pushed the other copies out of the window, for ever. A lock manager now gives one copy at a time | `MemorySource` |
 
-Seven were stalls or lost clients, one a wrong error, and one a function that took effect twice. The doubled function came at the very
+Nine were stalls or lost clients, one a wrong error, and one a function that took effect twice. The doubled function came at the very
 end of a run of 101,000 seeds, so defects as rare may well remain. Each has a
-scripted test (`CatchUpTest`, `CommitRacesTest`, `ScenarioTest`, `DisksTest`) but the fourth, whose fix was checked by replaying its seed.
+scripted test (`CatchUpTest`, `CommitRacesTest`, `ScenarioTest`, `DisksTest`) but the fourth and the last, whose fixes were checked by replaying their seeds.
 
 Failures that were the simulator's own:
 

@@ -55,9 +55,12 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
         return Math.max(0, next - context.now());
     }
 
-    /** Zero until this node belongs to a cluster. */
+    /**
+     * The id that clients are told, and hold the cluster to. It is zero until the first epoch: before that the charter may
+     * be on one disk alone, and be lost with it.
+     */
     public long clusterId() {
-        return context.clusterId();
+        return context.roster().epoch().number() == 0 ? 0 : context.clusterId();
     }
 
     /** Grows with each new epoch and each change of the seats. */

@@ -55,7 +55,13 @@ final class MemorySource {
             decline(from, pull, null);
         } else if (!pull.replica() || admitReplica(from, pull)) {
             PullStream running = streams.get(from);
-            if (running == null || !running.acknowledge(pull)) {
+            if (running != null && running.acknowledge(pull)) {
+                return;
+            }
+            if (pull.place().cursor() != null && busyCopying(from)) {
+                streams.remove(from);
+                decline(from, pull, null);
+            } else {
                 streams.put(from, new PullStream(context, tables, origin, from, pull));
             }
         }
@@ -71,6 +77,17 @@ final class MemorySource {
             streams.values().removeIf(PullStream::ended);
         }
         return next;
+    }
+
+    /**
+     * A lock manager gives one copy at a time. Each part costs it an entry, so several copies could push each other out of
+     * the window for ever; and whoever finishes first is a better source for the rest.
+     */
+    private boolean busyCopying(String asker) {
+        return origin.lockManager().equals(context.name())
+                && streams.entrySet().stream()
+                        .anyMatch(other -> !other.getKey().equals(asker)
+                                && other.getValue().underWay());
     }
 
     private boolean admitReplica(String name, Pull pull) {

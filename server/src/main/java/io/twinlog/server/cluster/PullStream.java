@@ -55,6 +55,11 @@ final class PullStream {
         return ended;
     }
 
+    /** Whether it is a copy that its asker has begun to take, and that has parts to come. */
+    boolean underWay() {
+        return place.cursor() != null && taken > first.taken();
+    }
+
     /** Returns false if the pull is not of this stream. */
     boolean acknowledge(Pull pull) {
         if (pull.stream() != first.stream()) {

@@ -27,7 +27,7 @@ class DisksTest {
         ToyCluster all = new ToyCluster(1, 3);
         all.nodes.subList(0, 2).forEach(ToyNode::start);
         all.world.runFor(20 * SECOND);
-        assertThat(all.nodes.getFirst().cluster.clusterId()).isZero();
+        assertThat(all.nodes.getFirst().cluster.status().clusterId()).isZero();
         assertThat(all.nodes.getFirst().cluster.whyUnavailable()).contains("n3");
         all.nodes.getLast().start();
         all.expectAgreement(all.nodes);
@@ -49,6 +49,21 @@ class DisksTest {
             all.expectAgreement(all.nodes);
             assertThat(all.nodes).allMatch(node -> node.cluster.clusterId() == cluster);
         }
+    }
+
+    @Test
+    void clientsAreToldNoClusterIdThatOneDiskCouldTakeWithIt() {
+        ToyCluster all = new ToyCluster(1, 3);
+        ToyNode founder = all.nodes.getFirst();
+        all.nodes.forEach(ToyNode::start);
+        all.world.runUntil(() -> all.logged("{} cluster {}") > 0, 5 * SECOND);
+        all.isolate(List.of(founder));
+        all.world.runFor(SECOND);
+        assertThat(founder.cluster.status().clusterId()).isNotZero();
+        assertThat(founder.cluster.clusterId()).isZero();
+        all.network.heal();
+        all.awaitReady(all.nodes);
+        assertThat(founder.cluster.clusterId()).isNotZero();
     }
 
     @Test
@@ -365,7 +380,7 @@ class DisksTest {
         all.nodes.forEach(node -> node.logDisk.corrupt());
         all.nodes.forEach(ToyNode::start);
         all.world.runFor(20 * SECOND);
-        assertThat(all.nodes).allMatch(node -> node.cluster.clusterId() == 0);
+        assertThat(all.nodes).allMatch(node -> node.cluster.status().clusterId() == 0);
     }
 
     /** As after a crash between setting a damaged log aside and noting that in the new one. */
@@ -381,7 +396,7 @@ class DisksTest {
             node.logDisk.wipe();
             node.start();
             all.world.runFor(5 * SECOND);
-            assertThat(node.cluster.clusterId()).isZero();
+            assertThat(node.cluster.status().clusterId()).isZero();
         }
     }
 
@@ -399,7 +414,7 @@ class DisksTest {
 
         ToyCluster.configure(survivor, List.of(survivor));
         survivor.start();
-        all.world.runUntil(() -> survivor.cluster.clusterId() != 0, SECOND);
+        all.world.runUntil(() -> survivor.cluster.status().clusterId() != 0, SECOND);
         all.world.runUntil(() -> survivor.disk.digest == digest, SECOND);
         assertThat(survivor.disk.digest).isEqualTo(digest);
         all.quiet = false;
