@@ -18,9 +18,7 @@ final class CacheWarmer {
     private int lineCount;
     private int blockCount;
 
-    /** Keeps the compiler from removing the loads. */
-    @SuppressWarnings("UnusedVariable")
-    private int checksum;
+    private long lastLine;
 
     /** Where the range lies in its cache lines does not change the number of turns, so the loop is predicted well. */
     void addRange(long address, int bytes) {
@@ -45,7 +43,8 @@ final class CacheWarmer {
         for (int i = 0; i < blockCount; i++) {
             long block = blocks[i];
             int last = Math.min(Block.bytes(block), MAX_BLOCK_BYTES) - 1;
-            // Loading a line twice is cheaper than a branch on the size of a small block.
+            lastLine = lineOf(block + LINE_BYTES - 1);
+            // Adding a line twice is cheaper than a branch on the size of a small block.
             add(block + Math.min(last, 2 * LINE_BYTES - 1));
             add(block + Math.min(last, 3 * LINE_BYTES - 1));
             for (int offset = 4 * LINE_BYTES - 1; offset < last; offset += LINE_BYTES) {
@@ -61,15 +60,23 @@ final class CacheWarmer {
         if (lineCount == CAPACITY) {
             loadLines();
         }
-        lines[lineCount++] = address;
+        // A line that is listed twice would take the place of another miss in flight. No branch, since it is as good as
+        // random.
+        long line = lineOf(address);
+        lines[lineCount] = line;
+        lineCount += Long.signum(line ^ lastLine);
+        lastLine = line;
+    }
+
+    private static long lineOf(long address) {
+        return address & -LINE_BYTES;
     }
 
     private void loadLines() {
-        int sum = 0;
+        // A load must be used, or the compiler removes it. Stores let more of them be in flight than a sum does.
         for (int i = 0; i < lineCount; i++) {
-            sum += Memory.getByte(lines[i]);
+            lines[i] = Memory.getLong(lines[i]);
         }
-        checksum += sum;
         lineCount = 0;
     }
 }

@@ -14,10 +14,6 @@ public final class Memory {
 
     private Memory() {}
 
-    public static byte getByte(long address) {
-        return UnsafeApi.getByte(BASE + address);
-    }
-
     public static int getShort(long address) {
         return UnsafeApi.getShort(BASE + address);
     }

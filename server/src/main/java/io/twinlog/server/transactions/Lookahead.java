@@ -1,6 +1,5 @@
 package io.twinlog.server.transactions;
 
-import io.twinlog.protocol.Command;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.MalformedException;
 import io.twinlog.server.disk.DiskRows;
@@ -53,16 +52,25 @@ public final class Lookahead {
         prefetch();
     }
 
-    /** The calls themselves were made on another core, so they are fetched first, in a loop that does nothing else. */
+    /**
+     * The calls themselves were made on another core, so they are fetched first. That takes two rounds, because a branch on
+     * something that is still on its way would keep the next call's loads from starting.
+     */
     private void load(List<Arrival> arrivals) {
         int sum = 0;
         for (int i = 0; i < arrivals.size(); i++) {
             if (arrivals.get(i) instanceof BoundCall call) {
-                sum += call.request().command() instanceof Command.Run run && run.arguments().length > 0
-                        ? run.arguments()[run.arguments().length - 1]
-                        : 0;
+                Binding binding = call.binding();
+                sum += call.request().timeoutMs()
+                        + binding.arguments().length
+                        + binding.keys().length
+                        + binding.rows().length;
+            }
+        }
+        for (int i = 0; i < arrivals.size(); i++) {
+            if (arrivals.get(i) instanceof BoundCall call) {
                 for (RowKey key : call.binding().keys()) {
-                    sum += key == null ? 0 : key.array().length;
+                    sum += key == null ? 0 : key.array()[0];
                 }
                 for (NewRow.Built row : call.binding().rows()) {
                     sum += row == null ? 0 : row.value()[row.value().length / 2];
