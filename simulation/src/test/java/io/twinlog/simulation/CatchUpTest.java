@@ -128,6 +128,7 @@ class CatchUpTest {
                         usual.pendingBytes(),
                         usual.batchBytes(),
                         copyPartBytes,
-                        usual.sessionTimeout()));
+                        usual.sessionTimeout(),
+                        usual.heap()));
     }
 }

@@ -137,7 +137,7 @@ public final class Engine implements MemoryMachine, AutoCloseable {
 
     private void prepare(Link link, Request.Prepare prepare) {
         try {
-            links.prepare(link, prepare);
+            links.prepare(link, prepare, applier.context().settings().heap());
         } catch (Failure tooMany) {
             link.reject(tooMany);
         }

@@ -7,6 +7,7 @@ import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.program.Program;
 import io.twinlog.server.manager.Link;
 import io.twinlog.server.port.ClientConnection;
+import io.twinlog.server.port.HeapGauge;
 import io.twinlog.server.transactions.PreparedProgram;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -53,14 +54,16 @@ final class Links {
     }
 
     /** Throws a {@link Failure} if the connection or the node has too much prepared. */
-    void prepare(Link link, Request.Prepare prepare) {
+    void prepare(Link link, Request.Prepare prepare, HeapGauge heap) {
         preparedBytes -= link.preparedBytes();
         try {
             link.prepare(prepare.id(), shared(prepare.program()));
         } finally {
             preparedBytes += link.preparedBytes();
         }
-        if (preparedBytes > PREPARED_BYTES && link.preparedBytes() > SMALL_PREPARED_BYTES) {
+        boolean manyInAll = preparedBytes > PREPARED_BYTES;
+        boolean manyHere = link.preparedBytes() > SMALL_PREPARED_BYTES;
+        if ((manyInAll && manyHere) || ((manyInAll || manyHere) && !heap.hasRoomFor(link.preparedBytes()))) {
             throw ErrorCode.OVERLOADED.failure("this node holds too many large prepared programs");
         }
     }

@@ -9,9 +9,12 @@ import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Request;
 import io.twinlog.server.disk.Fetched;
 import io.twinlog.server.manager.EngineContext;
+import io.twinlog.server.manager.ExpressLane;
 import io.twinlog.server.manager.Link;
 import io.twinlog.server.manager.LockManager;
 import io.twinlog.server.manager.RunQueue;
+import io.twinlog.server.port.ClientConnection;
+import io.twinlog.server.port.HeapGauge;
 import io.twinlog.server.state.MemoryState;
 import io.twinlog.server.transactions.Frame;
 import io.twinlog.server.transactions.Operation;
@@ -68,6 +71,7 @@ final class LocalReads {
     private final ByteSink result = new ByteSink();
     private final Set<Read> waiting = new LinkedHashSet<>();
     private final RunQueue queue;
+    private final ExpressLane lane;
     /** Connections that have closed since the last expiry. */
     private final Set<Link> gone = new HashSet<>();
 
@@ -82,6 +86,7 @@ final class LocalReads {
         this.barrier = barrier;
         this.watches = watches;
         this.queue = new RunQueue(context.effort(), this::hasRoomForResults);
+        this.lane = new ExpressLane(queue, context.clock());
         this.workspace = new Workspace(context.memory(), context.diskRows());
     }
 
@@ -140,6 +145,13 @@ final class LocalReads {
         if (!room) {
             throw ErrorCode.OVERLOADED.failure("too many reads are waiting on this node");
         }
+        checkHeap(read, read.chargedBytes);
+    }
+
+    private void checkHeap(Read read, long bytes) {
+        if (!read.link.connection().isInternal() && !context.settings().heap().hasRoomFor(bytes)) {
+            throw ErrorCode.OVERLOADED.failure("this node's heap has no room for the read");
+        }
     }
 
     private boolean hasRoomForResults() {
@@ -154,12 +166,12 @@ final class LocalReads {
             whenCommitted(() -> startWatch(read));
             return;
         }
+        ClientConnection connection = read.link.connection();
         try {
             if (context.effort().isTurnOver()
-                    || !hasRoomForResults()
-                    || read.link.connection().congested()) {
-                charge(read);
-                queue.defer(read.link.connection(), () -> run(read));
+                    || (!hasRoomForResults() && !lane.admits(connection))
+                    || connection.congested()) {
+                defer(read);
             } else {
                 execute(read, read.operation);
             }
@@ -169,6 +181,11 @@ final class LocalReads {
             LOG.error("A read failed unexpectedly", bug);
             refuse(read, ErrorCode.INTERNAL.failure("the read failed unexpectedly: " + bug));
         }
+    }
+
+    private void defer(Read read) {
+        charge(read);
+        lane.defer(read.link.connection(), () -> run(read));
     }
 
     /** An error has no version to say how old it is, and one about the schema is never retried. So it may not be stale. */
@@ -190,6 +207,10 @@ final class LocalReads {
         LockManager.checkEpoch(read.request, memory.epoch());
         Failure failure = workspace.run(operation, read.fetched, result);
         context.effort().countRun(workspace);
+        boolean largeResult = result.size() > HeapGauge.SMALL_BYTES;
+        if (largeResult || ExpressLane.isLong(workspace)) {
+            lane.bar(read.link.connection());
+        }
         if (!workspace.missed().isEmpty()) {
             Fetched fetched = read.fetched != null ? read.fetched : new Fetched();
             read.fetched = fetched;
@@ -197,10 +218,15 @@ final class LocalReads {
             context.fetcher().fetch(workspace.missed(), fetched, () -> queue.wake(() -> run(read)));
             return;
         }
+        if (largeResult && !hasRoomForResults()) {
+            defer(read);
+            return;
+        }
         read.fetched = null;
         if (failure != null) {
             throw failure;
         }
+        checkHeap(read, result.size());
         Reply.Done done =
                 new Reply.Done(read.request.sequence(), memory.epoch(), memory.position(), result.toByteArray());
         context.counters().countRead();

@@ -1,5 +1,6 @@
 package io.twinlog.server.manager;
 
+import io.twinlog.server.port.HeapGauge;
 import java.time.Duration;
 
 /**
@@ -13,6 +14,7 @@ import java.time.Duration;
  * @param batchBytes an entry of the memory log is sent at once when it is this large
  * @param copyPartBytes rows in one part of a streamed copy
  * @param sessionTimeout how long a silent client's outcomes are kept
+ * @param heap refuses work when all of these together, and the rest of the node, fill the heap
  */
 public record EngineSettings(
         long tableBytes,
@@ -22,7 +24,8 @@ public record EngineSettings(
         long pendingBytes,
         int batchBytes,
         int copyPartBytes,
-        Duration sessionTimeout) {
+        Duration sessionTimeout,
+        HeapGauge heap) {
 
     public static final EngineSettings DEFAULT = withBudgets(900L << 20, 96L << 20, 32L << 20);
 
@@ -35,6 +38,20 @@ public record EngineSettings(
                 32L << 20,
                 128 << 10,
                 256 << 10,
-                Duration.ofMinutes(2));
+                Duration.ofMinutes(2),
+                HeapGauge.NEVER_FULL);
+    }
+
+    public EngineSettings with(HeapGauge gauge) {
+        return new EngineSettings(
+                tableBytes,
+                cacheBytes,
+                historyBytes,
+                recentBytes,
+                pendingBytes,
+                batchBytes,
+                copyPartBytes,
+                sessionTimeout,
+                gauge);
     }
 }

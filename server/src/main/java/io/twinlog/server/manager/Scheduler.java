@@ -11,6 +11,7 @@ import io.twinlog.server.disk.Wanted;
 import io.twinlog.server.locks.LockOwner;
 import io.twinlog.server.locks.LockTable;
 import io.twinlog.server.port.ClientConnection;
+import io.twinlog.server.port.HeapGauge;
 import io.twinlog.server.transactions.DirectWorkspace;
 import io.twinlog.server.transactions.LockingWorkspace;
 import io.twinlog.server.transactions.Operation;
@@ -34,8 +35,8 @@ final class Scheduler {
     /** A transaction without locks that is passed over this often takes locks, and with them a place in line. */
     private static final int BLOCKS_BEFORE_LOCKING = 8;
 
-    /** A run that returns and writes no more than this is taken even while large ones fill the memory log. */
-    private static final int SMALL_RUN_BYTES = 16 << 10;
+    /** About the least that a lock takes of the heap. */
+    private static final int LOCK_BYTES = 256;
 
     private static final long OWN_WORK_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
@@ -47,6 +48,7 @@ final class Scheduler {
     private final ByteSink result = new ByteSink(1024);
     private final Waiters waiters;
     private final RunQueue queue;
+    private final ExpressLane lane;
     private long serial;
 
     Scheduler(EngineContext context, Sequencer sequencer, LockTable locks, DiskCommits diskCommits) {
@@ -57,6 +59,7 @@ final class Scheduler {
         this.direct = sequencer.newDirectWorkspace(locks);
         this.waiters = new Waiters(context.settings());
         this.queue = new RunQueue(context.effort(), () -> !sequencer.isBacklogged());
+        this.lane = new ExpressLane(queue, context.clock());
     }
 
     Waiters waiters() {
@@ -115,7 +118,12 @@ final class Scheduler {
     }
 
     private void start(Transaction transaction, Call call) {
-        runOrDefer(transaction, call, context.effort().isTurnOver() ? call.connection() : null);
+        // A run would copy its arguments several times, only to be refused at its end.
+        if (isTooLargeForHeap(call.operation().heapBytes())) {
+            fail(transaction, heapFull());
+        } else {
+            runOrDefer(transaction, call, context.effort().isTurnOver() ? call.connection() : null);
+        }
     }
 
     /** @param deferOn the connection whose turn it must wait for, or null to run it now */
@@ -123,7 +131,7 @@ final class Scheduler {
         if (deferOn == null) {
             run(transaction, call);
         } else if (park(transaction, "its turn")) {
-            queue.defer(deferOn, ifStillWaiting(transaction, this::run));
+            lane.defer(deferOn, ifStillWaiting(transaction, this::run));
         }
     }
 
@@ -146,6 +154,10 @@ final class Scheduler {
             failure = ErrorCode.INTERNAL.failure("the request failed unexpectedly and was undone: " + bug);
         }
         context.effort().countRun(workspace);
+        ClientConnection busy = ExpressLane.isLong(workspace) ? call.connection() : null;
+        if (busy != null) {
+            lane.bar(busy);
+        }
         LockOwner blocker = workspace.blocker();
         if (!workspace.missed().isEmpty()) {
             workspace.discard();
@@ -172,8 +184,12 @@ final class Scheduler {
     }
 
     private @Nullable Failure refusalToCommit(Call call, WritingWorkspace workspace) {
-        if (sequencer.isBacklogged() && result.size() + workspace.writtenBytes() > SMALL_RUN_BYTES) {
+        long bytes = result.size() + workspace.writtenBytes();
+        if (bytes > HeapGauge.SMALL_BYTES && sequencer.isBacklogged()) {
             return ErrorCode.OVERLOADED.failure("too many large transactions wait for the memory log");
+        }
+        if (isTooLargeForHeap(workspace instanceof LockingWorkspace ? bytes + workspace.work() * LOCK_BYTES : bytes)) {
+            return heapFull();
         }
         if (call.ending() != Command.Ending.COMMIT) {
             return null;
@@ -197,6 +213,15 @@ final class Scheduler {
             return ErrorCode.OVERLOADED.failure("too many results wait for their clients to confirm them");
         }
         return null;
+    }
+
+    /** Small calls have met the gauge on arrival. */
+    private boolean isTooLargeForHeap(long bytes) {
+        return bytes > HeapGauge.SMALL_BYTES && !context.settings().heap().hasRoomFor(bytes);
+    }
+
+    private static Failure heapFull() {
+        return ErrorCode.OVERLOADED.failure("the lock manager's heap has no room for another large transaction");
     }
 
     private void finish(Transaction transaction, Call call, byte[] results) {
@@ -264,11 +289,15 @@ final class Scheduler {
 
     /** Returns false, having failed the transaction, if there is no room for another that waits. */
     private boolean park(Transaction transaction, String waitingFor) {
-        boolean room = waiters.add(transaction, waitingFor);
-        if (!room) {
+        if (!waiters.add(transaction, waitingFor)) {
             fail(transaction, ErrorCode.OVERLOADED.failure("too many transactions are waiting"));
+            return false;
         }
-        return room;
+        if (isTooLargeForHeap(transaction.chargedBytes)) {
+            fail(transaction, heapFull());
+            return false;
+        }
+        return true;
     }
 
     private Runnable wakeUp(Transaction transaction) {

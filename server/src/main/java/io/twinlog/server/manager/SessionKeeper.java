@@ -116,9 +116,10 @@ final class SessionKeeper {
 
     boolean hasRoomForOutcome(Session session) {
         long budget = context.settings().pendingBytes();
-        return session.unconfirmedBytes() <= SMALL_BACKLOG_BYTES
+        boolean withinBudget = session.unconfirmedBytes() <= SMALL_BACKLOG_BYTES
                 || (session.unconfirmedBytes() <= budget
                         && context.memory().outcomes().unconfirmedBytes() <= 2 * budget);
+        return withinBudget && context.settings().heap().hasRoomFor(0);
     }
 
     /** Asked at the commit, when the size is known. Large results stop well before small ones, and cannot crowd them out. */

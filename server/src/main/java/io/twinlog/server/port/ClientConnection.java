@@ -27,6 +27,11 @@ public interface ClientConnection {
     /** Whether it may end leases that are not its own. */
     boolean isAdmin();
 
+    /** Whether it is the node itself, whose reads are taken however full the heap is. */
+    default boolean isInternal() {
+        return false;
+    }
+
     void close();
 
     /** What the transport tells the node. */

@@ -129,7 +129,8 @@ public final class Server implements NodeHandle, AutoCloseable {
         MemoryBudget memory = settings.memory();
         return new NodeSettings(
                 settings.cluster(),
-                EngineSettings.withBudgets(memory.memoryTableBytes(), memory.rowCacheBytes(), memory.watchBytes()));
+                EngineSettings.withBudgets(memory.memoryTableBytes(), memory.rowCacheBytes(), memory.watchBytes())
+                        .with(new LiveHeap()));
     }
 
     private Credentials followCredentials(String rootHash) {

@@ -118,5 +118,10 @@ public final class CredentialReader implements ClientConnection {
     }
 
     @Override
+    public boolean isInternal() {
+        return true;
+    }
+
+    @Override
     public void close() {}
 }

@@ -198,7 +198,8 @@ class ExactlyOnceTest extends EngineScenario {
                 usual.pendingBytes(),
                 usual.batchBytes(),
                 usual.copyPartBytes(),
-                Duration.ofSeconds(15));
+                Duration.ofSeconds(15),
+                usual.heap());
     }
 
     /** The call reaches the lock manager, and the client is frozen before any answer reaches it. */
