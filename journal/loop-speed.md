@@ -45,4 +45,5 @@ A profile of the saturated loop after the third step (`perf`, three nodes, 4.6 Â
 - **"The tables get no huge pages."** One reading said so; it was taken after the benchmark had dropped its tables.
 
 Java has no prefetch instruction, so the lookahead's loads stall the loop instead of overlapping its other work. That, and one thread, is
-where this design ends: see [split-execution](split-execution.md).
+where this design ends: see [split-execution](split-execution.md). The later steps are in [work-before-the-loop](work-before-the-loop.md) and
+[taking-turns](taking-turns.md).
