@@ -2,7 +2,7 @@
 
 ## How the problem was found
 
-The engine was read line by line against the design, then given scripted scenarios in the simulator and 10,000 rounds of random
+The engine was read line by line against its promises, then given scripted scenarios in the simulator and 10,000 rounds of random
 programs against plain maps. **No wrong answer or lost write turned up.** What did turn up was one flaw in many places: each
 request had limits, and nothing bounded many requests together. Each row below failed in a scenario before it was fixed.
 
