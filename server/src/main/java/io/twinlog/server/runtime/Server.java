@@ -50,6 +50,7 @@ public final class Server implements NodeHandle, AutoCloseable {
     private final Loop loop;
     private final EventLoopGroup ioThreads;
     private final Authenticator authenticator;
+    private final LiveHeap heap = new LiveHeap();
     private final Node node;
     private @Nullable HttpServer http;
 
@@ -90,7 +91,7 @@ public final class Server implements NodeHandle, AutoCloseable {
         own(loop);
         peers.deliverTo(node.peers());
         node.onAdmin(new AdminActions(node, loop, tableStore instanceof RocksStore tables ? tables : null));
-        Clients clients = new Clients(loop, node.clients());
+        Clients clients = new Clients(loop, node.clients(), heap);
         authenticator = settings.rootHash() == null ? Authenticator.OPEN : followCredentials(settings.rootHash());
         SeatPort.Guard guard = new SeatPort.Guard(settings.tls(), authenticator, settings.maxClients());
         own(new SeatPort(loop, peers, clients, guard)).listen(settings.listen(), ioThreads);
@@ -130,7 +131,7 @@ public final class Server implements NodeHandle, AutoCloseable {
         return new NodeSettings(
                 settings.cluster(),
                 EngineSettings.withBudgets(memory.memoryTableBytes(), memory.rowCacheBytes(), memory.watchBytes())
-                        .with(new LiveHeap()));
+                        .with(heap));
     }
 
     private Credentials followCredentials(String rootHash) {

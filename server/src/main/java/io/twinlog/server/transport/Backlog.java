@@ -53,13 +53,15 @@ final class Backlog {
         }
     }
 
+    private final RequestMemory memory;
     private final Runnable onRoom;
     private final ArrayDeque<Batch> batches = new ArrayDeque<>();
     private long bytes;
     private long overHalfSince;
 
     /** @param onRoom run on the loop when there is room where there was none */
-    Backlog(Runnable onRoom) {
+    Backlog(RequestMemory memory, Runnable onRoom) {
+        this.memory = memory;
         this.onRoom = onRoom;
     }
 
@@ -100,7 +102,7 @@ final class Backlog {
             Batch delivered = batches.removeFirst();
             boolean wasFull = isFull();
             bytes -= delivered.bytes;
-            delivered.loan.repay();
+            memory.repayUsed(delivered.loan);
             if (wasFull && !isFull()) {
                 onRoom.run();
             }

@@ -1,6 +1,7 @@
 package io.twinlog.server.transport;
 
 import io.twinlog.server.port.ClientConnection;
+import io.twinlog.server.port.HeapGauge;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -27,13 +28,14 @@ public final class Clients {
     private final ArrayDeque<RemoteClient> line = new ArrayDeque<>();
     private final List<RemoteClient> unflushed = new ArrayList<>();
     private final AtomicLong unwrittenBytes = new AtomicLong();
-    private final RequestMemory requestMemory = new RequestMemory();
+    private final RequestMemory requestMemory;
     /** The longest congested first. */
     private final SequencedMap<RemoteClient, Long> congestedSince = new LinkedHashMap<>();
 
     private volatile long epoch;
 
-    public Clients(Loop loop, ClientConnection.Listener node) {
+    public Clients(Loop loop, ClientConnection.Listener node, HeapGauge heap) {
+        this.requestMemory = new RequestMemory(loop, heap);
         this.loop = loop;
         this.node = node;
     }

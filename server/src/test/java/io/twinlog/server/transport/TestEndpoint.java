@@ -6,6 +6,7 @@ import io.netty.channel.EventLoopGroup;
 import io.twinlog.protocol.Request;
 import io.twinlog.server.port.Arrival;
 import io.twinlog.server.port.ClientConnection;
+import io.twinlog.server.port.HeapGauge;
 import io.twinlog.server.port.Lane;
 import io.twinlog.server.port.PeerNetwork;
 import io.twinlog.server.security.Authenticator;
@@ -42,7 +43,7 @@ final class TestEndpoint implements PeerNetwork.Listener, ClientConnection.Liste
     TestEndpoint(int wantedPort, SeatPort.Guard guard) throws IOException {
         peers = new TcpPeerNetwork(loop, guard.tls());
         peers.deliverTo(this);
-        Clients clients = new Clients(loop, this);
+        Clients clients = new Clients(loop, this, HeapGauge.NEVER_FULL);
         seat = new SeatPort(loop, peers, clients, guard);
         loop.start(() -> {
             clients.deliver();
