@@ -50,7 +50,6 @@ public final class Server implements NodeHandle, AutoCloseable {
     private final Loop loop;
     private final EventLoopGroup ioThreads;
     private final Authenticator authenticator;
-    private final LiveHeap heap = new LiveHeap();
     private final Node node;
     private @Nullable HttpServer http;
 
@@ -91,7 +90,7 @@ public final class Server implements NodeHandle, AutoCloseable {
         own(loop);
         peers.deliverTo(node.peers());
         node.onAdmin(new AdminActions(node, loop, tableStore instanceof RocksStore tables ? tables : null));
-        Clients clients = new Clients(loop, node.clients(), heap);
+        Clients clients = new Clients(loop, node.clients());
         authenticator = settings.rootHash() == null ? Authenticator.OPEN : followCredentials(settings.rootHash());
         SeatPort.Guard guard = new SeatPort.Guard(settings.tls(), authenticator, settings.maxClients());
         own(new SeatPort(loop, peers, clients, guard)).listen(settings.listen(), ioThreads);
@@ -131,7 +130,7 @@ public final class Server implements NodeHandle, AutoCloseable {
         return new NodeSettings(
                 settings.cluster(),
                 EngineSettings.withBudgets(memory.memoryTableBytes(), memory.rowCacheBytes(), memory.watchBytes())
-                        .with(heap));
+                        .with(new LiveHeap()));
     }
 
     private Credentials followCredentials(String rootHash) {

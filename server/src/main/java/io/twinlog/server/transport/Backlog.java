@@ -53,15 +53,13 @@ final class Backlog {
         }
     }
 
-    private final RequestMemory memory;
     private final Runnable onRoom;
     private final ArrayDeque<Batch> batches = new ArrayDeque<>();
     private long bytes;
     private long overHalfSince;
 
     /** @param onRoom run on the loop when there is room where there was none */
-    Backlog(RequestMemory memory, Runnable onRoom) {
-        this.memory = memory;
+    Backlog(Runnable onRoom) {
         this.onRoom = onRoom;
     }
 
@@ -102,7 +100,7 @@ final class Backlog {
             Batch delivered = batches.removeFirst();
             boolean wasFull = isFull();
             bytes -= delivered.bytes;
-            memory.repayUsed(delivered.loan);
+            delivered.loan.repay();
             if (wasFull && !isFull()) {
                 onRoom.run();
             }

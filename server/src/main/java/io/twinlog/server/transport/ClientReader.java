@@ -33,7 +33,7 @@ final class ClientReader extends FrameReader {
     private final Authenticator authenticator;
     private final Runnable onOpen;
     private final RequestDecoder decoder = new RequestDecoder();
-    private final Backlog backlog;
+    private final Backlog backlog = new Backlog(this::onRoom);
 
     private @Nullable Loan loan;
     private boolean awaitingLoan;
@@ -46,7 +46,6 @@ final class ClientReader extends FrameReader {
         super(channel);
         this.clients = clients;
         this.memory = clients.requestMemory();
-        this.backlog = new Backlog(memory, this::onRoom);
         this.authenticator = authenticator;
         this.onOpen = onOpen;
         Sockets.boundReads(channel, Wire.BATCH_BYTES);

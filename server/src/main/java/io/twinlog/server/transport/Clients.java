@@ -1,7 +1,6 @@
 package io.twinlog.server.transport;
 
 import io.twinlog.server.port.ClientConnection;
-import io.twinlog.server.port.HeapGauge;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -28,14 +27,13 @@ public final class Clients {
     private final ArrayDeque<RemoteClient> line = new ArrayDeque<>();
     private final List<RemoteClient> unflushed = new ArrayList<>();
     private final AtomicLong unwrittenBytes = new AtomicLong();
-    private final RequestMemory requestMemory;
+    private final RequestMemory requestMemory = new RequestMemory();
     /** The longest congested first. */
     private final SequencedMap<RemoteClient, Long> congestedSince = new LinkedHashMap<>();
 
     private volatile long epoch;
 
-    public Clients(Loop loop, ClientConnection.Listener node, HeapGauge heap) {
-        this.requestMemory = new RequestMemory(loop, heap);
+    public Clients(Loop loop, ClientConnection.Listener node) {
         this.loop = loop;
         this.node = node;
     }

@@ -1,8 +1,6 @@
 package io.twinlog.server.transport;
 
 import io.twinlog.protocol.wire.Wire;
-import io.twinlog.server.port.HeapGauge;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,19 +15,8 @@ final class RequestMemory {
     /** A connection may always have this much waiting, so that a modest client passes a crowd. */
     private static final int FREE_BYTES = 24 << 10;
 
-    private static final int HOLD_BACK_CHECKS = 10;
-    private static final long CHECK_MILLIS = 25;
-
     private final Allowance usual = new Allowance(64 << 20);
     private final Allowance large = new Allowance(96 << 20);
-
-    private final Loop loop;
-    private final HeapGauge heap;
-
-    RequestMemory(Loop loop, HeapGauge heap) {
-        this.loop = loop;
-        this.heap = heap;
-    }
 
     /** Room for one frame. The allowance is null for a free one. */
     record Loan(@Nullable Allowance allowance, long bytes) {
@@ -50,27 +37,6 @@ final class RequestMemory {
             if (allowance != null) {
                 allowance.giveBack(bytes);
             }
-        }
-    }
-
-    /**
-     * On the loop, once the node has had the frame. While the heap is full the next large frame would only be refused and
-     * sent again, so it is better left in its socket for a while.
-     */
-    void repayUsed(Loan loan) {
-        if (loan.allowance() == large) {
-            repayWhenRoom(loan, HOLD_BACK_CHECKS);
-        } else {
-            loan.repay();
-        }
-    }
-
-    private void repayWhenRoom(Loan loan, int checksLeft) {
-        if (checksLeft == 0 || heap.hasRoomFor(loan.bytes())) {
-            loan.repay();
-        } else {
-            var _ = loop.events()
-                    .schedule(() -> repayWhenRoom(loan, checksLeft - 1), CHECK_MILLIS, TimeUnit.MILLISECONDS);
         }
     }
 

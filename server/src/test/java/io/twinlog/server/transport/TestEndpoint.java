@@ -6,7 +6,6 @@ import io.netty.channel.EventLoopGroup;
 import io.twinlog.protocol.Request;
 import io.twinlog.server.port.Arrival;
 import io.twinlog.server.port.ClientConnection;
-import io.twinlog.server.port.HeapGauge;
 import io.twinlog.server.port.Lane;
 import io.twinlog.server.port.PeerNetwork;
 import io.twinlog.server.security.Authenticator;
@@ -43,7 +42,7 @@ final class TestEndpoint implements PeerNetwork.Listener, ClientConnection.Liste
     TestEndpoint(int wantedPort, SeatPort.Guard guard) throws IOException {
         peers = new TcpPeerNetwork(loop, guard.tls());
         peers.deliverTo(this);
-        Clients clients = new Clients(loop, this, HeapGauge.NEVER_FULL);
+        Clients clients = new Clients(loop, this);
         seat = new SeatPort(loop, peers, clients, guard);
         loop.start(() -> {
             clients.deliver();
