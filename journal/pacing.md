@@ -26,7 +26,7 @@ Applying first took the median at 450,000 a second from 2.0 to 1.5 ms (one run e
 
 ## Collections of 7 ms
 
-Young collections took 1 ms, but about one in seven took 6 or 7, which set the p99.9. The heap was not touched at the start, and on these machines the first touch of a huge page is that
+Young collections took 1 ms, but about one in six took 6 or 7, which set the p99.9. The heap was not touched at the start, and on these machines the first touch of a huge page is that
 slow. With `AlwaysPreTouch` the longest gap in a run fell from 8 ms to 3 or 4. A node now takes its whole heap when it starts, which its memory budget always counted.
 
 ## Refusals after a failover

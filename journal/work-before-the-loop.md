@@ -32,10 +32,11 @@ Against 7dde227, alternately, `bench measure peak` and `cpu` for 6 s on 32 other
 
 **Why it is safe.** A binding is only a cache. It names the plan that it was made for, and a run under any other plan ignores it. Whatever
 fails while binding is left out, and the run meets the same failure if it comes to that step. A lease is still checked on the loop.
-The simulator binds a whole frame before the node sees any of it, so stale plans are common there.
+At first the simulator's seeds said nothing about any of this, because their workload never ran a prepared program twice. Half of its one-shot transactions now
+share prepared programs, and `LanguageTest` runs its random ones a second time.
 
 **What it costs.** A waiting call takes about four times the heap, within a cap of eight times its arguments. And the loop must now fetch
-13 cache lines a call from another core where it fetched 4, which gave back over half of what was saved.
+about 13 cache lines a call from another core where it fetched about 4, which gave back over half of what was saved.
 
 ## Smaller attempts
 

@@ -37,6 +37,7 @@ final class Context {
     final History history;
     final WorkloadSettings settings;
     final SplittableRandom random;
+    final PreparedShapes shapes = new PreparedShapes();
     private final Scheduler scheduler;
     private final List<String> problems = new ArrayList<>();
     private int lastUnique;

@@ -101,11 +101,13 @@ final class OneShot {
     }
 
     private CompletableFuture<Result> start(Twinlog client, Style style) {
-        Prepared program = Prepared.once(steps.toProgram());
+        PreparedShapes.Call call = context.oneIn(2)
+                ? context.shapes.callOf(steps.toProgram())
+                : new PreparedShapes.Call(Prepared.once(steps.toProgram()), Arguments.none());
         return switch (style) {
-            case READ -> client.reads().runAsync(program, Arguments.none());
-            case STALE_READ -> client.staleReads().runAsync(program, Arguments.none());
-            case ONE_SHOT, INTERACTIVE -> client.runAsync(program, Arguments.none());
+            case READ -> client.reads().runAsync(call.program(), call.arguments());
+            case STALE_READ -> client.staleReads().runAsync(call.program(), call.arguments());
+            case ONE_SHOT, INTERACTIVE -> client.runAsync(call.program(), call.arguments());
         };
     }
 

@@ -146,10 +146,55 @@ class LanguageTest extends EngineScenario {
         assertThat(count(MEMORY, "c")).isEqualTo(5);
     }
 
+    @Test
+    void aCallThatWasBuiltForTheOldTableIsNotWrittenToTheNew() {
+        Prepared put = steps(steps -> steps.put(MEMORY, with("id", arg(0)).and("count", arg(1))))
+                .prepare();
+        await(db.runAsync(put, Arguments.of("a").add(1)));
+        await(db.runAsync(put, Arguments.of("b").add(2)));
+
+        await(db.tables().dropAsync(MEMORY));
+        create(memoryTable(MEMORY)
+                .key("count", INT64)
+                .column("other", STRING)
+                .column("id", STRING)
+                .unordered());
+        await(db.runAsync(put, Arguments.of("c").add(3)));
+
+        assertThat(await(db.reads().getAsync(MEMORY, with("count", 3)))
+                        .orElseThrow()
+                        .getString("id"))
+                .isEqualTo("c");
+        assertThat(list(Scan.of(MEMORY))).hasSize(1);
+    }
+
+    @Test
+    void aBadValueFailsAPreparedProgramOnlyIfItsStepRuns() {
+        Prepared putIfThere = steps(steps -> steps.when(
+                        steps.get(MEMORY, with("id", arg(0))).found(),
+                        () -> steps.put(MEMORY, with("id", arg(0)).and("count", arg(1)))))
+                .prepare();
+        run(steps -> steps.put(MEMORY, row("there", 1)));
+        await(db.runAsync(putIfThere, Arguments.of("there").add(2)));
+
+        await(db.runAsync(putIfThere, Arguments.of("absent", "no number")));
+        assertFails(db.runAsync(putIfThere, Arguments.of("there", "no number")), ErrorCode.WRONG_TYPE, "count");
+        assertThat(count(MEMORY, "there")).isEqualTo(2);
+    }
+
     private void runOneShot(RandomPrograms programs) {
         RandomPrograms.Call call = programs.next();
-        Prepared program = programs.oneIn(4) ? Prepared.of(call.program()) : Prepared.once(call.program());
-        Arguments arguments = Arguments.of(call.arguments());
+        if (programs.oneIn(4)) {
+            Prepared program = Prepared.of(call.program());
+            runOneShot(call, program, Arguments.of(call.arguments()));
+            // From its second call on, keys and rows are built ahead, as far as the size of the arguments allows.
+            runOneShot(call, program, Arguments.of(call.arguments()).add(new byte[programs.oneIn(3) ? 10 : 500]));
+        } else {
+            runOneShot(call, Prepared.once(call.program()), Arguments.of(call.arguments()));
+        }
+    }
+
+    private void runOneShot(RandomPrograms.Call call, Prepared program, Arguments arguments) {
         Model after = model.copy();
         if (matches(
                 after,
