@@ -1,12 +1,16 @@
 package io.twinlog.simulation.engine;
 
+import static io.twinlog.client.Columns.with;
 import static io.twinlog.client.TableBuilder.memoryTable;
+import static io.twinlog.client.Terms.arg;
 import static io.twinlog.client.Terms.value;
 import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.client.Arguments;
 import io.twinlog.client.Lease;
+import io.twinlog.client.Prepared;
 import io.twinlog.client.Scan;
 import io.twinlog.client.Twinlog;
 import io.twinlog.protocol.ErrorCode;
@@ -66,6 +70,22 @@ class LeaseTest extends EngineScenario {
         assertThat(count(MEMORY, "a")).isOne();
         cluster.runFor(150 * MILLISECOND);
         assertThat(count(MEMORY, "a")).isZero();
+    }
+
+    @Test
+    void aRowThatWasBuiltAheadStillNeedsItsLease() {
+        Prepared put = steps(steps -> steps.put(MEMORY, with("id", arg(0))).lease(arg(1)))
+                .prepare();
+        LeaseId lease = grant(60_000);
+        Arguments arguments = Arguments.of("a key that is long enough to pay for building its row")
+                .add(lease.toValue());
+        await(db.runAsync(put, arguments));
+        await(db.runAsync(put, arguments));
+
+        await(db.leases().endAsync(lease));
+        assertFails(db.runAsync(put, arguments), ErrorCode.LEASE_ENDED);
+        awaitLeases(0);
+        assertThat(list(Scan.of(MEMORY))).isEmpty();
     }
 
     @Test
