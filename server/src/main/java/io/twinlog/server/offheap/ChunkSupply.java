@@ -1,10 +1,12 @@
 package io.twinlog.server.offheap;
 
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
 
 /**
  * Hands out zeroed chunks to every store of the process. The first touch of a huge page, and giving
@@ -18,6 +20,10 @@ public final class ChunkSupply {
     private static final int STOCK_CHUNKS = 8;
     private static final int SMALL_PAGE_BYTES = 4096;
 
+    /** Many stores opening and closing on many threads can outrun the pager, and would use up the addresses. */
+    private static final int MOST_RETURNED = CHUNK_LIMIT / 16;
+
+    private final BlockingQueue<Integer> returned = new LinkedBlockingQueue<>();
     private final BitSet taken = new BitSet();
     private final BlockingQueue<Integer> stock = new ArrayBlockingQueue<>(STOCK_CHUNKS);
     private final Executor pager = Executors.newSingleThreadExecutor(
@@ -27,6 +33,9 @@ public final class ChunkSupply {
 
     /** Returns a chunk of small pages, which take memory only as they are touched. */
     public int takeUntouched() {
+        if (returned.size() > MOST_RETURNED) {
+            releaseOne();
+        }
         int chunk = claimNumber();
         AddressSpace.commit(chunk);
         return chunk;
@@ -40,12 +49,20 @@ public final class ChunkSupply {
     }
 
     public void giveBack(int... chunks) {
+        Arrays.stream(chunks).forEach(returned::add);
         pager.execute(() -> {
-            for (int chunk : chunks) {
-                AddressSpace.release(chunk);
-                freeNumber(chunk);
+            while (!returned.isEmpty()) {
+                releaseOne();
             }
         });
+    }
+
+    private void releaseOne() {
+        Integer chunk = returned.poll();
+        if (chunk != null) {
+            AddressSpace.release(chunk);
+            freeNumber(chunk);
+        }
     }
 
     private void restock() {
