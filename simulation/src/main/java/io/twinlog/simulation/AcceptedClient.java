@@ -27,7 +27,7 @@ final class AcceptedClient implements ClientConnection, Socket.Reader {
     private final FrameReader frames = new FrameReader(Integer.BYTES, Wire.REQUEST_FRAME_BYTES);
     private final RequestDecoder decoder = new RequestDecoder();
     private final FrameWriter writer = new FrameWriter();
-    private Function<List<Request>, List<Arrival>> start = Arrival::plain;
+    private Function<List<Request>, List<Arrival>> prebuilder = Arrival::plain;
 
     AcceptedClient(Task task, Socket socket, Listener node) {
         this.task = task;
@@ -44,7 +44,7 @@ final class AcceptedClient implements ClientConnection, Socket.Reader {
             if (LOG.isTraceEnabled()) {
                 requests.forEach(request -> LOG.trace("from {}: {}", socket.peerName(), request));
             }
-            node.onArrivals(this, start.apply(requests));
+            node.onArrivals(this, prebuilder.apply(requests));
         }
     }
 
@@ -61,8 +61,8 @@ final class AcceptedClient implements ClientConnection, Socket.Reader {
     }
 
     @Override
-    public void beginWorkWith(Function<List<Request>, List<Arrival>> start) {
-        this.start = start;
+    public void prebuildWith(Function<List<Request>, List<Arrival>> prebuilder) {
+        this.prebuilder = prebuilder;
     }
 
     @Override

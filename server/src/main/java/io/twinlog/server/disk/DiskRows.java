@@ -97,7 +97,7 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
      */
     public long poll(long nowNanos, long writtenThrough) {
         if (nowNanos >= nextTrimNanos) {
-            recent.endRun();
+            recent.endChunk();
         }
         if (nowNanos >= nextTrimNanos || isBacklogged()) {
             nextTrimNanos = nowNanos + TRIM_PERIOD_NANOS;

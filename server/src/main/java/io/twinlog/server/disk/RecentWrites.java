@@ -17,11 +17,11 @@ import org.jspecify.annotations.Nullable;
 final class RecentWrites {
     private static final int ROW_OVERHEAD = 64;
     private static final int FORGOTTEN_AT_ONCE = 500;
-    /** Writes are forgotten a run at a time. This many runs make up the limit. */
-    private static final int RUNS = 512;
+    /** Writes are forgotten a chunk at a time. This many chunks make up the limit. */
+    private static final int CHUNKS = 512;
 
     /** The keys of consecutive writes. */
-    private static final class Run {
+    private static final class Chunk {
         final ByteSink keys = new ByteSink();
         int writes;
         long lastIndex;
@@ -30,13 +30,13 @@ final class RecentWrites {
 
     private final MemoryStore store;
     private final long maxBytes;
-    private final Deque<Run> runs = new ArrayDeque<>();
+    private final Deque<Chunk> chunks = new ArrayDeque<>();
     private final ByteSink stored = new ByteSink();
     private final ByteSink replaced = new ByteSink();
     /** Each value is the write's disk index and then the row, which is empty only for a delete. */
     private MemoryTable rows;
 
-    private @Nullable Run open;
+    private @Nullable Chunk open;
     private long bytes;
     private long floor;
 
@@ -57,7 +57,7 @@ final class RecentWrites {
     void restartAt(long diskIndex) {
         store.drop(rows);
         rows = store.createOrdered();
-        runs.clear();
+        chunks.clear();
         open = null;
         bytes = 0;
         floor = diskIndex;
@@ -69,9 +69,9 @@ final class RecentWrites {
         replaced.clear();
         stored.writeLong(diskIndex).writeRaw(write.array(), write.valueOffset(), Math.max(write.valueLength(), 0));
         rows.put(key.array(), 0, key.size(), stored.array(), 0, stored.size(), replaced);
-        if (open == null || open.bytes >= maxBytes / RUNS) {
-            open = new Run();
-            runs.add(open);
+        if (open == null || open.bytes >= maxBytes / CHUNKS) {
+            open = new Chunk();
+            chunks.add(open);
         }
         long weight = 2L * key.size() + stored.size() + ROW_OVERHEAD;
         open.keys.writeBytes(key.array(), 0, key.size());
@@ -80,28 +80,28 @@ final class RecentWrites {
         open.bytes += weight;
         bytes += weight;
         while (bytes > maxBytes) {
-            forgetOldestRun();
+            forgetOldestChunk();
         }
     }
 
     /** Later writes will not keep the earlier ones from being forgotten. */
-    void endRun() {
+    void endChunk() {
         open = null;
     }
 
     /** Forgets some of the writes up to this index. Returns false if there were none that could go. */
     boolean forgetSomeThrough(long diskIndex) {
         int forgotten = 0;
-        while (forgotten < FORGOTTEN_AT_ONCE && !runs.isEmpty() && runs.getFirst().lastIndex <= diskIndex) {
-            forgotten += runs.getFirst().writes;
-            forgetOldestRun();
+        while (forgotten < FORGOTTEN_AT_ONCE && !chunks.isEmpty() && chunks.getFirst().lastIndex <= diskIndex) {
+            forgotten += chunks.getFirst().writes;
+            forgetOldestChunk();
         }
         return forgotten > 0;
     }
 
-    private void forgetOldestRun() {
-        Run oldest = runs.removeFirst();
-        open = runs.isEmpty() ? null : open;
+    private void forgetOldestChunk() {
+        Chunk oldest = chunks.removeFirst();
+        open = chunks.isEmpty() ? null : open;
         bytes -= oldest.bytes;
         floor = oldest.lastIndex;
         byte[] keys = oldest.keys.array();

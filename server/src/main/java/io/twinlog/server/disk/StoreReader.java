@@ -16,7 +16,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Fetches from this node's table store, a bounded number of reads at a time, with many rows in each. When single rows have to wait for that, other nodes take some. */
+/**
+ * Fetches from this node's table store, a bounded number of reads at a time, with many rows in each. When single rows
+ * have to wait for that, other nodes take some.
+ */
 public final class StoreReader implements DiskReader {
     private static final int READS_IN_FLIGHT = 32;
     /** Fetches of more rows than this have a line of their own, so that a single row never waits behind them. */
@@ -30,16 +33,6 @@ public final class StoreReader implements DiskReader {
     private static final int BYTES_PER_FETCH = 8 << 20;
     /** Past this in all unfinished fetches together, each stops as soon as it has something. */
     private static final int UNFINISHED_BYTES = 16 << 20;
-
-    /**
-     * About the longest wait for a short fetch, past which new ones are refused. A refusal costs nearly as much as an
-     * answer, so this is as long as it can be and still be well within a caller's patience.
-     */
-    private static final long WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
-
-    private static final long MEASURED_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-    /** A line this short is no overload, however slow the disk. */
-    private static final int ALWAYS_QUEUED = 512;
 
     /** How long the line must have stood before others help, which costs a round trip. */
     private static final long RELIEF_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
@@ -90,13 +83,9 @@ public final class StoreReader implements DiskReader {
     private final Relief relief;
     private final Line shortFetches = new Line(READS_IN_FLIGHT);
     private final Line longFetches = new Line(LONG_READS_IN_FLIGHT);
+    private final LineGauge gauge = new LineGauge();
     private long loads;
     private long standingSinceNanos = Long.MAX_VALUE;
-    /** When the line of short fetches was last short, or else when its speed was last taken. */
-    private long measuredSinceNanos;
-
-    private int startedSince;
-    private long roomInLine = Long.MAX_VALUE;
     private long unfinishedBytes;
 
     public StoreReader(Store store, DiskState state, Clock clock, Relief relief) {
@@ -135,7 +124,7 @@ public final class StoreReader implements DiskReader {
         startReads(shortFetches);
         startReads(longFetches);
         askHelpers();
-        startedSince += queued - shortFetches.queue.size();
+        gauge.countStarted(queued - shortFetches.queue.size());
     }
 
     private void askHelpers() {
@@ -163,7 +152,7 @@ public final class StoreReader implements DiskReader {
                     finish(item.fetch, found);
                 } else {
                     queue.addFirst(item);
-                    startedSince--;
+                    gauge.countStarted(-1);
                 }
             }
         });
@@ -182,21 +171,9 @@ public final class StoreReader implements DiskReader {
         return items;
     }
 
-    /**
-     * A burst may queue at will. A line that lasts has its speed measured, and room for as many as the disk serves in
-     * the longest wait, so the disk stays busy and nothing that is accepted waits much longer.
-     */
     @Override
     public boolean isOverloaded() {
-        long now = clock.nowNanos();
-        int queued = shortFetches.queue.size();
-        if (queued < ALWAYS_QUEUED || now - measuredSinceNanos >= MEASURED_NANOS) {
-            roomInLine =
-                    queued < ALWAYS_QUEUED ? Long.MAX_VALUE : startedSince * WAIT_NANOS / (now - measuredSinceNanos);
-            measuredSinceNanos = now;
-            startedSince = 0;
-        }
-        return queued > roomInLine;
+        return gauge.isTooLong(shortFetches.queue.size(), clock.nowNanos());
     }
 
     private void startReads(Line line) {

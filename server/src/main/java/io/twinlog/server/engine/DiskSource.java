@@ -16,7 +16,10 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
-/** Where a node's disk rows come from: its table store, helped on the lock manager by the followers'; or on a read replica the node that feeds it. */
+/**
+ * Where a node's disk rows come from: its table store, helped on the lock manager by the followers'; or on a read
+ * replica the node that feeds it.
+ */
 final class DiskSource implements DiskReader {
     private final Logs logs;
     private final Clock clock;

@@ -23,7 +23,7 @@ import io.twinlog.server.port.Clock;
 import io.twinlog.server.port.Ports;
 import io.twinlog.server.state.DiskState;
 import io.twinlog.server.state.MemoryState;
-import io.twinlog.server.transactions.BoundCall;
+import io.twinlog.server.transactions.PrebuiltCall;
 import io.twinlog.server.watches.Watches;
 import java.util.List;
 import java.util.function.Consumer;
@@ -42,7 +42,7 @@ public final class Engine implements MemoryMachine, AutoCloseable {
     private final Applier applier;
     private final Role role;
     private final Links links = new Links();
-    private final Arrivals arrivals = new Arrivals();
+    private final ArrivalBatch batch = new ArrivalBatch();
 
     private LocalReads reads;
     private @Nullable Link linkInTurn;
@@ -81,35 +81,35 @@ public final class Engine implements MemoryMachine, AutoCloseable {
     }
 
     /** They are served in order, by the end of the pass. */
-    public void onArrivals(ClientConnection connection, List<Arrival> requests) {
+    public void onArrivals(ClientConnection connection, List<Arrival> arrivals) {
         Link link = links.of(connection);
-        for (int i = 0; i < requests.size(); i++) {
-            if (arrivals.add(link, requests.get(i))) {
-                serveArrivals();
+        for (int i = 0; i < arrivals.size(); i++) {
+            if (batch.add(link, arrivals.get(i))) {
+                serveBatch();
             }
         }
     }
 
-    private void serveArrivals() {
+    private void serveBatch() {
         role.stopIfDeposed();
-        if (arrivals.requests.isEmpty()) {
+        if (batch.arrivals.isEmpty()) {
             return;
         }
         LockManager manager = role.manager();
         if (manager != null) {
-            manager.lookAhead(arrivals.requests);
+            manager.lookAhead(batch.arrivals);
         }
         long now = clock.nowNanos();
-        for (int i = 0; i < arrivals.requests.size(); i++) {
-            Link link = arrivals.links.get(i);
+        for (int i = 0; i < batch.arrivals.size(); i++) {
+            Link link = batch.links.get(i);
             if (link != linkInTurn) {
                 linkInTurn = link;
                 applier.context().effort().beginConnectionTurn();
                 link.noteHeard();
             }
-            serve(link, arrivals.requests.get(i), now);
+            serve(link, batch.arrivals.get(i), now);
         }
-        arrivals.clear();
+        batch.clear();
     }
 
     private void serve(Link link, Arrival arrival, long nowNanos) {
@@ -119,7 +119,7 @@ public final class Engine implements MemoryMachine, AutoCloseable {
             when call.command() instanceof Command.Local -> reads.start(link, call, isWhole(), nowNanos);
             case Request.Call call -> {
                 if (manager != null) {
-                    manager.call(link, call, arrival instanceof BoundCall bound ? bound.binding() : null, nowNanos);
+                    manager.call(link, call, arrival instanceof PrebuiltCall early ? early.prebuilt() : null, nowNanos);
                 }
             }
             case Request.Confirm confirm -> {
@@ -144,7 +144,7 @@ public final class Engine implements MemoryMachine, AutoCloseable {
     }
 
     public void onClosed(ClientConnection connection) {
-        serveArrivals();
+        serveBatch();
         Link link = links.remove(connection);
         if (link != null) {
             reads.forget(link);
@@ -158,7 +158,7 @@ public final class Engine implements MemoryMachine, AutoCloseable {
 
     /** Does what has become possible. Returns the nanoseconds until a timer wants the next pass. */
     public long poll() {
-        serveArrivals();
+        serveBatch();
         long now = clock.nowNanos();
         linkInTurn = null;
         EngineContext context = applier.context();

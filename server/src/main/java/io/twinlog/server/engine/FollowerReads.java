@@ -41,7 +41,7 @@ final class FollowerReads implements StoreReader.Relief {
             this.address = address;
         }
 
-        /** One that may be down or slow gets one question, so few rows wait for it. */
+        /** One that may be down or slow gets one errand, so few rows wait for it. */
         boolean hasRoom(long nowNanos) {
             return nowNanos >= restsUntilNanos && rowsInFlight < (answeredLast ? ROWS_IN_FLIGHT_EACH : 1);
         }
@@ -52,7 +52,7 @@ final class FollowerReads implements StoreReader.Relief {
     private final PeerCalls calls;
     private final Predicate<Found> usable;
     private final Map<String, Follower> followers = new LinkedHashMap<>();
-    private final SequencedSet<Question> unanswered = new LinkedHashSet<>();
+    private final SequencedSet<Errand> unanswered = new LinkedHashSet<>();
 
     FollowerReads(Logs logs, Clock clock, PeerCalls calls, Predicate<Found> usable) {
         this.logs = logs;
@@ -83,8 +83,8 @@ final class FollowerReads implements StoreReader.Relief {
     }
 
     private void ask(Follower follower, List<Wanted> rows, Consumer<Map<byte[], Found>> done) {
-        Question question = new Question(follower, rows, done);
-        unanswered.add(question);
+        Errand errand = new Errand(follower, rows, done);
+        unanswered.add(errand);
         follower.rowsInFlight += rows.size();
         calls.ask(
                 follower.address,
@@ -93,7 +93,7 @@ final class FollowerReads implements StoreReader.Relief {
                         .writeList(rows, Wanted::write)
                         .writeVarLong(ANSWER_BYTES)
                         .toByteArray(),
-                answer -> question.end(answer.readList(Found::read)));
+                answer -> errand.end(answer.readList(Found::read)));
     }
 
     void giveUpOnLateAnswers() {
@@ -102,14 +102,14 @@ final class FollowerReads implements StoreReader.Relief {
         }
     }
 
-    private final class Question {
+    private final class Errand {
         final long askedNanos = clock.nowNanos();
         private final Follower follower;
         private final int rows;
         /** Null once it has ended. */
         private @Nullable Consumer<Map<byte[], Found>> done;
 
-        Question(Follower follower, List<Wanted> rows, Consumer<Map<byte[], Found>> done) {
+        Errand(Follower follower, List<Wanted> rows, Consumer<Map<byte[], Found>> done) {
             this.follower = follower;
             this.rows = rows.size();
             this.done = done;

@@ -9,8 +9,8 @@ import io.twinlog.server.manager.LockManager;
 import io.twinlog.server.state.MemoryState;
 import io.twinlog.server.state.MemoryTables;
 import io.twinlog.server.state.TableRef;
-import io.twinlog.server.transactions.Frame;
 import io.twinlog.server.transactions.Lease;
+import io.twinlog.server.transactions.ValueText;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -72,7 +72,7 @@ public final class Inspector {
                 .map(lock -> new EngineStatus.LockView(
                         lock.owner().serial(),
                         names.getOrDefault(lock.tableId(), ""),
-                        Frame.describe(Keys.decode(lock.span().from())),
+                        ValueText.of(Keys.decode(lock.span().from())),
                         !lock.span().isPrefix(),
                         lock.exclusive(),
                         lock.granted(),

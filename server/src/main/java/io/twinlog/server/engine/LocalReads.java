@@ -131,7 +131,7 @@ final class LocalReads {
     private Operation operation(Read read, Command.Read command) {
         return read.link
                 .program(command.program())
-                .bind(command.arguments(), null, read.link.connection().principal(), frame);
+                .operation(command.arguments(), null, read.link.connection().principal(), frame);
     }
 
     /** Throws a {@link Failure} if there is no room for the read to wait. */

@@ -8,17 +8,17 @@ import java.util.function.Consumer;
 /** The answers and actions that wait for one entry of the memory log. */
 final class HeldAnswers {
     /** Consecutive answers to one caller. They are handed over unread, since they have left the cache by then. */
-    private static final class Run {
+    private static final class Series {
         final Consumer<Reply> caller;
         int count;
         long resultBytes;
 
-        Run(Consumer<Reply> caller) {
+        Series(Consumer<Reply> caller) {
             this.caller = caller;
         }
     }
 
-    private final List<Run> runs = new ArrayList<>();
+    private final List<Series> allSeries = new ArrayList<>();
     private final List<Reply> replies = new ArrayList<>();
     private final List<Runnable> actions = new ArrayList<>();
     private long resultBytes;
@@ -27,13 +27,13 @@ final class HeldAnswers {
 
     /** Returns the size of its result. */
     int add(Consumer<Reply> caller, Reply reply) {
-        if (runs.isEmpty() || !runs.getLast().caller.equals(caller)) {
-            runs.add(new Run(caller));
+        if (allSeries.isEmpty() || !allSeries.getLast().caller.equals(caller)) {
+            allSeries.add(new Series(caller));
         }
         int bytes = reply instanceof Reply.Done done ? done.result().length : 0;
-        Run run = runs.getLast();
-        run.count++;
-        run.resultBytes += bytes;
+        Series series = allSeries.getLast();
+        series.count++;
+        series.resultBytes += bytes;
         resultBytes += bytes;
         replies.add(reply);
         return bytes;
@@ -58,13 +58,13 @@ final class HeldAnswers {
     /** Answers come before actions, so that none for an earlier attach follows the answer to a later one. */
     void release() {
         int from = 0;
-        for (Run run : runs) {
-            List<Reply> answers = replies.subList(from, from + run.count);
-            from += run.count;
-            if (run.caller instanceof Link link) {
-                link.connection().sendAll(answers, run.resultBytes);
+        for (Series series : allSeries) {
+            List<Reply> answers = replies.subList(from, from + series.count);
+            from += series.count;
+            if (series.caller instanceof Link link) {
+                link.connection().sendAll(answers, series.resultBytes);
             } else {
-                answers.forEach(run.caller);
+                answers.forEach(series.caller);
             }
         }
         actions.forEach(Runnable::run);

@@ -27,7 +27,7 @@ public final class Link implements Consumer<Reply> {
 
     public Link(ClientConnection connection) {
         this.connection = connection;
-        connection.beginWorkWith(prepared::bind);
+        connection.prebuildWith(prepared::prebuild);
     }
 
     public ClientConnection connection() {

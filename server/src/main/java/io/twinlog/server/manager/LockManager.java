@@ -10,12 +10,12 @@ import io.twinlog.server.locks.LockTable;
 import io.twinlog.server.port.Arrival;
 import io.twinlog.server.state.CallId;
 import io.twinlog.server.state.Session;
-import io.twinlog.server.transactions.Binding;
 import io.twinlog.server.transactions.Frame;
 import io.twinlog.server.transactions.Lease;
 import io.twinlog.server.transactions.LeaseOperations;
 import io.twinlog.server.transactions.Lookahead;
 import io.twinlog.server.transactions.Operation;
+import io.twinlog.server.transactions.Prebuilt;
 import io.twinlog.server.transactions.SchemaChanges;
 import java.util.ArrayList;
 import java.util.List;
@@ -89,7 +89,7 @@ public final class LockManager {
         lookahead.warm(arrivals);
     }
 
-    public void call(Link link, Request.Call request, @Nullable Binding binding, long nowNanos) {
+    public void call(Link link, Request.Call request, @Nullable Prebuilt prebuilt, long nowNanos) {
         Client client = link.client;
         Session session = client == null ? null : client.session;
         long sequence = request.sequence();
@@ -110,7 +110,7 @@ public final class LockManager {
                 throw ErrorCode.OVERLOADED.failure(
                         "too many results wait for the memory log, or for their clients to confirm them");
             }
-            start(link, client, request, binding, nowNanos);
+            start(link, client, request, prebuilt, nowNanos);
         } catch (Failure failure) {
             if (command instanceof Command.Part part) {
                 scheduler.abandon(client, part.transactionId());
@@ -126,12 +126,12 @@ public final class LockManager {
         }
     }
 
-    private void start(Link link, Client client, Request.Call request, @Nullable Binding binding, long nowNanos) {
+    private void start(Link link, Client client, Request.Call request, @Nullable Prebuilt prebuilt, long nowNanos) {
         String principal = link.connection().principal();
         Consumer<Reply> caller = link;
         Operation operation = switch (request.command()) {
             case Command.WithProgram command ->
-                link.program(command.program()).bind(command.arguments(), binding, principal, frame);
+                link.program(command.program()).operation(command.arguments(), prebuilt, principal, frame);
             case Command.CreateTable create -> SchemaChanges.createTable(create.definition());
             case Command.DropTable drop -> SchemaChanges.dropTable(drop.table());
             case Command.CreateIndex create -> SchemaChanges.createIndex(create.table(), create.definition());

@@ -4,7 +4,8 @@ package io.twinlog.server.memory;
  * A key where it lies in an array. It can carry its hash, so that this is worked out once however often the key is
  * used.
  *
- * @param hash what the store's {@link KeyedHash#tag} gives for the first column, or {@link #UNHASHED}
+ * @param hash {@link KeyedHash#tag} of the part that its table hashes (in a memory table the first column, in the row
+ *     cache the whole key), or {@link #UNHASHED}. A table trusts it: with a wrong one, the row is not found.
  */
 public record RowKey(byte[] array, int offset, int length, int hash) {
     public static final int UNHASHED = -1;

@@ -15,7 +15,7 @@ import io.twinlog.server.port.PeerNetwork;
 import io.twinlog.server.port.Ports;
 import io.twinlog.server.port.Store;
 import io.twinlog.server.state.DiskState;
-import io.twinlog.server.transactions.BoundCall;
+import io.twinlog.server.transactions.PrebuiltCall;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -91,8 +91,8 @@ public final class Node implements ClientConnection.Listener, AutoCloseable {
     public void onArrivals(ClientConnection connection, List<Arrival> arrivals) {
         int from = 0;
         for (int i = 0; i < arrivals.size(); i++) {
-            // Looking into a bound call here would fetch it from another core, one at a time.
-            if (arrivals.get(i) instanceof BoundCall) {
+            // Looking into a prebuilt call here would fetch it from another core, one at a time.
+            if (arrivals.get(i) instanceof PrebuiltCall) {
                 continue;
             }
             Request request = arrivals.get(i).request();

@@ -16,7 +16,7 @@ public interface ClientConnection {
     }
 
     /** Offers a function that may be called on any thread, for later requests, to spare the loop some work. */
-    default void beginWorkWith(Function<List<Request>, List<Arrival>> start) {}
+    default void prebuildWith(Function<List<Request>, List<Arrival>> prebuilder) {}
 
     /** True while the client is not taking its replies. Watches wait, and the transport stops reading. */
     boolean congested();

@@ -23,7 +23,7 @@ final class Caller implements ClientConnection {
     private final Node node;
     private final RequestDecoder decoder = new RequestDecoder();
     private final List<Reply> replies = new ArrayList<>();
-    private Function<List<Request>, List<Arrival>> start = Arrival::plain;
+    private Function<List<Request>, List<Arrival>> prebuilder = Arrival::plain;
 
     Caller(Stage stage, Node node) {
         this.stage = stage;
@@ -41,7 +41,7 @@ final class Caller implements ClientConnection {
         RequestEncoder.write(request, frame);
         List<Request> decoded = new ArrayList<>();
         decoder.decode(new ByteSource(frame.toByteArray()), decoded::add, replies::add);
-        node.clients().onArrivals(this, start.apply(decoded));
+        node.clients().onArrivals(this, prebuilder.apply(decoded));
     }
 
     <T extends Reply> T await(Class<T> kind) {
@@ -64,8 +64,8 @@ final class Caller implements ClientConnection {
     }
 
     @Override
-    public void beginWorkWith(Function<List<Request>, List<Arrival>> start) {
-        this.start = start;
+    public void prebuildWith(Function<List<Request>, List<Arrival>> prebuilder) {
+        this.prebuilder = prebuilder;
     }
 
     @Override

@@ -81,7 +81,7 @@ final class Compiler {
                 Operand reason = operand(abort.reason());
                 yield (frame, _, _) -> {
                     Value value = frame.decode(reason.evaluate(frame));
-                    String text = value instanceof Value.Text given ? given.value() : Frame.describe(List.of(value));
+                    String text = value instanceof Value.Text given ? given.value() : ValueText.of(value);
                     Failure.checkLimit(text.length(), Limits.REASON_LENGTH, "characters in the reason for an abort");
                     throw ErrorCode.ABORTED.failure(text);
                 };
@@ -187,7 +187,7 @@ final class Compiler {
             table.slotOf(name);
             if (!used.contains(name)) {
                 throw ErrorCode.BAD_REQUEST.failure("column " + name + " of table " + table.name()
-                        + " cannot bound this" + " scan: give leading columns of " + String.join(", ", order)
+                        + " cannot bound this scan: give leading columns of " + String.join(", ", order)
                         + ", with none left out");
             }
         }

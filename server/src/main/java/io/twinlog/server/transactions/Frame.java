@@ -11,8 +11,6 @@ import io.twinlog.protocol.Values;
 import io.twinlog.protocol.Version;
 import io.twinlog.server.memory.RowKey;
 import java.util.Arrays;
-import java.util.Base64;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,18 +48,18 @@ public final class Frame {
     private String principal = "";
     private long examinedBytes;
 
-    void begin(Binding binding, String caller) {
-        int steps = binding.plan().steps();
+    void begin(Prebuilt prebuilt, String caller) {
+        int steps = prebuilt.plan().steps();
         if (steps > rowValues.length) {
             rowKeys = new byte[steps][];
             rowValues = new int[steps];
         }
         Arrays.fill(rowValues, 0, steps, NOT_FOUND);
-        for (int i = 0; i < binding.keys().length; i++) {
-            keys[i] = binding.keys()[i];
+        for (int i = 0; i < prebuilt.keys().length; i++) {
+            keys[i] = prebuilt.keys()[i];
         }
-        rows = binding.rows();
-        encodedArguments = binding.arguments();
+        rows = prebuilt.rows();
+        encodedArguments = prebuilt.arguments();
         argumentCount = UNREAD;
         principal = caller;
         examinedBytes = 0;
@@ -100,7 +98,7 @@ public final class Frame {
     }
 
     int argument(int index) {
-        // A run whose keys and rows are all bound never looks at its arguments.
+        // A run whose keys and rows are all prebuilt never looks at its arguments.
         if (argumentCount == UNREAD) {
             readArguments();
         }
@@ -223,21 +221,5 @@ public final class Frame {
 
     private ByteSource source(int offset) {
         return new ByteSource(memory.array(), offset, memory.size() - offset);
-    }
-
-    /** For a message. */
-    public static String describe(List<Value> values) {
-        return String.join(", ", values.stream().map(Frame::describe).toList());
-    }
-
-    private static String describe(Value value) {
-        return switch (value) {
-            case Value.Null _ -> "null";
-            case Value.Text text -> Failure.quote(text.value());
-            case Value.Bytes bytes -> Failure.quote(Base64.getEncoder().encodeToString(bytes.value()));
-            case Value.Int64 number -> Long.toString(number.value());
-            case Value.Float64 number -> Double.toString(number.value());
-            case Value.Bool flag -> Boolean.toString(flag.value());
-        };
     }
 }

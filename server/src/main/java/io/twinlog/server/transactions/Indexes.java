@@ -67,7 +67,7 @@ final class Indexes {
             if (same.stream().anyMatch(row -> !Arrays.equals(row.key(), entry))) {
                 throw ErrorCode.UNIQUE_VIOLATION.failure(
                         "index " + index.definition().name() + " of table " + table.name()
-                                + " is unique, and another row has " + Frame.describe(values));
+                                + " is unique, and another row has " + ValueText.of(values));
             }
         }
         workspace.overwrite(entries, entry, ENTRY_VALUE);

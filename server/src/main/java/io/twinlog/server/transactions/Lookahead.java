@@ -32,17 +32,17 @@ public final class Lookahead {
     public void warm(List<Arrival> arrivals) {
         load(arrivals);
         for (int i = 0; i < arrivals.size(); i++) {
-            if (arrivals.get(i) instanceof BoundCall call && isCurrent(call.binding())) {
-                noteEarly(call.binding());
+            if (arrivals.get(i) instanceof PrebuiltCall call && isCurrent(call.prebuilt())) {
+                noteEarly(call.prebuilt());
             }
         }
         prefetch();
         for (int i = 0; i < arrivals.size(); i++) {
-            if (arrivals.get(i) instanceof BoundCall call
-                    && isCurrent(call.binding())
-                    && call.binding().plan().hints().dependent().length > 0) {
+            if (arrivals.get(i) instanceof PrebuiltCall call
+                    && isCurrent(call.prebuilt())
+                    && call.prebuilt().plan().hints().dependent().length > 0) {
                 try {
-                    noteDependent(call.binding());
+                    noteDependent(call.prebuilt());
                 } catch (Failure | MalformedException _) {
                     // The real run reports it.
                 }
@@ -59,20 +59,20 @@ public final class Lookahead {
     private void load(List<Arrival> arrivals) {
         int sum = 0;
         for (int i = 0; i < arrivals.size(); i++) {
-            if (arrivals.get(i) instanceof BoundCall call) {
-                Binding binding = call.binding();
+            if (arrivals.get(i) instanceof PrebuiltCall call) {
+                Prebuilt prebuilt = call.prebuilt();
                 sum += call.request().timeoutMs()
-                        + binding.arguments().length
-                        + binding.keys().length
-                        + binding.rows().length;
+                        + prebuilt.arguments().length
+                        + prebuilt.keys().length
+                        + prebuilt.rows().length;
             }
         }
         for (int i = 0; i < arrivals.size(); i++) {
-            if (arrivals.get(i) instanceof BoundCall call) {
-                for (RowKey key : call.binding().keys()) {
+            if (arrivals.get(i) instanceof PrebuiltCall call) {
+                for (RowKey key : call.prebuilt().keys()) {
                     sum += key == null ? 0 : key.array()[0];
                 }
-                for (NewRow.Built row : call.binding().rows()) {
+                for (NewRow.Built row : call.prebuilt().rows()) {
                     sum += row == null ? 0 : row.value()[row.value().length / 2];
                 }
             }
@@ -80,13 +80,13 @@ public final class Lookahead {
         checksum += sum;
     }
 
-    private boolean isCurrent(Binding binding) {
-        return binding.plan().isFor(state.schema());
+    private boolean isCurrent(Prebuilt prebuilt) {
+        return prebuilt.plan().isFor(state.schema());
     }
 
-    private void noteEarly(Binding binding) {
-        for (KeyHints.Hint hint : binding.plan().hints().early()) {
-            RowKey key = binding.keys()[hint.key().memo()];
+    private void noteEarly(Prebuilt prebuilt) {
+        for (KeyHints.Hint hint : prebuilt.plan().hints().early()) {
+            RowKey key = prebuilt.keys()[hint.key().memo()];
             if (key != null) {
                 note(hint, key);
             }
@@ -98,9 +98,9 @@ public final class Lookahead {
         diskRows.prefetch();
     }
 
-    private void noteDependent(Binding binding) {
-        frame.begin(binding, "");
-        KeyHints hints = binding.plan().hints();
+    private void noteDependent(Prebuilt prebuilt) {
+        frame.begin(prebuilt, "");
+        KeyHints hints = prebuilt.plan().hints();
         for (KeyHints.Hint source : hints.sources()) {
             RowKey key = source.key().build(frame);
             int valueAt = frame.memory.size();

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * The compiled value of the row that a step writes.
  *
  * @param columns the values given for the columns outside the key, by slot after the key's; null where none is given
- * @param memo its place in a {@link Binding}, or {@link Frame#NO_MEMO}
+ * @param memo its place in a {@link Prebuilt}, or {@link Frame#NO_MEMO}
  */
 record NewRow(
         int step, @Nullable ColumnValue[] columns, @Nullable Operand lease, int memo) {

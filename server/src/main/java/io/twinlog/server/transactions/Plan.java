@@ -13,7 +13,7 @@ final class Plan {
     private final int keyMemos;
     private final Key[] earlyKeys;
     private final NewRow[] earlyRows;
-    private final List<KeyHints.Hint> keys;
+    private final List<KeyHints.Hint> allHints;
     private @Nullable KeyHints hints;
 
     Plan(
@@ -22,7 +22,7 @@ final class Plan {
             int steps,
             List<Key> memoized,
             List<NewRow> earlyRows,
-            List<KeyHints.Hint> keys) {
+            List<KeyHints.Hint> allHints) {
         this.schema = schema;
         this.actions = actions;
         this.steps = steps;
@@ -30,7 +30,7 @@ final class Plan {
         this.keyMemos = memoized.size();
         this.earlyKeys = memoized.stream().filter(Key::isKnownEarly).toArray(Key[]::new);
         this.earlyRows = earlyRows.toArray(NewRow[]::new);
-        this.keys = keys;
+        this.allHints = allHints;
     }
 
     @SuppressWarnings("ReferenceEquality") // A schema is never changed in place, and comparing two is slow.
@@ -63,7 +63,7 @@ final class Plan {
     /** Worked out on demand, since a program that is sent once never needs them. */
     KeyHints hints() {
         if (hints == null) {
-            hints = KeyHints.of(keys);
+            hints = KeyHints.of(allHints);
         }
         return hints;
     }

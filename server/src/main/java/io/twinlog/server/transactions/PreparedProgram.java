@@ -12,16 +12,16 @@ import org.jspecify.annotations.Nullable;
 /** A program with its plan, which is made again whenever the schema has changed. */
 public final class PreparedProgram {
     private final Program program;
-    private final boolean shared;
+    private final boolean reused;
     private final long heapBytes;
     private volatile @Nullable Plan lastPlan;
     private @Nullable Failure problem;
     private long problemRevision;
 
-    /** @param shared whether its connection keeps it for many calls */
-    public PreparedProgram(Program program, boolean shared) {
+    /** @param reused whether its connection keeps it for many calls */
+    public PreparedProgram(Program program, boolean reused) {
         this.program = program;
-        this.shared = shared;
+        this.reused = reused;
         this.heapBytes = ProgramWeight.ofSteps(program.steps());
     }
 
@@ -34,30 +34,33 @@ public final class PreparedProgram {
     }
 
     /**
-     * @param binding of these arguments, if there is one
+     * One call of the program.
+     *
+     * @param prebuilt from these arguments, perhaps for another plan
      * @param frame the calling thread's one
      */
-    public Operation bind(byte[] arguments, @Nullable Binding binding, String principal, Frame frame) {
-        return new Bound(this, arguments, binding, principal, frame);
+    public Operation operation(byte[] arguments, @Nullable Prebuilt prebuilt, String principal, Frame frame) {
+        return new Invocation(this, arguments, prebuilt, principal, frame);
     }
 
-    private record Bound(
+    private record Invocation(
             PreparedProgram program,
             byte[] arguments,
-            @Nullable Binding binding,
+            @Nullable Prebuilt prebuilt,
             String principal,
             Frame frame) implements Operation {
         @Override
         public void run(Workspace workspace, ByteSink result) {
             Plan plan = program.planFor(workspace);
-            frame.begin(binding != null && binding.plan() == plan ? binding : Binding.bare(plan, arguments), principal);
+            frame.begin(
+                    prebuilt != null && prebuilt.plan() == plan ? prebuilt : Prebuilt.bare(plan, arguments), principal);
 
             try {
                 Action.runAll(plan.actions(), frame, workspace, result);
             } finally {
-                // One that is not shared has just been compiled, which costs far more than running it.
+                // One that is not reused has just been compiled, which costs far more than running it.
                 workspace.spendBytes(
-                        (program.shared ? program.heapBytes / 4 : program.heapBytes * 2) + frame.workingBytes());
+                        (program.reused ? program.heapBytes / 4 : program.heapBytes * 2) + frame.workingBytes());
                 frame.shrinkIfLarge();
             }
         }
@@ -66,8 +69,8 @@ public final class PreparedProgram {
         public long heapBytes() {
             return Operation.super.heapBytes()
                     + arguments.length
-                    + (binding == null ? 0 : binding.maxBytes())
-                    + (program.shared ? 0 : program.heapBytes);
+                    + (prebuilt == null ? 0 : prebuilt.maxBytes())
+                    + (program.reused ? 0 : program.heapBytes);
         }
     }
 

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
-/** The programs that one connection has prepared. The loop adds them, and the connection's own thread binds calls to them. */
+/** The programs that one connection has prepared. The loop adds them, and its I/O thread prebuilds calls of them. */
 public final class PreparedPrograms {
     private volatile AtomicReferenceArray<@Nullable PreparedProgram> byId = new AtomicReferenceArray<>(8);
     private int count;
@@ -38,20 +38,20 @@ public final class PreparedPrograms {
                 : null;
     }
 
-    /** From any thread. The plan that a call is bound to is that of its program's last run, and may be out of date. */
-    public List<Arrival> bind(List<Request> requests) {
+    /** From any thread. It uses the plan of each program's last run, which may be out of date. */
+    public List<Arrival> prebuild(List<Request> requests) {
         Frame frame = new Frame();
         List<Arrival> arrivals = new ArrayList<>(requests.size());
-        requests.forEach(request -> arrivals.add(bind(request, frame)));
+        requests.forEach(request -> arrivals.add(prebuild(request, frame)));
         return arrivals;
     }
 
-    private Arrival bind(Request request, Frame frame) {
+    private Arrival prebuild(Request request, Frame frame) {
         if (request instanceof Request.Call call && call.command() instanceof Command.WithProgram command) {
             PreparedProgram program = find(command.program());
             Plan plan = program == null ? null : program.lastPlan();
             if (plan != null) {
-                return new BoundCall(call, Binding.of(plan, command.arguments(), frame));
+                return new PrebuiltCall(call, Prebuilt.of(plan, command.arguments(), frame));
             }
         }
         return new Arrival.Plain(request);

@@ -88,7 +88,7 @@ record RowAction(
     }
 
     private Failure failure(ErrorCode code, RowKey rowKey, String problem) {
-        String row = Frame.describe(Keys.decode(rowKey.array()));
+        String row = ValueText.of(Keys.decode(rowKey.array()));
         return code.failure("step " + step + ": row " + row + " of table " + table.name() + " " + problem);
     }
 }

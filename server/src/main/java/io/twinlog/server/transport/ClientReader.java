@@ -125,7 +125,7 @@ final class ClientReader extends FrameReader {
         }
         Loan used = loan;
         loan = null;
-        if (backlog.add(client.beginWork(requests), refusals, used, now)) {
+        if (backlog.add(client.prebuild(requests), refusals, used, now)) {
             clients.wake(client);
         }
     }

@@ -21,7 +21,7 @@ final class RemoteClient implements ClientConnection {
     private final Clients clients;
     private final AtomicLong unwrittenBytes = new AtomicLong();
     private final Backlog backlog;
-    private volatile Function<List<Request>, List<Arrival>> start = Arrival::plain;
+    private volatile Function<List<Request>, List<Arrival>> prebuilder = Arrival::plain;
     private Backlog.@Nullable Batch batch;
 
     private int delivered;
@@ -83,13 +83,13 @@ final class RemoteClient implements ClientConnection {
     }
 
     @Override
-    public void beginWorkWith(Function<List<Request>, List<Arrival>> start) {
-        this.start = start;
+    public void prebuildWith(Function<List<Request>, List<Arrival>> prebuilder) {
+        this.prebuilder = prebuilder;
     }
 
     /** On the I/O thread. */
-    List<Arrival> beginWork(List<Request> requests) {
-        return start.apply(requests);
+    List<Arrival> prebuild(List<Request> requests) {
+        return prebuilder.apply(requests);
     }
 
     /** Sends the replies so far, then closes. */

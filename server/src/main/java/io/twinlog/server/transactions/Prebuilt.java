@@ -7,12 +7,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A call's arguments, with the keys and rows that follow from them and the plan alone. A run builds whichever are null
- * for itself, so a binding changes only how long it takes.
+ * for itself, so it changes only how long it takes.
  *
  * @param keys by {@link Key#memo}
  * @param rows by {@link NewRow#memo}
  */
-public record Binding(Plan plan, byte[] arguments, @Nullable RowKey[] keys, NewRow.@Nullable Built[] rows) {
+public record Prebuilt(
+        Plan plan, byte[] arguments, @Nullable RowKey[] keys, NewRow.@Nullable Built[] rows) {
     /** A larger call gains nothing worth a second copy of its arguments. */
     private static final int MAX_ARGUMENT_BYTES = 4096;
 
@@ -20,24 +21,24 @@ public record Binding(Plan plan, byte[] arguments, @Nullable RowKey[] keys, NewR
     private static final int OBJECT_BYTES = 56;
 
     /** With nothing built. */
-    static Binding bare(Plan plan, byte[] arguments) {
-        return new Binding(plan, arguments, new RowKey[plan.keyMemos()], new NewRow.Built[plan.earlyRows().length]);
+    static Prebuilt bare(Plan plan, byte[] arguments) {
+        return new Prebuilt(plan, arguments, new RowKey[plan.keyMemos()], new NewRow.Built[plan.earlyRows().length]);
     }
 
     /** From any thread, with a frame that is its own. */
-    static Binding of(Plan plan, byte[] arguments, Frame frame) {
-        Binding binding = bare(plan, arguments);
+    static Prebuilt of(Plan plan, byte[] arguments, Frame frame) {
+        Prebuilt prebuilt = bare(plan, arguments);
         if (arguments.length <= MAX_ARGUMENT_BYTES) {
 
-            frame.begin(binding, "");
+            frame.begin(prebuilt, "");
             try {
-                binding.build(frame);
+                prebuilt.build(frame);
             } catch (Failure | MalformedException _) {
                 // The run reports it, if it comes to that step.
             }
             frame.shrinkIfLarge();
         }
-        return binding;
+        return prebuilt;
     }
 
     private void build(Frame frame) {

@@ -7,19 +7,19 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Requests that are held back until there are enough, from however many connections, to look ahead over. */
-final class Arrivals {
+final class ArrivalBatch {
     final List<Link> links = new ArrayList<>();
-    final List<Arrival> requests = new ArrayList<>();
+    final List<Arrival> arrivals = new ArrayList<>();
 
     /** Returns true if that makes a full batch. */
-    boolean add(Link link, Arrival request) {
+    boolean add(Link link, Arrival arrival) {
         links.add(link);
-        requests.add(request);
-        return requests.size() == Lookahead.BATCH;
+        arrivals.add(arrival);
+        return arrivals.size() == Lookahead.BATCH;
     }
 
     void clear() {
         links.clear();
-        requests.clear();
+        arrivals.clear();
     }
 }
