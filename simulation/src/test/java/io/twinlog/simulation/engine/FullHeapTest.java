@@ -101,7 +101,7 @@ class FullHeapTest extends EngineScenario {
         manager.resume();
 
         assertThat(cluster.world().runUntil(small::isDone, SECOND)).isTrue();
-        assertThat(status(manager).totals().reads() - before).isLessThan(40);
+        assertThat(status(manager).totals().reads() - before).isLessThan(20);
         await(small);
     }
 
