@@ -18,6 +18,8 @@ import io.twinlog.protocol.ErrorCode;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * From its second call on, a prepared program's keys, hashes and rows are built before they reach the loop. What such
@@ -28,24 +30,22 @@ class PrebuiltTest extends EngineScenario {
     private static final Columns ARGUMENTS_AS_ROW =
             with("group", arg(0)).and("id", arg(1)).and("count", arg(2));
 
-    @Test
-    void oneKeyServesEveryKindOfTableThoughEachHashesItDifferently() {
-        List<String> tables = List.of("hashed", "ordered", "stored");
+    @ParameterizedTest
+    @ValueSource(strings = {"hashed ordered stored", "stored hashed ordered", "ordered stored hashed"})
+    void oneKeyServesEveryKindOfTableThoughEachHashesItDifferently(String order) {
+        List<String> tables = List.of(order.split(" "));
         create(groupFirst(memoryTable("hashed").unordered()));
         create(groupFirst(memoryTable("ordered")));
         create(groupFirst(diskTable("stored")));
-        Prepared insert = steps(steps -> tables.forEach(table -> steps.insert(table, ARGUMENTS_AS_ROW)))
+        Columns key = with("group", arg(0)).and("id", arg(1));
+        Prepared add = steps(steps -> tables.forEach(table -> steps.add(table, key, "count", arg(2))))
                 .prepare();
 
-        for (int number = 0; number < 5; number++) {
-            await(db.runAsync(insert, Arguments.of("g", numbered(number)).add(number)));
+        for (int call = 0; call < 5; call++) {
+            await(db.runAsync(add, Arguments.of("g", "a").add(1)));
         }
 
-        for (String table : tables) {
-            for (int number = 0; number < 5; number++) {
-                assertThat(countOf(table, numbered(number))).contains((long) number);
-            }
-        }
+        tables.forEach(table -> assertThat(countOf(table, "a")).as(table).contains(5L));
     }
 
     @Test
