@@ -52,6 +52,6 @@ The simulator has no heap limit. Three real nodes with the default 512 MiB ran o
 
 - A request near the limits stalls the loop for tens of milliseconds. Under floods of them a bystander's worst latency was 0.3 to 1.5 s
   on the busy machine, and a flood of inline programs with 450,000 terms caused one election before their compiling was counted as work.
-- The budgets in `docs/limits.md` are separate, and add up to more than the heap. No run has filled them all at once.
+- The budgets in `docs/limits.md` are separate, and add up to more than the heap. [Heap budgets](heap-budgets.md) has what was done about that.
 - Range locks are searched one by one. The search is bounded by refusing, not made fast.
 - One locked row holds up the other rows of its batch when a lease's rows are deleted.

@@ -30,8 +30,8 @@ Against 7dde227, alternately, `bench measure peak` and `cpu` for 6 s on 32 other
 | Wave | 306, 326, 300 | 409, 404, 418 |
 | Claim | 415, 406, 446 | 478, 484, 491 |
 
-**Why it is safe.** A binding is only a cache. It names the plan that it was made for, and a run under any other plan ignores it. Whatever
-fails while binding is left out, and the run meets the same failure if it comes to that step. A lease is still checked on the loop.
+**Why it is safe.** What is prebuilt is only a cache. It names the plan that it was made for, and a run under any other plan ignores it. Whatever
+fails while it is built is left out, and the run meets the same failure if it comes to that step. A lease is still checked on the loop.
 At first the simulator's seeds said nothing about any of this, because their workload never ran a prepared program twice. Half of its one-shot transactions now
 share prepared programs, and `LanguageTest` runs its random ones a second time.
 
