@@ -274,7 +274,7 @@ final class DiskSide {
                         .anyMatch(peer -> peer.standing().diskPhase() == DiskPhase.COPYING)
                 || peers.expected().stream()
                         .anyMatch(peer -> peer.heard() && !peer.standing().diskCaughtUp()));
-        if (!setAsideDiscarded && running.group.isVoter() && running.group.caughtUp()) {
+        if (!setAsideDiscarded && running.group.isSettledVoter() && running.group.caughtUp()) {
             setAsideDiscarded = true;
             context.ports.logStore().discardSetAside();
             context.ports.tableStore().discardSetAside();

@@ -1,6 +1,7 @@
 package io.twinlog.server.cluster;
 
 import io.twinlog.raft.Ballot;
+import io.twinlog.raft.Configuration;
 import io.twinlog.raft.Host;
 import io.twinlog.raft.LogStorage;
 import io.twinlog.raft.Member;
@@ -136,6 +137,12 @@ final class Group implements Host {
 
     boolean isVoter() {
         return raft.log().configurationAt(raft.log().commitIndex()).contains(raft.self());
+    }
+
+    /** Whether it is a voter, and the group no longer needs a majority of any voters from before it became one. */
+    boolean isSettledVoter() {
+        Configuration committed = raft.log().configurationAt(raft.log().commitIndex());
+        return (committed.isJoint() ? committed.outgoing() : committed.voters()).contains(raft.self());
     }
 
     @Nullable

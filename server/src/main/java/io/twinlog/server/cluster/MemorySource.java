@@ -47,7 +47,9 @@ final class MemorySource {
     void onPull(String from, Pull pull) {
         context.meet(from, pull.fromAddress());
         Charter charter = context.charter();
+        // Before the first epoch the charter may be on one disk alone, and a replica would hold to it for good.
         if (charter != null
+                && tables.epoch() != 0
                 && pull.replica()
                 && pull.revision() < context.roster().revision()) {
             context.send(from, Lane.BULK, new News(charter, context.roster()));

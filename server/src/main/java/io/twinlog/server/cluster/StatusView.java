@@ -53,7 +53,7 @@ final class StatusView {
         if (!own.up() || !own.memoryCaughtUp()) {
             return "this node is catching up with the memory log";
         }
-        if (!own.diskCaughtUp() || !disk.isVoter()) {
+        if (!own.diskCaughtUp() || !disk.isSettledVoter()) {
             return "this node is catching up with the disk log";
         }
         return own.stopping() ? "this node is stopping" : "";

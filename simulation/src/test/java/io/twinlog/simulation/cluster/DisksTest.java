@@ -52,6 +52,46 @@ class DisksTest {
     }
 
     @Test
+    void onceARebuiltNodeIsReadyAnotherDiskMayBeLost() {
+        ToyCluster all = ToyCluster.running(1, 3);
+        ToyNode rebuilt = all.followers().getFirst();
+        ToyNode other = all.followers().getLast();
+        rebuilt.kill();
+        rebuilt.wipe();
+        rebuilt.start();
+
+        // So that the entry which ends the change is on no disk for a while after the one which began it is committed.
+        all.nodes.forEach(node -> node.logDisk.setSlowness(200 * MILLISECOND));
+
+        assertThat(all.world.runUntil(rebuilt::ready, 30 * SECOND)).isTrue();
+        all.nodes.forEach(ToyNode::kill);
+        other.wipe();
+        all.nodes.forEach(node -> node.logDisk.setSlowness(0));
+        all.nodes.forEach(ToyNode::start);
+
+        all.expectAgreement(all.nodes);
+    }
+
+    @Test
+    void aReplicaFollowsNoClusterThatOneDiskCouldTakeWithIt() {
+        ToyCluster all = new ToyCluster(1, 3);
+        ToyNode founder = all.nodes.getFirst();
+        all.nodes.forEach(ToyNode::start);
+        all.world.runUntil(() -> all.logged("{} cluster {}") > 0, 5 * SECOND);
+        all.isolate(List.of(founder));
+        ToyNode replica = all.addReplica("r1");
+        all.world.runFor(10 * SECOND);
+
+        founder.kill();
+        founder.wipe();
+        all.network.heal();
+        founder.start();
+
+        all.awaitReady(all.nodes);
+        all.awaitReady(List.of(replica));
+    }
+
+    @Test
     void clientsAreToldNoClusterIdThatOneDiskCouldTakeWithIt() {
         ToyCluster all = new ToyCluster(1, 3);
         ToyNode founder = all.nodes.getFirst();
