@@ -1,5 +1,6 @@
 package io.twinlog.launcher;
 
+import io.twinlog.server.cluster.Seat;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -16,7 +17,6 @@ import picocli.CommandLine.Parameters;
 @Command(name = "cluster", description = "Runs a cluster on this machine, each node as its own process.")
 public final class ClusterCommand {
     private static final int DEFAULT_NODES = 3;
-    private static final int MOST_NODES = 64;
 
     private final PrintWriter out = new PrintWriter(System.out, true, System.out.charset());
 
@@ -104,8 +104,8 @@ public final class ClusterCommand {
     }
 
     private static List<NodeSpec> newNodes(int count, @Nullable Integer basePort) {
-        if (count < 1 || count > MOST_NODES) {
-            throw new LaunchException("--nodes must be from 1 to " + MOST_NODES);
+        if (count < 1 || count > Seat.MAX_SEATS) {
+            throw new LaunchException("--nodes must be from 1 to " + Seat.MAX_SEATS);
         }
         if (basePort == null) {
             return NodeSpec.onLoopback(count);

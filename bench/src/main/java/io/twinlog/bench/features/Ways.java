@@ -49,7 +49,10 @@ record Ways(Twinlog db, String seatAddress, String httpAddress, Path program, Pa
         List<String> line = new ArrayList<>(List.of(program.toAbsolutePath().toString()));
         line.addAll(List.of(arguments));
         line.addAll(List.of("--connect", seatAddress));
-        return new ProcessBuilder(line).redirectError(errors().toFile());
+        ProcessBuilder builder = new ProcessBuilder(line).redirectError(errors().toFile());
+        // They are meant for the user's own cluster, and this one has neither.
+        builder.environment().keySet().removeAll(List.of("TWINLOG_TLS_CA", "TWINLOG_TOKEN"));
+        return builder;
     }
 
     String file(String name) {
