@@ -73,6 +73,28 @@ class CatchUpTest {
         }
     }
 
+    /** Each part that the lock manager reads costs an entry, which pushes the other copies towards the window's end. */
+    @Test
+    void manyJoinersAllGetTheirCopiesFromALoneLockManager() {
+        try (SimulatedCluster cluster = SimulatedCluster.start(1, 1, CatchUpTest::withTinyWindow)) {
+            Twinlog db = connectAndCreateTables(cluster);
+            SimulatedNode founder = cluster.awaitLeader();
+            for (int i = 0; i < 3000; i++) {
+                cluster.await(increment(db, "row " + i, MEMORY));
+            }
+            for (int i = 0; i < 8; i++) {
+                cluster.addJoiner(List.of(founder)).start();
+            }
+            var change = cluster.changeSeats(founder, cluster.nodes());
+
+            assertThat(cluster.world().runUntil(change::isDone, 5 * SECOND)).isTrue();
+            assertThat(cluster.await(change).done()).isTrue();
+            cluster.awaitReady(cluster.nodes());
+            founder.kill();
+            assertThat(cluster.await(count(db, "row 2999", MEMORY))).isEqualTo(1);
+        }
+    }
+
     @Test
     void newSeatsFindEachOtherWhenOnlyTheirLogsRememberTheChange() {
         try (SimulatedCluster cluster = SimulatedCluster.start(1, 1)) {
