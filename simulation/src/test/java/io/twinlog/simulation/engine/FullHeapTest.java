@@ -88,26 +88,28 @@ class FullHeapTest extends EngineScenario {
         Prepared get = steps(steps -> steps.get(MEMORY, id("a"))).prepare();
         SimulatedNode manager = manager();
         List<Twinlog> crowd = many(40, _ -> connectWithoutRetries());
-        crowd.forEach(client -> await(call(client, scan, asReads)));
+        crowd.forEach(client -> await(call(client, scan, manager, asReads)));
         Twinlog modest = connectWithoutRetries();
-        await(call(modest, get, asReads));
+        await(call(modest, get, manager, asReads));
         manager.pause();
-        crowd.forEach(client -> many(3, _ -> call(client, scan, asReads)));
+        crowd.forEach(client -> many(3, _ -> call(client, scan, manager, asReads)));
         cluster.runFor(5 * MILLISECOND);
-        CompletableFuture<Result> small = call(modest, get, asReads);
+        CompletableFuture<Result> small = call(modest, get, manager, asReads);
         cluster.runFor(5 * MILLISECOND);
+        assertThat(small).isNotDone();
         long before = status(manager).totals().reads();
 
         manager.resume();
 
         assertThat(cluster.world().runUntil(small::isDone, SECOND)).isTrue();
-        assertThat(status(manager).totals().reads() - before).isLessThan(20);
+        assertThat(status(manager).totals().reads() - before).isBetween(1L, 19L);
         await(small);
     }
 
-    private CompletableFuture<Result> call(Twinlog client, Prepared program, boolean asRead) {
+    private static CompletableFuture<Result> call(
+            Twinlog client, Prepared program, SimulatedNode manager, boolean asRead) {
         return asRead
-                ? client.onNode(manager().seat().address()).reads().runAsync(program, Arguments.none())
+                ? client.onNode(manager.seat().address()).reads().runAsync(program, Arguments.none())
                 : client.runAsync(program, Arguments.none());
     }
 
