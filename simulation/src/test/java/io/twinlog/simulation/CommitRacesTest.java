@@ -57,6 +57,22 @@ class CommitRacesTest {
     }
 
     @Test
+    void aNewLockManagerPublishesBeforeItTakesTheClientsThatWaitedForIt() {
+        cluster.runFor(SECOND);
+        long lastPosition = leader.node().engine().memory().committed().position();
+        holdBackMemoryLog();
+        var mixed = increment(db, "a", MEMORY, DISK);
+        cluster.runFor(MOMENT);
+        leader.kill();
+        assertThat(cluster.world().runUntil(() -> cluster.findLeader().isPresent(), SECOND))
+                .isTrue();
+        // The client attaches while the registration waits for the disks.
+        followers.forEach(node -> node.logDisk().hang(3 * MOMENT, false));
+
+        assertThat(cluster.await(mixed).version()).isEqualTo(new Version(1, lastPosition + 1));
+    }
+
+    @Test
     void askingAgainGetsNoAnswerSoonerThanAskingOnce() {
         SimulatedClient client = cluster.clients().getFirst();
         cluster.nodes().forEach(node -> node.logDisk().hang(3 * MOMENT, false));

@@ -53,6 +53,18 @@ class ResetRacesTest {
     }
 
     @Test
+    void aResetEndsTheTenureOfANodeThatStillLeadsBothLogs() {
+        long tenure = leader.node().cluster().leadership();
+        followers.forEach(ResetRacesTest::restart);
+        stopAtTheInstant(() -> cluster.world().trace().counts().get("Proposing epoch {}, because {}") == 2);
+        assertThat(leader.node().cluster().leadership()).isEqualTo(tenure);
+        stopAtTheInstant(() -> leader.node().cluster().status().epoch() == 2);
+
+        assertThat(leader.node().cluster().leadership()).isNotEqualTo(tenure);
+        expectEpoch(2, cluster.nodes());
+    }
+
+    @Test
     void aNewVoterVotesBeforeItsOwnLogNamesIt() {
         SimulatedNode stranger = followers.getFirst();
         stranger.logDisk().corrupt();
