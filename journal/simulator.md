@@ -37,7 +37,7 @@ A core runs about 850 seeds a minute, or 400 on a crowded machine. About 30% of 
 
 Nine were stalls or lost clients, one a wrong error, and one a function that took effect twice. The doubled function came at the very
 end of a run of 101,000 seeds, so defects as rare may well remain. Each has a
-scripted test (`CatchUpTest`, `CommitRacesTest`, `ScenarioTest`, `DisksTest`) but the fourth and the last, whose fixes were checked by replaying their seeds.
+scripted test (`CatchUpTest`, `CommitRacesTest`, `ScenarioTest`, `DisksTest`) but the fourth, whose fix was checked by replaying its seed.
 
 Failures that were the simulator's own:
 
@@ -61,51 +61,55 @@ Random faults still do not reach the millisecond in which seats are changing in 
 
 ## Each rule, broken
 
-Measured at fa91daa, where seeds 0 to 399 pass unchanged. "Seed" is the lowest of those that failed. The scripted tests were
-run, some at 58588e4, only for breakages that the seeds missed at first or now. A seed number holds only for its commit.
+Measured at a7e3494, where seeds 0 to 399 pass unchanged. "Seed" is the lowest of those that failed, and holds only for that commit.
+Each scripted test named here failed with the breakage; where none is named, none was tried. Rows marked * were last measured at fa91daa or 58588e4.
 
 | Rule, and how it was broken | Seed | Scripted test |
 | --- | --- | --- |
 | Votes consult the voter's configuration | none | `aNewVoterVotesBeforeItsOwnLogNamesIt` |
-| Appends consult it | 182, no progress | |
-| Voters are swapped in one step, with no joint consensus | 66, no reset after a lost majority | |
+| Appends consult it | 1, no progress | |
+| Voters are swapped in one step, with no joint consensus | 159, no reset after a lost majority | |
 | A voter takes a copy though its log could join | 5, no progress | |
-| A voter that is copying counts as down | 203, reset without cause | `aVoterHalfWayThroughACopyStillCountsAsUp` |
-| A reset does not end the registration | 70, a node throws | |
-| Nor the leader's tenure | 66, no progress | |
-| An epoch starts from a later disk position; from zero | 5; 1, reads never succeed | |
-| A reset leaves the outbox | 1, versions go back | |
-| One report of "not up" counts for all time | 76, reset without cause | `oldNewsOfOneRestartIsNotAddedToTheNext` |
-| Joiners do not count as up; nor does anyone that the roster names | none | `caughtUpJoinersCountAsUpBeforeTheMemoryGroupHasThem` |
+| A voter that is copying counts as down | none | `aVoterHalfWayThroughACopyStillCountsAsUp` |
+| A reset does not end the registration | none | `aResetEndsTheRegistration` |
+| Nor the leader's tenure | none | `aResetEndsTheTenureOfANodeThatStillLeadsBothLogs` |
+| An epoch starts from a later disk position; from zero | 5; 5, no progress | |
+| A reset leaves the outbox | 5, versions go back | |
+| One report of "not up" counts for all time | 1, reset without cause | `oldNewsOfOneRestartIsNotAddedToTheNext` |
+| Joiners do not count as up | none | `caughtUpJoinersCountAsUpBeforeTheMemoryGroupHasThem` |
+| Nor does anyone that the roster names * | none | the same |
 | Only the loss of the new seats resets; only of the old; a reset ignores the old | none | `whileSeatsChangeLosingEitherMajorityResets` |
-| Locks are granted 5 ms before old commits are published; earlier in the same pass | 3; 318, a node throws | |
-| The disk state takes any registration | 70, a node throws | |
-| The memory state takes an older registration | none | none: see below |
-| One-shot writes ignore locks; shared locks; ranges | 0, lost write; 0, wrong range; 4, real-time order | |
-| They ignore the lock on a lease | 3, wrong leased rows | `anEndWaitsForATransactionThatWritesUnderTheLease` |
-| Disk rows are read newer than what is published; older | 48, half applied; 55, phantom | |
-| A disk commit does not wait for the memory log's tail | 47, doubled effect | |
-| The outbox is emptied before the publish has committed | 82, lost write | |
-| Locks go at the proposal; a committing transaction is wounded | 0; 0, wrong rows | |
-| A commit is acknowledged before its publish has committed | 56, a watch disagrees | `aMixedCommitThatWasNeverPublished…` |
-| A closed lease takes writes | 2, write under an ended lease | |
-| Its rows are deleted without a second look | 50, lease ended early | `aRowTakenOverWhileItsDeleteWaitsStays` |
-| Or without locks | none | the same |
-| A failed condition is answered at once | none | `aLockManagerThatCannotReachAMajority…` |
-| A read is answered at once | 13, wrong rows | |
-| An idle lock manager reads without a round; tells a follower its position without one | none | `aLockManagerThatCannotReachAMajority…` |
-| A function's exception is passed on at once | none | `aFunctionsOwnExceptionWaitsUntilWhatItReadIsConfirmed` |
-| A resent commit gets the current epoch | 20, row from an older epoch | |
+| Locks are granted 5 ms before old commits are published | 1, a node throws | |
+| Old commits are published later in the same pass | none | `aNewLockManagerPublishesBeforeItTakesTheClients…` |
+| The disk state takes any registration | none | `onlyTheCurrentRegistrationCommitsOrSettles` |
+| The memory state takes an older registration * | none | none: see below |
+| One-shot writes ignore locks; shared locks; ranges | 0; 0, lost write; 4, order of versions | |
+| They ignore the lock on a lease | 18, wrong leased rows | `anEndWaitsForATransactionThatWritesUnderTheLease` |
+| Disk rows are read newer than what is published; older | 55, not serializable; 14, lost write | |
+| A disk commit does not wait for the memory log's tail | 332, a watch disagrees | `theDiskKeepsNoEffectOfAReadThatAFailoverUndoes` |
+| The outbox is emptied before the publish has committed | 85, a watch disagrees | |
+| Locks go at the proposal; a committing transaction is wounded | 0; 0, wrong range | |
+| A commit is acknowledged before its publish has committed | 85, a watch disagrees | `aMixedCommitThatWasNeverPublished…` |
+| A closed lease takes writes | 0, write under an ended lease | |
+| Its rows are deleted without a second look | 59, wrong leased rows | `aRowTakenOverWhileItsDeleteWaitsStays` |
+| Or without locks * | none | the same |
+| A failed condition is answered at once | 204, doubled effect | `aLockManagerThatCannotReachAMajority…` |
+| A read is answered at once; so is a transaction that wrote nothing | 13; 13, wrong rows | |
+| An idle lock manager reads without a round; tells a follower its position without one | 311, versions go back; none | `aLockManagerThatCannotReachAMajority…` |
+| A function's exception is passed on at once * | none | `aFunctionsOwnExceptionWaitsUntilWhatItReadIsConfirmed` |
+| A resent commit gets the current epoch | 10, phantom | |
 | It is answered before its publish has committed | none | `askingAgainGetsNoAnswerSoonerThanAskingOnce` |
-| An attach is answered before the log has it; an old connection's calls still run | 1, a node throws; 206, no progress | |
-| A call whose record was dropped runs again | 65, doubled effect | `theOutcomeIsUnknownOnceItsRecordIsDropped` |
-| An erased call is refused as not applied; runs again | 13; 13, wrong leased rows | |
-| The disk log is not synced; an old disk passes | 14; 57, no progress | |
-| There is never a reset; silence is evidence | 1, no progress; 17, reset without cause | |
+| An attach is answered before the log has it; an old connection's calls still run | 14, a node throws; 200, doubled effect | |
+| A call whose record was dropped runs again | 99, doubled effect | `theOutcomeIsUnknownOnceItsRecordIsDropped` |
+| An erased call is refused as not applied; runs again | 74; 74, a watch disagrees | |
+| The disk log is not synced; an old disk passes | 1; 1, no progress | |
+| There is never a reset; silence is evidence | 5, no progress; 10, reset without cause | |
 | A schema change takes no table lock | 0, a dropped table is written | |
 | A finished copy drops the acknowledged entries after it | none | `aCopyOlderThanAVotersLogLosesNothingThatItAcknowledged` |
 
-One failure is not counted: with the follower's round removed, seed 29 failed, but from the simulator's own mistake with the last reads.
+**A catch by a seed does not last.** Between fa91daa and a7e3494 the workload and the faults changed, and the seeds lost five breakages.
+Four had no scripted test named here, and got one: the two about what a reset ends, the disk state's check, and publishing later in the pass.
+The one-step swap and the old connection's calls each rest on a late seed, so try them first after the next such change.
 
 Two breakages cannot be reached by any seed:
 
