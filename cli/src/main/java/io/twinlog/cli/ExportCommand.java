@@ -11,6 +11,7 @@ import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.Table;
 import io.twinlog.server.json.Json;
 import io.twinlog.server.json.ValueJson;
+import io.twinlog.server.storage.Folders;
 import java.io.BufferedWriter;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -18,7 +19,6 @@ import java.io.OutputStreamWriter;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -72,7 +72,8 @@ final class ExportCommand extends ClientCommand {
             try (OutputStream to = Files.newOutputStream(partial)) {
                 export(db, table, to);
             }
-            Files.move(partial, target, StandardCopyOption.ATOMIC_MOVE);
+            Folders.sync(partial);
+            Folders.rename(partial, target);
         } finally {
             Files.deleteIfExists(partial);
         }
