@@ -9,7 +9,7 @@ import java.time.Duration;
  * @param tableBytes memory tables; past it, writes that grow are refused
  * @param cacheBytes disk rows kept in memory
  * @param historyBytes replaced rows, kept for watches that resume
- * @param recentBytes published disk writes kept on the heap until the table store has them
+ * @param recentBytes published disk writes kept in memory until the table store has them
  * @param pendingBytes each of: entries not yet committed in either log, requests that wait, results not yet confirmed
  * @param batchBytes an entry of the memory log is sent at once when it is this large
  * @param copyPartBytes rows in one part of a streamed copy

@@ -48,7 +48,6 @@ final class ClientReader extends FrameReader {
         this.memory = clients.requestMemory();
         this.authenticator = authenticator;
         this.onOpen = onOpen;
-        Sockets.boundReads(channel, Wire.BATCH_BYTES);
     }
 
     @Override

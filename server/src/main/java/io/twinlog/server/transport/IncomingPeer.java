@@ -15,8 +15,6 @@ final class IncomingPeer extends FrameReader {
     /** Whatever arrives this long after the last receipt gets one, so the sender can tell that the path works. */
     static final long RECEIPT_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 
-    private static final int BYTES_PER_READ = 256 << 10;
-
     private final TcpPeerNetwork peers;
     private final Loop loop;
     private final Runnable onOpen;
@@ -28,7 +26,6 @@ final class IncomingPeer extends FrameReader {
         this.peers = peers;
         this.loop = loop;
         this.onOpen = onOpen;
-        Sockets.boundReads(channel, BYTES_PER_READ);
     }
 
     private boolean onLoop() {

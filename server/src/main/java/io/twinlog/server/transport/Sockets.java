@@ -1,6 +1,5 @@
 package io.twinlog.server.transport;
 
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -42,13 +41,6 @@ public final class Sockets {
 
     static Class<? extends SocketChannel> channel() {
         return EPOLL ? EpollSocketChannel.class : NioSocketChannel.class;
-    }
-
-    /** Large reads, and few of them a turn, so that one busy connection cannot keep its thread from the others. */
-    static void boundReads(Channel channel, int bytesPerRead) {
-        channel.config()
-                .setRecvByteBufAllocator(
-                        new AdaptiveRecvByteBufAllocator(1 << 10, 16 << 10, bytesPerRead).maxMessagesPerRead(4));
     }
 
     /** Hands an open connection to another thread, on which {@code then} runs before any later read. */
