@@ -1,113 +1,124 @@
 # The final check
 
 An independent check of each promise against what clients sent and got back while real nodes failed. It found no wrong
-answer, and one broken promise, which is fixed.
+answer. It found [two promises](#findings) that said more than the code does, both as old as 0.1.0.
 
 ## Method
 
 Two judges ran side by side, under the wave.
 
-- **The runner**, `twinlog faults`, through the Java client. Its checker was read first; see [below](#checks-that-cannot-fail).
-- **An HTTP recorder** and checker in Python, which share nothing with the project and are not kept here. On every node it
-  appends unique numbers to a few lists in memory, disk and mixed transactions, with timeouts from 30 ms to 8 s. It also reads in all three
-  ways, fights over unique indexes, holds leases, moves watches between nodes, and polls `/v1/ready` and `/v1/status`. It builds no graph:
-  each list that anyone saw must hold exactly the writers at or below that answer's version. Seven faults were planted in a real record
-  (a refused write seen, half a transaction, a lost row, an old read, a skipped event, a short index, an early end of a lease). It caught each.
+- **The runner**, `twinlog faults`, and its checker.
+- **A second recorder** and checker, which use only HTTP and the Java client and are not kept here. Over HTTP and as prepared programs, it appends unique
+  numbers to lists in ordered, unordered and disk tables, with timeouts from 30 ms to 8 s. It builds no graph: each list that anyone saw must hold
+  exactly the writers at or below that answer's version. A write in doubt must fit one place in that order on all its rows.
 
-| run | commit | nine nodes on | faults | wave | judged | result |
-| --- | --- | --- | --- | --- | --- | --- |
-| 1 | `d5b4dd5` | one machine | Ten scenarios | 0.9 million | 18,235 | Passed |
-| 2 | `d5b4dd5` | one machine | Local list | 0.6 million | 5,227 + 9,190 | **Failed**: see the finding |
-| 3 | `fc00591` | one machine | Local list | 0.6 million | 5,219 + 9,365 | Passed |
-| 4 | `1d1a537` | one machine | Local list | 0.4 million | 9,971 + 14,466 | Passed |
-| 5 | `1d1a537` | one machine | `faults all`: 34 scenarios, 8 resets | 2.3 million | 185,329 | Passed |
-| 6 | `1d1a537` | nine machines | Remote list, 3 resets | 7.8 million | 183,623 + 173,884 | Passed |
-| 7 | `70ad983` | one machine | Local list | 0.4 million | 10,781 + 14,135 | Passed |
-| 8 | `70ad983` | one machine | `copies`, three bad disks, `replace-seat` | 0.4 million | 34,815 | Passed |
-| 9 | `70ad983` | one machine | All of `disks`, `kill-lock-manager`, `restart-all` | 0.4 million | 37,685 | Passed |
+The second recorder also aimed at what changed since 0.1.0.
 
-"Judged" is the runner's transactions, plus the successful ones over HTTP. On one machine, which was busy with other work, the wave ran at
-5,000 a second over 100,000 devices. On nine VMs of six cores it ran at 20,000 over 500,000.
+| change | load |
+| --- | --- |
+| Keys and rows built against a plan that may be stale; shared plans | Four clients pipeline one program while its table is made again about twice a second, with other keys, types, column order, orderedness and storage. Each answer is replayed against the definition at its version |
+| The same, for leases and rights | Forty pipelined writes straddle each lease's end. Credentials with different rights prepare equal programs |
+| Followers' reads; recent disk writes | Cold disk rows are read and changed at once, with a user for each device and the lock manager's page cache dropped every second. Followers then made thousands of reads a second |
+| Locks | Twelve transactions always hold locks, in memory, on disk or both, with a rival waiting. Range locks must keep rows six keys apart |
+| The client's retry queue | Up to 60,000 calls open on one client across two failovers, each counting its own row |
 
-- **Local list.** The lock manager is killed, frozen, and stopped during a backup. Five nodes are frozen for 12 s. Four return on empty folders, and two
-  on old ones. Five are killed. All nine are killed, and return with two old and two empty folders. The backup is restored to three nodes.
-- **Remote list.** Four nodes are cut off three times, once one way. A three-way split. The lock manager is killed, frozen and stopped. Four lose
-  power, then five; writes that were not synced are dropped. Four return with two old and two empty disks. Four are cut off while a fifth restarts.
-  At 8 ms and 0.5% loss, the lock manager is killed and all nine lose power. All nine lose power again, on disks capped at 100 operations a second.
+Fourteen faults were planted in a real record, and the checker caught each: a refused write seen, an old read, a lost disk row, a doubled effect, half a transaction, a
+read out of real time, a stale lock holder's commit, a skipped event, a row of the wrong type, a row that outlives a drop, a write under an ended lease, a leased
+row left over, an early `unknown`, and a reset without cause. With the range scan moved outside its transaction, phantoms showed within 5 s.
+
+## Runs
+
+Every machine is a VM of 8 cores. "Full" is 60,000 a second over 2 million devices. "Judged" is the runner's recorded transactions, plus the second recorder's calls.
+
+| commit | nodes | faults | wave | judged | result |
+| --- | --- | --- | --- | --- | --- |
+| `5b9cef6` | Nine machines, full | Failovers and power | 32.1 million | 167,963 + 511,132 | **Finding 1** |
+| `5b9cef6` | Nine machines, full | Misses and full disks | 19.0 million | 92,748 + 410,633 | Passed |
+| `5b9cef6` | Five or nine on one, 5,000/s to full | 33 scenarios over four runs | 20.3 million | 267,166 | Passed |
+| `d830458` | Nine machines and a read replica, full | Random | 22.2 million | 143,908 + 387,557 by the replica | **Finding 1** again |
+| `d830458` | Five on one, full | 30 minutes of `churn` | 108.3 million | 1,554,036 | Passed |
+| `cea16f0` | Nine machines, full | Failovers and power | 28.6 million | 131,938 + 420,577 | Passed; led to **finding 2** |
+| `cea16f0` | Nine machines, full | Misses and full disks | 16.2 million | 67,022 + 342,488 | Passed |
+| `cea16f0` | Five on one, full | `faults all`: 34 scenarios | 36.2 million | 250,840 | Passed |
+| `cea16f0` | Nine on one, 5,000/s | `faults all` | 2.2 million | 170,741 | Passed |
+| `cea16f0` | Five on one, full | 30 minutes of `churn` | 108.4 million | 1,512,897 | Passed |
+| `78ee608` | Nine machines, full | Random | 21.8 million | 144,607 + 399,587 | Passed |
+| `78ee608` | Nine on one, 5,000/s | `faults all` | 2.0 million | 178,762 | Passed |
+| `78ee608` | Five on one, full | `lock-manager`, `power`, `disks` | 19.6 million | 146,876 | Passed |
+| `78ee608` | Five on one, 8,000/s | Upgrade; also passed at `5b9cef6` and `cea16f0` | 0.6 million | 56,787 + 134,497 | Passed |
+
+`78ee608` differs from `cea16f0` only in how sockets are read and in a sync of exports.
+
+- **Failovers and power.** The lock manager is cut off from the nodes, killed, frozen and woken twice, and stopped. Five lose power, which drops writes that were not synced.
+  They return together; one by one, with two survivors stale; one alone; and just before all nine go. Then, at 8 ms and 0.5% loss: two more failovers; four
+  return with two empty and two old disks; three disks fill, and at least two refuse a write; five lose power and four stay silent until declared lost.
+- **Misses and full disks.** Disks are capped at 8,000 operations a second. The lock manager is killed or frozen six times, three followers freeze, and four nodes are cut off one way. Every disk
+  fills. Five fill again, all nine lose power, and those five start on full disks.
+- **Random.** A fault about every 7 s for 330 s: power cuts of one or all, failovers, cuts, disks at 50 operations a second, and 2% loss with reordering.
+- **Upgrade.** From `95c25c3`, a node at a time under old clients, with a kill and a freeze of the lock manager after each, and an empty disk. Then a cluster
+  of `95c25c3` is killed while it writes and opened by the new build, which also restores the old build's backup.
 
 ## The promises
+
+Figures are from the first nine-machine run of `cea16f0`, unless the row says otherwise.
 
 | promise | how it was checked | result |
 | --- | --- | --- |
 | Disk writes last | Every list read from every node at the end, after real power cuts | Held |
-| One serial order, in real time, over both kinds of table | Both checkers; in run 6, 1.07 million sightings of a list over HTTP | Held |
-| Versions are that order, and each writer has its own | Each answer against all that were acknowledged before it was sent | Held |
-| A stale read is true of its version | As any other sighting | Held |
-| Memory writes stay while a majority is up; silence is no evidence; a rolling restart resets nothing | Each fault states beforehand whether the epoch must rise or must not | Held |
-| After a reset memory tables are empty, never partial or stale | No list, lease or leased row in a second epoch | Held |
-| With no majority nothing commits, and no node is ready | Five frozen; the three-way split; four cut off and one restarted | Held |
-| All or nothing, at most once | In run 6, 324 writes in doubt were seen later, each whole and once | Held |
-| `not_applied` never takes effect; `erased` leaves nothing | No such number in any list or watch | Held; at most 3 `erased` a run over HTTP |
-| `unknown` comes only at the deadline | Time of each such answer | **Broken**; fixed, and the promise narrowed |
-| A request runs only in the epoch that it names | One write in ten names one, some an old one | Held |
-| One lock manager; old locks never commit | The lock holders of six scenarios. No registration had two names in any status | Held |
-| A returning node catches up before it answers | Its stale reads (16,456 in run 6) have all that was acknowledged before its port last refused a connection. It is never ready in an older epoch | Held |
-| An old, empty or damaged disk gives up its vote | `disks`; in run 6 both old disks said so in their logs | Held |
-| Memory writes never pay for a flush | `hung-everywhere`. On the VMs, with no wave and disks at 50 operations a second, the median was 202 ms for disk writes and under 4 ms for memory writes (worst 46 ms), even those that read the row being flushed | Held |
-| A unique index has no duplicates, and matches its table | Table and index scanned around each write, on both kinds | Held |
-| A lease lasts its TTL, takes no write once ended, and takes only its own rows | Both checkers; 289 leases over HTTP in run 6 | Held |
-| A watch gives each change once, in order, and resumes on any node | Both checkers; 240,933 events and 12 resets over HTTP in run 6 | Held |
-| A backup is one point, with all that was acknowledged before it | Restored rows against the record: no half transaction, no memory row, a higher epoch | Held |
-| Bad input gets a quick error that names the cause, and nothing is lost | Seven kinds of bad step after good writes, under faults. Bad JSON, deep nesting and oversize on one node, each refused within 52 ms. Backups cut short or with a bit flipped | Held |
-| 1,000 steps, 1 MiB rows, and keys that are empty or all NULs | Written and read back | Held |
-| Defaults are safe | No start beyond loopback without TLS, or on a folder that is foreign, in use, another seat's or half restored. No restore over data. Two ports only | Held |
-| Progress | Commits resume after each fault, and no call of the wave failed | Held |
-| Memory stays within 2 GB under churn | **Not checked here**; see [fault testing](fault-testing.md) | |
+| One serial order, in real time; versions are that order; a stale read is true of its version | Both checkers; 718,309 sightings of a list | Held |
+| Memory tables are whole or empty; a reset happens when a majority is lost, and only then | Six losses, six resets. No list or lease in a second epoch | Held |
+| Silence is no evidence | Nothing committed until `seats lost`, and `status` named the seats and the command | Held |
+| All or nothing, at most once; `not_applied` never takes effect | 2,972 writes in doubt were seen later, each whole and once. So were 33,435 of the retry queue's | Held |
+| `unknown` comes only at the deadline | Time of each such answer; a broken HTTP connection is not one | Held |
+| `erased` comes only to calls that write memory alone | | **Broken**; the promise was reworded |
+| One lock manager; old locks never commit | 85 holders tried to commit across 18 new registrations, and none did | Held |
+| A returning node catches up before it answers | Its 8,557 stale reads have all that was acknowledged before its port last refused a connection | Held |
+| An old, empty or damaged disk gives up its vote | Both old disks said so. On three nodes, 24 disks were wiped in turn, each as soon as the last was ready | Held |
+| A full disk recovers by itself | Real full file systems, on up to all nine nodes. None exited | Held |
+| A table that is made again starts empty, and takes only its own types | 95,131 answers over 1,092 definitions | Held |
+| No phantoms; a unique index matches its table; large rows are whole | 229,630 range transactions; 465 writes of up to 3 MiB | Held |
+| No starvation; wall clocks may say anything | A client with its clock ahead | **Broken** |
+| Leases; watches | 791 leases; 187,415 events, resumed on any node | Held |
+| Memory stays within 2 GB, and disk commits do not pause | The churn of `cea16f0`: 1,909 MB at most, 79 ms at most, no failover | Held |
+| Full memory refuses growth, and deletes work | A refused mixed write left nothing on disk (`78ee608`) | Held |
+| A backup is one point; `recover`; `--disk-restored`; export and import | Row counts and checksums, once each (`78ee608`) | Held |
+| Data and clients of 0.1.0 work, and an upgrade resets nothing | Checksums of 200,000 rows and their index; both checkers | Held |
+| Bad input gets a quick error that names the cause, and nothing is lost | Four kinds of bad step after good writes, under faults. 22 bad requests, each refused within 31 ms. Damaged backups | Held |
+| Defaults are safe; rights hold | No start beyond loopback without TLS, or on a folder that is foreign, in use or another seat's. No restore over data. A shared plan gave no rights | Held |
+| Progress | Commits resumed after each fault, and no call of the wave failed | Held |
 
-Memory writes that fight with mixed transactions over the same rows do wait, as documented: their p99 was 679 ms on the capped disks of run 6.
+## Findings
 
-## The finding
+**1. A mixed interactive transaction can end as `erased`.** Four that each put a memory row and a disk row sent their commits as five nodes lost
+power. None took effect, so a retry was safe, but the promise kept `erased` for calls that write only memory. The client cannot tell whether its disk steps changed anything.
+The behaviour stays, and [the guarantees](../docs/guarantees.md) now say that an erased call changed no disk table. Later runs were judged by that wording.
 
-A node that had been sent SIGTERM went on taking requests on open HTTP connections while it waited a second for those in flight, and
-then cut them off. One sent 1.5 s after the signal, with a timeout of 3 s, got `unknown_outcome` after 336 ms. So a planned restart
-left writes in doubt. The runner could not see it, since it does not use HTTP.
+**2. A client whose wall clock is ahead can starve.** An interactive transaction's age is its client's wall clock, and a one-shot's is the lock manager's.
+Against a disk row written every 10 ms, a transaction of 50 ms took 1 attempt with equal clocks, and 15 attempts over 2.2 s when 2 s ahead. At 60 s ahead it failed with `conflict` at
+its deadline. `95c25c3` does the same. No answer is wrong, so no checker saw it. The hint was that, on separate machines, hundreds of lock holders were run again with no fault. It is not fixed at `78ee608`.
 
-Since `fc00591` a stopping node refuses new requests as `not_applied`, and waits 5 s. Its test fails on the old code. A request
-that needs longer is still cut off, and [the guarantees](../docs/guarantees.md) now say so.
+## False alarms
 
-Run 2 also failed by a mistake of the new script, which expected commits in a phase that began by freezing five nodes. It now freezes them 2 s later.
+The second checker failed three records by its own mistakes. Each was traced in the record.
 
-## Checks that cannot fail
+| alarm | cause | then |
+| --- | --- | --- |
+| A node was ready in an old epoch | It asked for the status, and 0.6 s later for readiness | Both now come from one answer |
+| Old locks committed, and resets had no cause | It polled only a read replica, which learns a second late | The same record passed with the voters' statuses |
+| A majority was lost with no reset | It counted a node as refusing while that node's slow answer was on its way | Refusals must now overlap. The same record passed, and real losses are still seen |
 
-None was found in `checker` or in the runner's verdict. These are weaker than they look:
+## Checks that are weaker than they look
 
 - The runner requires committed transactions, but no watch event or lease. If the workload stopped making them, those checks would pass on nothing.
-- A run passes with skipped scenarios, and with answers that the wave counts as unchecked (2 in run 6).
+- A run passes with skipped scenarios, and with answers that the wave counts as unchecked (at most 996 in a run here).
 - A node counts as down until it is seen ready, which can excuse a reset. Scenarios close that gap by stating the epoch; `--connect` does not.
 - One delete in doubt excuses any number of unexplained deletes of that row in a watch.
-
-## Tests that were changed
-
-| change | as strict? |
-| --- | --- |
-| `OverloadTest`: 15 scans in a pass, not 12 | Looser, but 12 was wrong. A pass has two turns of 64,000 rows, which is 14 scans of 10,000. Measured: 14, 14, 7 and 7. The defect gave 100 or more |
-| `HttpClusterTest`: a node with no leader refuses a stale read | Yes. It pins status, code and outcome, and is what the manual says. No other form of it was ever committed. Stale reads that succeed are tested elsewhere |
-| `LayeringTest`: `cluster` may use `offheap` | One more package is allowed, but the purpose holds. `offheap` imports nothing of the project, and is under the loop's rules. An import of the tables from it would be a cycle, which fails |
-| `LeaseTest`: 550 and 199 ms became 460 and 239 (`ccc668b`) | Stricter. With the limit on graces removed, the new form fails and the old one passes |
-| Scenarios dropped from `CommitRacesTest` (`b28fd52`) | Lost replies, resets that overtake a commit and old locks are all tested in `ExactlyOnceTest` and `LockingTest`. Only the names were compared |
-| The simulator's dice (`58588e4`) | More faults and clients, with longer gaps between bursts. The 400 seeds are the same numbers but other runs |
-
-A search of the history of `faults`, `checker`, `workload` and `simulation` for changed numbers and assertions found nothing else loosened.
-What changed before a test's first commit cannot be seen there. [The simulator's journal](simulator.md) owns to one such change: the load thins out after 5 s of healing.
+- Runs like these miss rare defects. An earlier check passed over a doubled effect that the simulator found once in 101,000 seeds.
 
 ## Not checked
 
-- `70ad983`, which changes what follows a failed fetch of the disk tables, was not run on separate machines.
-- `6c7b7bc`, which sets a store aside again if it fails meanwhile, came after this check. Only the runner ran on it: `disks`, `copies`,
-  `kill-lock-manager` and `power-loss` on nine local nodes at 5,000 a second, which all passed.
-- The full 60,000 a second, tables larger than memory, and any figure for speed.
-- TLS, credentials, read replicas, `recover`, `--disk-restored`, export and import, index builds during faults, and the command line's exit codes.
-- Interactive transactions, seat changes and clock jumps had only the runner as judge. Such runs can miss rare defects: runs 1 to 3 passed over the doubled
-  effect that the simulator found once in 101,000 seeds, and `1d1a537` fixed.
-- Over HTTP no watch met a `gap` and no commit was overtaken by a reset. Whether each `unique_violation` was deserved was not judged.
+- Churn on nine machines, and tables larger than memory. The largest data folder was 2.4 GB.
+- Seat changes, clock jumps, damaged files and hung flushes had only the runner as judge, on one machine.
+- TLS and index builds during faults; certificate renewal; mirrors and the recipes; most of the [limits](../docs/limits.md); going back to 0.1.0.
+- Whether each `unique_violation` or `gap` was deserved.
 - That a returning node does not *vote* early is invisible to clients. Only its effects and its log were seen.
