@@ -29,7 +29,16 @@ final class Client {
     @Nullable
     Session session;
 
+    /** How far its clock is ahead of the lock manager's steady one. A transaction's first attempt shows all of that. */
+    private long clockLeadMicros = Long.MIN_VALUE;
+
     Client(long id) {
         this.id = id;
+    }
+
+    /** Puts a transaction's age on the lock manager's clock, so that a client whose own is ahead does not lose every conflict. */
+    long ageHere(long age, long nowMicros) {
+        clockLeadMicros = Math.max(clockLeadMicros, age - nowMicros);
+        return age - clockLeadMicros;
     }
 }

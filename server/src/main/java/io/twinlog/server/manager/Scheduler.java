@@ -97,7 +97,7 @@ final class Scheduler {
             transaction = new Transaction();
             transaction.owner = client;
             transaction.id = part.transactionId();
-            transaction.age = part.age();
+            transaction.age = client.ageHere(part.age(), nowMicros());
             transaction.lifetimeEndNanos = context.clock().nowNanos() + millis(Limits.TRANSACTION_LIFETIME_MS);
             client.transactions.put(transaction.id, transaction);
             takeLocks(transaction);
@@ -260,7 +260,7 @@ final class Scheduler {
 
     private void takeLocks(Transaction transaction) {
         if (transaction.age == 0) {
-            transaction.age = context.clock().wallMillis() * 1_000;
+            transaction.age = nowMicros();
         }
         LockOwner owner = new LockOwner(transaction.age, ++serial, () -> wounded(transaction));
         transaction.locking = new LockingWorkspace(context.memory(), context.diskRows(), locks, owner);
@@ -374,6 +374,10 @@ final class Scheduler {
         if (transaction.owner != null) {
             transaction.owner.transactions.remove(transaction.id);
         }
+    }
+
+    private long nowMicros() {
+        return TimeUnit.NANOSECONDS.toMicros(context.clock().nowNanos());
     }
 
     private static long millis(int millis) {

@@ -180,6 +180,30 @@ class LockingTest extends EngineScenario {
         assertThat(count(MEMORY, "a")).isZero();
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {60_000, -60_000})
+    void theEarlierTransactionWinsWhateverItsClientsClockSays(long leadMillis) {
+        Twinlog skewed = cluster.connect();
+        cluster.clients().getLast().task().host().jumpWallClock(leadMillis);
+        await(skewed.tables().schemaAsync());
+
+        for (List<Twinlog> order : List.of(List.of(skewed, db), List.of(db, skewed))) {
+            OpenTransaction earlier = begin(order.getFirst());
+            await(earlier.tx().getForUpdateAsync(DISK, id("a")));
+            OpenTransaction later = begin(order.getLast());
+            CompletableFuture<Optional<Row>> blocked = later.tx().getForUpdateAsync(DISK, id("a"));
+            assertWaits(blocked);
+            CompletableFuture<Result> oneShot = increment(db, "a", DISK);
+            assertWaits(oneShot);
+
+            await(earlier.commit());
+            await(blocked);
+            await(later.commit());
+            await(oneShot);
+            assertThat(earlier.attempts()).isOne();
+        }
+    }
+
     @Test
     void aStreamOfLockingReadersDoesNotStarveAOneShotWriter() {
         OpenTransaction reader = begin();
