@@ -38,3 +38,9 @@ One client ID gets 0.6% of the admissions, and its lock is held from the first a
 That is over a millisecond. `bench measure interactive --seconds 4` found 93,000 a second at 592078a and 108,000 at bed66ca; a little above that p99 jumps from 9 ms to 200
 while the median stays near 3, which points to that one line. Answering a read before its
 log round would halve that time on other keys but not on this one, where the row just read is the previous holder's uncommitted write; and an attempt is promised only committed rows.
+
+## Whose clock gives the age
+
+Wound-wait compared a client's wall clock with the lock manager's, so a client 60 s ahead lost 46 attempts in a row and failed at its deadline. Capping an age at the
+lock manager's own time does not help, since each retry would be born anew. Sending the time since the first attempt would be exact, and needs a new version of the protocol.
+Instead the lock manager keeps the greatest lead that it has seen in each client's ages, which a first attempt shows in full, and subtracts it. What remains is a client whose clock is set back while it runs.

@@ -70,3 +70,12 @@ proposes an empty entry, and hands over only once that has committed.
 A disk that has given up is marked as one that may never found a cluster. Without the mark, damage to every disk would have looked
 like a first start, and the nodes would have come up healthy and empty. A crash just before the mark is written leaves only the tables to show
 that the disk was used, so their first write is always flushed.
+
+## Ready too soon
+
+One simulator seed in 100,000 (542795000016917, at 38b81b4) left the disk log without a leader for good. Two of five disks were being replaced, and their nodes said
+that they were ready once the *joint* configuration was committed. Every disk then filled, so the entry that ends the change reached none, and a third disk was lost.
+A majority of the new voters was intact, but an election still needed a majority of the old.
+
+Raft could have been changed to elect by the new voters alone once the joint entry is known to be committed. Instead a newcomer is ready, and deletes the files that it set
+aside, only when the change has ended: operators go by that signal, and it leaves the consensus rules alone. `DisksTest` has the case.

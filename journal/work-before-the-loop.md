@@ -70,6 +70,24 @@ With 1,000 clients a call costs twice as much, and that too is spread thinly: a 
 I/O threads spend a system call on nearly every call and answer. Sharing one plan among connections gave a third more (266,000 to 361,000 flat out).
 Grouped hand-overs, eight I/O threads, lazier confirmations and Nagle's algorithm gave nothing that could be measured.
 
+## A queue makes the node slower
+
+Flat out, with 4,096 calls open, the wave gave 748,000 to 921,000 a second at 78ee608. Offered 600,000 for 40 s it fell behind for 15 s on end, and worked the queue off at
+little more than it was offered. With a queue the longest gaps went from 3 to 6 ms, though hardly any collection took over 4.5 ms. The suspects are that collections must copy the waiting
+calls, which are now larger, and that the calls have left every cache by their turn. Whether the host's other tenants started it was not found out, and no remedy was tried. The first to try is to
+keep a long queue as undecoded frames.
+
+## What it cost elsewhere
+
+7dde227 against 38b81b4, alternately, three runs each of `bench measure peak --seconds 4` on the Zen 3 machine, in transactions a second:
+
+| | Before | After |
+| --- | --- | --- |
+| Rows of 6,000 B, too large to build ahead | 86,000, 82,000, 86,000 | 71,000, 94,000, 95,000 |
+| One call at a time | 1,187, 1,155, 1,215 | 1,121, 1,174, 1,153 |
+| Sixteen at a time | 16,200, 17,500, 16,900 | 15,900, 16,100, 17,700 |
+| All nine nodes and the driver on eight cores | 104,000, 111,000, 117,000 | 124,000, 128,000, 149,000 |
+
 ## Wrong guesses
 
 - **That all the moved work would be gained.** A line from another core costs as much as one from main memory: 200 ns between most pairs of these cores.
