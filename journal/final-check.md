@@ -91,7 +91,8 @@ Figures are from the first nine-machine run of `cea16f0`, unless the row says ot
 
 **1. A mixed interactive transaction can end as `erased`.** Four that each put a memory row and a disk row sent their commits as five nodes lost
 power. None took effect, so a retry was safe, but the promise kept `erased` for calls that write only memory. The client cannot tell whether its disk steps changed anything.
-The behaviour stays, and [the guarantees](../docs/guarantees.md) now say that an erased call changed no disk table. Later runs were judged by that wording.
+The later runs here were judged by a wider wording, that an erased call changed no disk table. The client has since learned to tell when its steps
+must change one, and then runs the function again; [the guarantees](../docs/guarantees.md) say what remains.
 
 **2. A client whose wall clock is ahead can starve.** An interactive transaction's age is its client's wall clock, and a one-shot's is the lock manager's.
 Against a disk row written every 10 ms, a transaction of 50 ms took 1 attempt with equal clocks, and 15 attempts over 2.2 s when 2 s ahead. At 60 s ahead it failed with `conflict` at

@@ -2,6 +2,7 @@ package io.twinlog.client;
 
 import io.twinlog.client.core.Call;
 import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Reply;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
@@ -72,10 +73,17 @@ final class Attempts<T extends @Nullable Object> {
         try {
             return tx.commit()
                     .thenApply(result -> Optional.of(new Committed<>(value, result.version())))
-                    .exceptionallyCompose(error -> retryOrFail(tx, TwinlogException.unwrap(error)));
+                    .exceptionallyCompose(error -> retryOrFail(sharpen(tx, TwinlogException.unwrap(error))));
         } catch (TwinlogException pastALimit) {
             return rollBack(tx, pastALimit);
         }
+    }
+
+    private static Throwable sharpen(Transaction tx, Throwable error) {
+        return error instanceof TwinlogException.Erased erased && tx.resetProvesNotApplied()
+                ? TwinlogException.of(new Reply.Failed(
+                        0, erased.epoch(), ErrorCode.CONFLICT, "the transaction lost its locks to a reset"))
+                : error;
     }
 
     /** The function may have thrown because it saw rows from different moments, if it had lost its locks. */
@@ -88,18 +96,18 @@ final class Attempts<T extends @Nullable Object> {
                 .handle(Ending<Result>::new)
                 .thenCompose(ending -> ending.thrown == null
                         ? CompletableFuture.failedFuture(thrown)
-                        : unconfirmed(tx, thrown, TwinlogException.unwrap(ending.thrown)));
+                        : unconfirmed(thrown, TwinlogException.unwrap(ending.thrown)));
     }
 
     /** A failed condition is itself a confirmed answer, so the function's own word for it stands. */
-    private CompletableFuture<Optional<Committed<T>>> unconfirmed(Transaction tx, Throwable thrown, Throwable error) {
+    private CompletableFuture<Optional<Committed<T>>> unconfirmed(Throwable thrown, Throwable error) {
         return error instanceof TwinlogException.ConditionFailed
                 ? CompletableFuture.failedFuture(thrown)
-                : retryOrFail(tx, error);
+                : retryOrFail(error);
     }
 
-    private CompletableFuture<Optional<Committed<T>>> retryOrFail(Transaction tx, Throwable error) {
-        if (error instanceof TwinlogException failure && worthRetrying(tx, failure.code())) {
+    private CompletableFuture<Optional<Committed<T>>> retryOrFail(Throwable error) {
+        if (error instanceof TwinlogException failure && worthRetrying(failure.code())) {
             long pause = retries == 0 ? 0 : calls.timing().backoff(retries - 1);
             retries++;
             if (calls.timing().now() + pause < terms.deadline() && !calls.core().isClosed()) {
@@ -109,11 +117,10 @@ final class Attempts<T extends @Nullable Object> {
         return CompletableFuture.failedFuture(error);
     }
 
-    private boolean worthRetrying(Transaction tx, ErrorCode code) {
+    private boolean worthRetrying(ErrorCode code) {
         return switch (code) {
             case CONFLICT -> true;
             case OVERLOADED, UNAVAILABLE -> calls.client().retryRefusals;
-            case ERASED -> tx.resetProvesNotApplied(calls.core().catalog().newest());
             default -> false;
         };
     }

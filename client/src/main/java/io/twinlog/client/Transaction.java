@@ -6,10 +6,8 @@ import io.twinlog.protocol.Command;
 import io.twinlog.protocol.Command.Ending;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.Storage;
-import io.twinlog.protocol.program.Step;
-import java.util.HashSet;
+import io.twinlog.protocol.program.Footprint;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +24,8 @@ public final class Transaction {
     private final Call.Terms terms;
     private final long id;
     private final long age;
-    private final Set<String> writtenTables = new HashSet<>();
+    private final Footprint footprint = new Footprint();
+    private Schema schemaAtLastSend = Schema.EMPTY;
     private Steps unsent = new Steps();
     /** The latest round trip. Each waits for the one before, and fails with it. */
     private @Nullable CompletableFuture<Result> latest;
@@ -149,16 +148,14 @@ public final class Transaction {
 
     private CompletableFuture<Result> send(Ending ending, Statement statement, byte[] arguments) {
         if (statement.mayWrite()) {
-            for (Step step : statement.program().allSteps()) {
-                if (step instanceof Step.OnTable onTable && onTable.writes()) {
-                    writtenTables.add(onTable.table());
-                }
-            }
+            footprint.add(statement.program());
         }
         Command part = new Command.Part(id, age, latest == null, ending, statement.inline(), arguments);
-        boolean hasEffect = ending == Ending.COMMIT && !writtenTables.isEmpty();
-        Function<@Nullable Result, CompletableFuture<Result>> call =
-                before -> calls.call(part, statement, hasEffect, terms);
+        boolean hasEffect = ending == Ending.COMMIT && !footprint.isEmpty();
+        Function<@Nullable Result, CompletableFuture<Result>> call = before -> {
+            schemaAtLastSend = calls.core().catalog().newest();
+            return calls.call(part, statement, hasEffect, terms);
+        };
         latest = latest == null ? call.apply(null) : latest.thenCompose(call);
         return latest;
     }
@@ -177,13 +174,20 @@ public final class Transaction {
     }
 
     /**
-     * A disk commit leaves a record that outlives a reset, so with no record this one did not commit. That holds only if
-     * it writes no memory table: its disk steps may have changed nothing, and then it committed in memory alone.
+     * A disk commit leaves a record that outlives a reset, so an erased commit that could only have been one never
+     * happened. The node cannot tell, since it has lost the earlier parts.
      */
-    boolean resetProvesNotApplied(Schema schema) {
-        return writtenTables.stream()
-                .allMatch(name -> schema.find(name)
-                        .filter(table -> table.definition().storage() == Storage.DISK)
-                        .isPresent());
+    boolean resetProvesNotApplied() {
+        return !footprint.mayCommitInMemory(this::wasOnDiskThroughout);
+    }
+
+    /** A table that has been made again may have been in memory when the commit ran. */
+    private boolean wasOnDiskThroughout(String name) {
+        return calls.core()
+                .catalog()
+                .newest()
+                .find(name)
+                .filter(table -> table.definition().storage() == Storage.DISK && table.id() < schemaAtLastSend.nextId())
+                .isPresent();
     }
 }

@@ -3,10 +3,9 @@ package io.twinlog.server.transactions;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Schema;
+import io.twinlog.protocol.program.Footprint;
 import io.twinlog.protocol.program.Program;
-import io.twinlog.protocol.program.Step;
 import io.twinlog.server.state.TableRef;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A program with its plan, which is made again whenever the schema has changed. */
@@ -107,20 +106,10 @@ public final class PreparedProgram {
 
     /** Whether it could commit with writes to memory tables alone, and so leave no trace in the disk log. */
     public boolean mayCommitInMemory(Schema schema) {
-        Predicate<Step.OnTable> onDisk = step -> schema.find(step.table())
-                .filter(table -> TableRef.of(table).onDisk())
-                .isPresent();
-        boolean alwaysWritesDisk = program.steps().stream()
-                .anyMatch(step -> step instanceof Step.Row row && alwaysWrites(row.operation()) && onDisk.test(row));
-        return !alwaysWritesDisk
-                && program.allSteps().stream()
-                        .anyMatch(step -> step instanceof Step.OnTable on && on.writes() && !onDisk.test(on));
-    }
-
-    private static boolean alwaysWrites(Step.RowOperation operation) {
-        return switch (operation) {
-            case PUT, INSERT, UPSERT -> true;
-            case GET, GET_FOR_UPDATE, UPDATE, DELETE -> false;
-        };
+        return new Footprint()
+                .add(program)
+                .mayCommitInMemory(name -> schema.find(name)
+                        .filter(table -> TableRef.of(table).onDisk())
+                        .isPresent());
     }
 }

@@ -1,11 +1,15 @@
 package io.twinlog.simulation.engine;
 
+import static io.twinlog.client.TableBuilder.diskTable;
+import static io.twinlog.client.Terms.value;
 import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.client.Columns;
+import io.twinlog.client.Committed;
 import io.twinlog.client.Result;
+import io.twinlog.client.Twinlog;
 import io.twinlog.client.WatchEvent;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.StepResult;
@@ -16,6 +20,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -159,6 +164,64 @@ class ExactlyOnceTest extends EngineScenario {
         assertCounts(MEMORY, 0);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aMixedFunctionThatAResetLeftNoTraceOfIsRunAgain(boolean writesDiskInAnEarlierPart) {
+        CompletableFuture<Boolean> mayCommit = new CompletableFuture<>();
+        CompletableFuture<Committed<Boolean>> call = db.transactAsync(tx -> {
+            tx.add(writesDiskInAnEarlierPart ? DISK : MEMORY, id("a"), "count", 1);
+            return tx.getAsync(MEMORY, id("b")).thenCompose(_ -> {
+                tx.add(writesDiskInAnEarlierPart ? MEMORY : DISK, id("a"), "count", 1);
+                return mayCommit;
+            });
+        });
+        assertWaits(call);
+        cluster.nodes().forEach(SimulatedNode::cutPower);
+        var _ = unanswered(() -> {
+            mayCommit.complete(true);
+            return call;
+        });
+
+        reset();
+        thaw();
+
+        assertThat(await(call).version().epoch()).isEqualTo(2);
+        assertCounts(MEMORY + " " + DISK, 1);
+    }
+
+    @Test
+    void aCallThatDeletedItsOwnDiskRowCommittedInMemoryAndIsNotRunAgain() {
+        CompletableFuture<Result> call = unanswered(() -> db.runAsync(steps(steps -> {
+            steps.put(DISK, id("b"));
+            steps.delete(DISK, id("b"));
+            steps.add(MEMORY, id("a"), "count", value(1));
+        })));
+        assertThat(await(cluster.connect().reads().getAsync(MEMORY, id("a")))).isPresent();
+
+        reset();
+        thaw();
+
+        assertFails(call, ErrorCode.ERASED);
+        assertCounts(MEMORY, 0);
+    }
+
+    @Test
+    void aFunctionWhoseMemoryTableIsNowOnDiskIsNotRunAgain() {
+        CompletableFuture<Committed<Boolean>> call = unanswered(() -> db.transactAsync(tx -> {
+            tx.add(MEMORY, id("a"), "count", 1);
+            return CompletableFuture.completedFuture(true);
+        }));
+        Twinlog other = cluster.connect();
+        await(other.tables().dropAsync(MEMORY));
+        await(other.tables().createAsync(counters(diskTable(MEMORY)).build()));
+
+        reset();
+        thaw();
+
+        assertFails(call, ErrorCode.ERASED);
+        assertCounts(MEMORY, 0);
+    }
+
     @Test
     void theOutcomeIsUnknownWhenTheDeadlinePassesWithNobodyToAsk() {
         stallReplies(FOR_EVER);
@@ -202,10 +265,14 @@ class ExactlyOnceTest extends EngineScenario {
                 usual.heap());
     }
 
-    /** The call reaches the lock manager, and the client is frozen before any answer reaches it. */
     private CompletableFuture<Result> incrementUnanswered(String... tables) {
+        return unanswered(() -> increment(db.withTimeout(Duration.ofMinutes(5)), "a", tables));
+    }
+
+    /** The call is sent, and the client is frozen before any answer reaches it. */
+    private <T> CompletableFuture<T> unanswered(Supplier<CompletableFuture<T>> start) {
         stallReplies(FOR_EVER);
-        CompletableFuture<Result> call = increment(db.withTimeout(Duration.ofMinutes(5)), "a", tables);
+        CompletableFuture<T> call = start.get();
         cluster.runFor(MILLISECOND);
         process().task().pause();
         cluster.runFor(50 * MILLISECOND);
