@@ -13,6 +13,12 @@ import org.jspecify.annotations.Nullable;
  * large frame twice, and go on reading from a connection that should wait.
  */
 abstract class FrameReader extends ChannelInboundHandlerAdapter {
+    /**
+     * Far more than the read that is under way when a pause begins. Only a connection whose other end has closed brings
+     * more: epoll then reads all that the kernel holds, pause or not, and closes it.
+     */
+    static final int MAX_BYTES_WHILE_PAUSED = 1 << 20;
+
     protected final Channel channel;
 
     private final ArrayDeque<ByteBuf> unread = new ArrayDeque<>();
@@ -21,6 +27,7 @@ abstract class FrameReader extends ChannelInboundHandlerAdapter {
     private byte @Nullable [] body;
     private int bodyBytesRead;
     private boolean paused;
+    private int bytesWhilePaused;
 
     FrameReader(Channel channel) {
         this.channel = channel;
@@ -33,13 +40,22 @@ abstract class FrameReader extends ChannelInboundHandlerAdapter {
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
-        unread.add((ByteBuf) message);
+        ByteBuf bytes = (ByteBuf) message;
+        unread.add(bytes);
+        if (paused) {
+            bytesWhilePaused += bytes.readableBytes();
+        }
+        if (bytesWhilePaused > MAX_BYTES_WHILE_PAUSED) {
+            Sockets.close(channel);
+            releaseUnread();
+        }
         drain();
     }
 
     protected final void resume() {
         if (paused) {
             paused = false;
+            bytesWhilePaused = 0;
             try {
                 drain();
             } catch (RuntimeException e) {
@@ -91,6 +107,10 @@ abstract class FrameReader extends ChannelInboundHandlerAdapter {
 
     @Override
     public void handlerRemoved(ChannelHandlerContext context) {
+        releaseUnread();
+    }
+
+    private void releaseUnread() {
         unread.forEach(ByteBuf::release);
         unread.clear();
     }
