@@ -21,7 +21,7 @@ final class Attempts<T extends @Nullable Object> {
     Attempts(Calls calls) {
         this.calls = calls;
         this.terms = calls.terms();
-        this.age = calls.driver().wallMicros();
+        this.age = calls.client().steadyMicros();
     }
 
     Committed<T> runHere(Function<Transaction, T> function) {

@@ -3,6 +3,7 @@ package io.twinlog.client;
 import io.twinlog.client.core.ClientCore;
 import io.twinlog.client.core.Settings;
 import io.twinlog.client.port.Driver;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** What all the views of one client share. */
@@ -14,9 +15,19 @@ final class Client {
     /** The weight of the calls that have no answer yet. */
     final AtomicLong backlogBytes = new AtomicLong();
 
+    private final long startWallMicros;
+    private final long startNanos;
+
     Client(Driver driver, Settings settings) {
         this.driver = driver;
         this.core = new ClientCore(driver, settings);
         this.retryRefusals = settings.retryRefusals();
+        this.startWallMicros = driver.wallMicros();
+        this.startNanos = driver.nanoTime();
+    }
+
+    /** A clock for ages that nobody can set. It starts at the wall clock, with which nodes of 0.1.0 compare them. */
+    long steadyMicros() {
+        return startWallMicros + TimeUnit.NANOSECONDS.toMicros(driver.nanoTime() - startNanos);
     }
 }

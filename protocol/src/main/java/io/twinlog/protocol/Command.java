@@ -27,7 +27,7 @@ public sealed interface Command {
      * Only the part that commits gets a version of its own.
      *
      * @param transactionId chosen by the client, and new for each attempt
-     * @param age microseconds of wall clock at the first attempt, kept across retries; the older wins a conflict
+     * @param age the client's clock in microseconds at the first attempt, kept across retries; the older wins a conflict
      * @param first this part begins the transaction
      */
     record Part(long transactionId, long age, boolean first, Ending ending, ProgramRef program, byte[] arguments)

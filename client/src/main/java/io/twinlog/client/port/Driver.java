@@ -5,7 +5,7 @@ public interface Driver {
     /** Monotonic. Any thread may call it. */
     long nanoTime();
 
-    /** Microseconds since 1970, used only to tell the older of two transactions. Any thread may call it. */
+    /** Microseconds since 1970, read once, to start the clock for the ages of transactions. Any thread may call it. */
     long wallMicros();
 
     /** Any thread may call it. */

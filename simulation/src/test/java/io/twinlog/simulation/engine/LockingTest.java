@@ -183,8 +183,10 @@ class LockingTest extends EngineScenario {
     @ParameterizedTest
     @ValueSource(longs = {60_000, -60_000})
     void theEarlierTransactionWinsWhateverItsClientsClockSays(long leadMillis) {
-        Twinlog skewed = cluster.connect();
-        cluster.clients().getLast().task().host().jumpWallClock(leadMillis);
+        Twinlog skewed = cluster.connect(options -> {
+            cluster.clients().getLast().task().host().jumpWallClock(leadMillis);
+            return options;
+        });
         await(skewed.tables().schemaAsync());
 
         for (List<Twinlog> order : List.of(List.of(skewed, db), List.of(db, skewed))) {
@@ -202,6 +204,21 @@ class LockingTest extends EngineScenario {
             await(oneShot);
             assertThat(earlier.attempts()).isOne();
         }
+    }
+
+    @Test
+    void settingAClientsClockBackDoesNotMakeItsTransactionsOlder() {
+        OpenTransaction before = begin();
+        await(before.tx().getAsync(DISK, id("a")));
+        await(before.commit());
+        process().task().host().jumpWallClock(-60_000);
+
+        OpenTransaction earlier = begin(cluster.connect());
+        await(earlier.tx().getForUpdateAsync(DISK, id("a")));
+        assertWaits(begin().tx().getForUpdateAsync(DISK, id("a")));
+
+        await(earlier.commit());
+        assertThat(earlier.attempts()).isOne();
     }
 
     @Test
