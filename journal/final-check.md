@@ -110,7 +110,7 @@ The second checker failed three records by its own mistakes. Each was traced in 
 
 ## Checks that are weaker than they look
 
-- The runner requires committed transactions, but no watch event or lease. If the workload stopped making them, those checks would pass on nothing.
+- In these runs the runner required committed transactions, but no watch event or lease. It now requires all three.
 - A run passes with skipped scenarios, and with answers that the wave counts as unchecked (at most 996 in a run here).
 - A node counts as down until it is seen ready, which can excuse a reset. Scenarios close that gap by stating the epoch; `--connect` does not.
 - One delete in doubt excuses any number of unexplained deletes of that row in a watch.

@@ -16,6 +16,7 @@ import io.twinlog.workload.Scheduler;
 import io.twinlog.workload.Workload;
 import io.twinlog.workload.WorkloadSettings;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
@@ -127,8 +128,9 @@ final class Load implements AutoCloseable {
         Map<Verdict, Long> verdicts = history.transactions().stream()
                 .map(Transaction::call)
                 .collect(Collectors.groupingBy(call -> call.verdict(), TreeMap::new, Collectors.counting()));
-        List<String> problems = workload.problems();
-        boolean passed = report.passed() && problems.isEmpty() && workload.committed() > 0;
+        List<String> problems = new ArrayList<>(workload.problems());
+        problems.addAll(Coverage.gaps(history, workload.committed()));
+        boolean passed = report.passed() && problems.isEmpty();
         chronicle.result(
                 "history", start, passed ? State.PASSED : State.FAILED, lines(verdicts + ", " + report, problems));
     }
