@@ -52,7 +52,7 @@ final class CsvRows extends RowSource {
         }
         if (record.size() != header.size()) {
             throw ErrorCode.BAD_REQUEST.failure(
-                    "the row has " + record.size() + " cells and the header has " + header.size());
+                    "the row has " + Words.count(record.size(), "cell") + " and the header has " + header.size());
         }
         ObjectNode row = JsonNodeFactory.instance.objectNode();
         for (int cell = 0; cell < header.size(); cell++) {

@@ -52,7 +52,7 @@ final class ExitCodes {
             case null, default -> throw error;
         };
         command.getErr().println("twinlog: " + message);
-        return FAILED;
+        return cause instanceof IllegalArgumentException ? BAD_INPUT : FAILED;
     }
 
     private static int of(ErrorCode code) {

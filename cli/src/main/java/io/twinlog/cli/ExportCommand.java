@@ -51,14 +51,16 @@ final class ExportCommand extends ClientCommand {
     @Override
     int run(Twinlog db) throws IOException {
         Table table = db.tables().schema().table(tableName);
-        try (Progress _ = new Progress(() -> written + " rows exported")) {
+        try (Progress _ = new Progress(() -> Words.count(written.get(), "row") + " exported")) {
             if (file.equals(STANDARD_STREAM)) {
                 export(db, table, out);
                 return ExitCodes.OK;
             }
             exportToFile(db, table, Path.of(file));
         }
-        return report(Json.object(json -> json.writeNumberField("rows", written.get())), written + " rows exported");
+        return report(
+                Json.object(json -> json.writeNumberField("rows", written.get())),
+                Words.count(written.get(), "row") + " exported");
     }
 
     /** A failed export leaves neither a short file that looks whole nor a damaged older one. */

@@ -39,14 +39,14 @@ final class ImportCommand extends ClientCommand {
         Twinlog tied = table.definition().storage() == Storage.MEMORY ? db.inEpoch(db.epoch()) : db;
         RowLoader loader = new RowLoader(tied, table, insert);
         try (InputStream in = open(file);
-                Progress _ = new Progress(() -> loader.loaded() + " rows imported")) {
+                Progress _ = new Progress(() -> Words.count(loader.loaded(), "row") + " imported")) {
             RowSource rows = format.isCsv(file) ? new CsvRows(in, format.csv(), table) : new RowSource.JsonLines(in);
             while (loadNext(rows, table, loader)) {}
             loader.finish();
         }
         return report(
                 Json.object(json -> json.writeNumberField("rows", loader.loaded())),
-                loader.loaded() + " rows imported");
+                Words.count(loader.loaded(), "row") + " imported");
     }
 
     private static boolean loadNext(RowSource rows, Table table, RowLoader loader) throws IOException {

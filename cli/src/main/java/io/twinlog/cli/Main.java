@@ -16,6 +16,7 @@ import io.twinlog.simulation.run.SimulateCommand;
 import java.io.PrintWriter;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.ResourceBundle;
 import java.util.function.Supplier;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -34,6 +35,9 @@ public final class Main {
             scope = ScopeType.INHERIT,
             description = "Show this help.")
     boolean help;
+
+    @Option(names = "--version", versionHelp = true, description = "Show the release.")
+    boolean version;
 
     /** In the order of the help. */
     private static Map<String, Supplier<CommandLine>> subcommands() {
@@ -87,6 +91,9 @@ public final class Main {
         }
         CommandLine root = new CommandLine(new Main());
         wanted.forEach((name, subcommand) -> root.addSubcommand(name, subcommand.get()));
+        root.getCommandSpec().versionProvider(() -> new String[] {
+            "twinlog " + ResourceBundle.getBundle("io.twinlog.cli.build").getString("version")
+        });
         return root.setExpandAtFiles(false)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setParameterExceptionHandler(ExitCodes::reportUsage)

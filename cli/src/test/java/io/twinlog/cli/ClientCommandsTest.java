@@ -59,12 +59,15 @@ class ClientCommandsTest {
 
     /** The words of a command line, and then any arguments that hold spaces. */
     private static Ran twinlog(String words, String... more) {
-        String[] arguments = Stream.of(
+        return run(Stream.of(
                         Stream.of(words.split(" ", -1)),
                         Stream.of(more),
                         Stream.of("--connect", cluster.seatAddresses().getFirst()))
                 .flatMap(part -> part)
-                .toArray(String[]::new);
+                .toArray(String[]::new));
+    }
+
+    private static Ran run(String... arguments) {
         ByteArrayOutputStream out = new ByteArrayOutputStream();
         StringWriter err = new StringWriter();
         PrintStream real = System.out;
@@ -120,6 +123,46 @@ class ClientCommandsTest {
                         .at("/error/code")
                         .asText())
                 .isEqualTo("row_exists");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            status --connect 127.0.0.1                    | HOST:PORT
+            status --connect 127.0.0.1:1 --timeout-ms 0   | a timeout must be above zero
+            status --connect 127.0.0.1:1 --tls-ca=        | TWINLOG_TLS_CA is empty
+            simulate --seeds 0                            | must be at least 1
+            """)
+    void aBadArgumentIsBadInput(String line, String message) {
+        assertThat(run(line.split(" ", -1)).failed(ExitCodes.BAD_INPUT)).contains(message);
+    }
+
+    @Test
+    void aClusterOfNoNodesIsBadInput() {
+        Ran ran = run(
+                "cluster", "up", "--nodes", "0", "--dir", folder.resolve("none").toString());
+        assertThat(ran.failed(ExitCodes.BAD_INPUT)).contains("--nodes must be");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"status --timeout-ms 500", "status --timeout-ms 3500", "table list --timeout-ms 500"})
+    void anHttpAddressIsNamedAsTheLikelyCause(String words) {
+        Ran ran = run((words + " --connect " + cluster.httpAddresses().getFirst()).split(" ", -1));
+        assertThat(ran.failed(ExitCodes.REFUSED)).contains("an HTTP address");
+    }
+
+    @Test
+    void theVersionIsTheBuilds() {
+        assertThat(run("--version").ok()).matches("twinlog \\d+\\.\\d+\\.\\d+\\S*\n");
+    }
+
+    @Test
+    void oneRowIsCountedInTheSingular() {
+        twinlog("table create single --storage memory --key id:string").ok();
+        twinlog("put single id=a").ok();
+        String file = folder.resolve("single.csv").toString();
+
+        assertThat(twinlog("export single", file).ok()).isEqualTo("1 row exported\n");
+        assertThat(twinlog("import single", file).ok()).isEqualTo("1 row imported\n");
     }
 
     @Test
@@ -186,7 +229,7 @@ class ClientCommandsTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             a.csv   | id,n~"x~y",1~~z,1.5      | line 5: n: expected an int64, found the string "1.5" | 1
-            b.csv   | id,n~x,1~y               | line 3: the row has 1 cells                          | 1
+            b.csv   | id,n~x,1~y               | line 3: the row has 1 cell and                       | 1
             c.csv   | id;n~x;1                 | line 1: the header names "id;n"                      | 0
             d.csv   | id,n~x,1~é,2             | line 3: id: the text is not UTF-8                    | 1
             e.csv   | id,n~x,1~,2              | line 3: id: a column of the key needs a value        | 1

@@ -43,7 +43,7 @@ public final class ClusterCommand {
 
         void apply(Action action) {
             if (positional.isEmpty() && named.isEmpty()) {
-                throw new LaunchException("name a node (n1), a rack (r1), 'lock-manager' or 'all'");
+                throw new IllegalArgumentException("name a node (n1), a rack (r1), 'lock-manager' or 'all'");
             }
             LocalCluster cluster = LocalCluster.open(folder.path);
             String[] names = Stream.concat(positional.stream(), named.stream())
@@ -105,13 +105,13 @@ public final class ClusterCommand {
 
     private static List<NodeSpec> newNodes(int count, @Nullable Integer basePort) {
         if (count < 1 || count > Seat.MAX_SEATS) {
-            throw new LaunchException("--nodes must be from 1 to " + Seat.MAX_SEATS);
+            throw new IllegalArgumentException("--nodes must be from 1 to " + Seat.MAX_SEATS);
         }
         if (basePort == null) {
             return NodeSpec.onLoopback(count);
         }
         if (basePort < 1 || basePort > 65_536 - 2 * count) {
-            throw new LaunchException("--base-port must be from 1 to " + (65_536 - 2 * count));
+            throw new IllegalArgumentException("--base-port must be from 1 to " + (65_536 - 2 * count));
         }
         IntStream.range(basePort, basePort + 2 * count).forEach(port -> {
             if (!FreePorts.isFree(port)) {

@@ -127,7 +127,7 @@ public final class LocalCluster implements AutoCloseable {
         List<NodeSpec> all = nodes;
         for (String target : targets) {
             if (all.stream().noneMatch(node -> matches(node, List.of(target)))) {
-                throw new LaunchException("the cluster has no node or rack named " + target);
+                throw new IllegalArgumentException("the cluster has no node or rack named " + target);
             }
         }
         return all.stream()

@@ -181,7 +181,7 @@ public final class ClientCore {
         boolean isManager = connection == locator.manager();
         boolean unused = !isManager && connection.localCalls == 0 && connection.watches == 0;
         if (connection.silence(now) >= Timing.GIVE_UP) {
-            disconnect(connection, "it did not answer", null);
+            disconnect(connection, connection.welcomed() ? "it did not answer" : Connection.NO_WELCOME, null);
         } else if (connection.welcomed() && !connection.founded() && connection.localCalls == 0) {
             disconnect(connection, connection.node.problem, null);
         } else if (unused && now - connection.lastUsed >= Timing.CLOSE_UNUSED) {

@@ -13,6 +13,9 @@ import java.util.List;
 
 /** One connection: its hello, its prepared programs, and whether the node at its end is still answering. */
 final class Connection implements Link.Listener {
+    static final String NO_WELCOME =
+            "it does not answer a hello, so it is frozen, out of reach, or an HTTP address and not a seat's";
+
     interface Listener {
         void onReply(Connection connection, Reply reply);
 

@@ -132,8 +132,11 @@ final class LocalCalls {
     }
 
     void abandon(Predicate<Call> which, String why) {
-        take(sent -> which.test(sent.call))
-                .forEach(sent -> sent.call.abandon(true, why + " (asked " + sent.connection.node.address + ")"));
+        for (Sent sent : take(each -> which.test(each.call))) {
+            boolean hasLeft = sent.connection.welcomed();
+            String asked = sent.connection.node.address + (hasLeft ? "" : ": " + Connection.NO_WELCOME);
+            sent.call.abandon(hasLeft, why + " (asked " + asked + ")");
+        }
     }
 
     private List<Sent> take(Predicate<Sent> which) {

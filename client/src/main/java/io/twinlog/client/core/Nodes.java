@@ -10,6 +10,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -146,8 +147,9 @@ final class Nodes {
 
     String problems() {
         return byAddress.values().stream()
-                .filter(node -> node.problem != null)
-                .map(node -> "; " + node.address + ": " + node.problem)
+                .filter(node -> node.problem != null || (node.connection != null && !node.connection.welcomed()))
+                .map(node ->
+                        "; " + node.address + ": " + Objects.requireNonNullElse(node.problem, Connection.NO_WELCOME))
                 .collect(Collectors.joining());
     }
 }

@@ -61,16 +61,22 @@ public final class ClientOptions {
 
     /** Null unless TLS is wanted. */
     public @Nullable Path certificateAuthority() {
+        // Taking it for unset would let a slip in a script send the credential in the clear.
+        if (certificateAuthority != null && certificateAuthority.toString().isEmpty()) {
+            throw new IllegalArgumentException(
+                    "--tls-ca or TWINLOG_TLS_CA is empty; name a certificate, or unset it to connect without TLS");
+        }
         return certificateAuthority;
     }
 
     /** For a client that is not yet connected. */
     public Options options() {
+        Path trusted = certificateAuthority();
         try {
             return Twinlog.options(addresses)
                     .token(token())
                     .timeout(timeout())
-                    .tls(certificateAuthority == null ? null : Authority.trusting(certificateAuthority));
+                    .tls(trusted == null ? null : Authority.trusting(trusted));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

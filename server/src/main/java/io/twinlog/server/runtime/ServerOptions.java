@@ -8,6 +8,7 @@ import io.twinlog.server.storage.DiskFaults;
 import io.twinlog.server.transport.Address;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -189,9 +190,12 @@ final class ServerOptions {
         }
     }
 
-    private static InetSocketAddress resolve(String flag, String text) {
+    private static InetSocketAddress resolve(String flag, String text) throws UnknownHostException {
         InetSocketAddress address = check(flag, () -> Address.parse(text)).resolve();
-        require(!address.isUnresolved(), flag + ": the host " + address.getHostString() + " is unknown");
+        // Not a bad argument, after which a service is not restarted: the name server may only be slow to start.
+        if (address.isUnresolved()) {
+            throw new UnknownHostException(flag + ": the host " + address.getHostString() + " is unknown");
+        }
         return address;
     }
 
