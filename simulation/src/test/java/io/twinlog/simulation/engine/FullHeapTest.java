@@ -1,6 +1,7 @@
 package io.twinlog.simulation.engine;
 
 import static io.twinlog.client.Terms.value;
+import static io.twinlog.simulation.world.Time.MICROSECOND;
 import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,6 +16,7 @@ import io.twinlog.protocol.ErrorCode;
 import io.twinlog.server.manager.EngineSettings;
 import io.twinlog.server.port.HeapGauge;
 import io.twinlog.simulation.SimulatedNode;
+import io.twinlog.simulation.world.Network;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -99,10 +101,12 @@ class FullHeapTest extends EngineScenario {
         assertThat(small).isNotDone();
         long before = status(manager).totals().reads();
 
+        // A simulated scan takes no time, so a slow answer would count as dozens of them.
+        cluster.network().setWeather(new Network.Weather(20 * MICROSECOND, 0, 0, 0));
         manager.resume();
 
         assertThat(cluster.world().runUntil(small::isDone, SECOND)).isTrue();
-        assertThat(status(manager).totals().reads() - before).isBetween(1L, 19L);
+        assertThat(status(manager).totals().reads() - before).isBetween(1L, 14L);
         await(small);
     }
 
