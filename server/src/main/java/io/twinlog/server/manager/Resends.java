@@ -4,6 +4,7 @@ import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Request;
+import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.Version;
 import io.twinlog.server.state.CallId;
 import io.twinlog.server.state.DiskState;
@@ -62,8 +63,11 @@ final class Resends {
             LOG.debug("The record of a resent call may have been dropped");
             throw ErrorCode.UNKNOWN_OUTCOME.failure("the client was away so long that its records were dropped");
         }
+        Schema schema = context.memory().schema();
+        // A table that is on disk now may have been in memory when the call ran.
         boolean mayCommitInMemory = command instanceof Command.Run run
-                ? link.program(run.program()).mayCommitInMemory(context.memory().schema())
+                ? link.program(run.program()).mayCommitInMemory(schema)
+                        || context.disk().droppedMemoryTableAfter(firstSent.diskPosition(), schema)
                 : command instanceof Command.Part
                         || command instanceof Command.GrantLease
                         || command instanceof Command.EndLease;

@@ -19,6 +19,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
  * All that the disk log has built. A commit waits in the outbox until a later entry <i>settles</i> it, by noting that
@@ -45,6 +46,7 @@ public final class DiskState implements DiskMachine {
     private long settledThrough;
     private long writtenThrough;
     private long abandonedThrough;
+    private long memoryTableDroppedAt;
     private long outcomeBytes;
     private long outboxBytes;
     private Schema schema = Schema.EMPTY;
@@ -92,6 +94,16 @@ public final class DiskState implements DiskMachine {
         return abandonedThrough;
     }
 
+    /** Whether a commit after this index has dropped a memory table, up to the one that left this schema. */
+    public boolean droppedMemoryTableAfter(long index, Schema published) {
+        return memoryTableDroppedAt > index || lacksMemoryTable(published);
+    }
+
+    private boolean lacksMemoryTable(Schema later) {
+        Set<TableRef> kept = later.tables().stream().map(TableRef::of).collect(Collectors.toSet());
+        return schema.tables().stream().map(TableRef::of).anyMatch(table -> !table.onDisk() && !kept.contains(table));
+    }
+
     /** As of {@link #settledThrough}. */
     public Schema schema() {
         return schema;
@@ -121,7 +133,7 @@ public final class DiskState implements DiskMachine {
         outcomes.clear();
         unwritten.clear();
         applied = epoch = registration = registeredAt = 0;
-        settledThrough = writtenThrough = abandonedThrough = outcomeBytes = outboxBytes = 0;
+        settledThrough = writtenThrough = abandonedThrough = memoryTableDroppedAt = outcomeBytes = outboxBytes = 0;
         schema = Schema.EMPTY;
     }
 
@@ -235,6 +247,9 @@ public final class DiskState implements DiskMachine {
                 effects.deleteRange(DiskKeys.tableStart(table.id()), DiskKeys.tableStart(table.id() + 1));
             }
         }
+        if (lacksMemoryTable(changed)) {
+            memoryTableDroppedAt = settledThrough;
+        }
         schema = changed;
         effects.put(DiskKeys.state(DiskKeys.SCHEMA).toByteArray(), schema.encode());
     }
@@ -268,7 +283,7 @@ public final class DiskState implements DiskMachine {
         unwritten.add(new Settling(applied, settledThrough));
         ByteSink head = new ByteSink().writeByte(FORMAT).writeVarLong(epoch);
         head.writeVarLong(registration).writeVarLong(registeredAt);
-        head.writeVarLong(settledThrough).writeVarLong(abandonedThrough);
+        head.writeVarLong(settledThrough).writeVarLong(abandonedThrough).writeVarLong(memoryTableDroppedAt);
         effects.put(DiskKeys.state(DiskKeys.HEAD).toByteArray(), head.toByteArray());
     }
 
@@ -282,6 +297,8 @@ public final class DiskState implements DiskMachine {
         registeredAt = head.readVarLong();
         settledThrough = head.readVarLong();
         abandonedThrough = head.readVarLong();
+        // 0.1.0 neither writes this nor reads it.
+        memoryTableDroppedAt = head.hasRemaining() ? head.readVarLong() : 0;
     }
 
     private static byte[] outboxKey(long index) {

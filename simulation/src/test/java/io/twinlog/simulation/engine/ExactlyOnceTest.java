@@ -222,6 +222,25 @@ class ExactlyOnceTest extends EngineScenario {
         assertCounts(MEMORY, 0);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aOneShotCallWhoseMemoryTableIsNowOnDiskIsNotRunAgain(boolean madeAgainAfterTheReset) {
+        CompletableFuture<Result> call = incrementUnanswered(MEMORY);
+        if (madeAgainAfterTheReset) {
+            reset();
+        }
+        Twinlog other = cluster.connect();
+        await(other.tables().dropAsync(MEMORY));
+        await(other.tables().createAsync(counters(diskTable(MEMORY)).build()));
+        if (!madeAgainAfterTheReset) {
+            reset();
+        }
+        thaw();
+
+        assertFails(call, ErrorCode.ERASED);
+        assertCounts(MEMORY, 0);
+    }
+
     @Test
     void theOutcomeIsUnknownWhenTheDeadlinePassesWithNobodyToAsk() {
         stallReplies(FOR_EVER);
