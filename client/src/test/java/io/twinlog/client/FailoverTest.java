@@ -195,6 +195,23 @@ class FailoverTest extends ScriptedTest {
     }
 
     @Test
+    void aTrickleOfSmallOutcomesIsConfirmedTogether() {
+        Twinlog db = cluster.connect();
+        for (int position = 1; position <= 20; position++) {
+            CompletableFuture<Result> result = write(db);
+            cluster.nextCall().done(position);
+            cluster.pass(30);
+            assertThat(result).isCompleted();
+        }
+        cluster.pass(600);
+        assertThat(cluster.otherRequests)
+                .filteredOn(Request.Confirm.class::isInstance)
+                .hasSizeBetween(2, 5)
+                .last()
+                .returns(21L, confirm -> ((Request.Confirm) confirm).below());
+    }
+
+    @Test
     void aShedCallMakesNoExceptionsOfThoseThatItOvertook() {
         Twinlog db = cluster.connect(Twinlog.options(A).retryRefusals(false));
         Stream.generate(() -> write(db)).limit(3).forEach(result -> {});

@@ -169,7 +169,7 @@ public final class ClientCore {
             expire(now);
         }
         refuseIfRejected();
-        session.confirm();
+        session.confirmIfDue(now);
         idle = !(busy || session.waiting() || localCalls.waiting() || locator.searching());
         long period =
                 locator.searchingEagerly(now) ? Timing.TICK_SEARCHING : idle ? Timing.TICK_IDLE : Timing.TICK_BUSY;

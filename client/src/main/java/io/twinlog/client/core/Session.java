@@ -6,11 +6,9 @@ import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Request;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.PriorityQueue;
 import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -21,22 +19,27 @@ final class Session {
     static final int WINDOW_CALLS = 16_384;
     private static final int WINDOW_BYTES = 16 << 20;
     private static final int CONFIRM_EVERY = 256;
+    /** Half of what a lock manager keeps for a client however short of room it is. */
+    private static final int CONFIRM_SOON_BYTES = 8 << 10;
+    /** What it keeps for an outcome beside the result. */
+    private static final int OUTCOME_BYTES = 20;
+
     private static final int CONFIRM_EXCEPTIONS = 4096;
 
     private final Timing timing;
     private final Locator locator;
     private final LongSupplier sequences;
     private final BiConsumer<Call, Reply.Failed> onRefused;
-    /** A call keeps its place through refusals and failovers, or a long backlog would make it wait its turn each time. */
-    private final PriorityQueue<Call> unsent = new PriorityQueue<>(Comparator.comparingLong(call -> call.place));
+    private final UnsentCalls unsent = new UnsentCalls();
     /** By sequence number, lowest first. */
     private final Map<Long, Call> inFlight = new LinkedHashMap<>();
 
     private long bytesInFlight;
     private Request.@Nullable FirstSent known;
-    private long lastPlace;
     private long highestSettled;
     private int unconfirmed;
+    private long unconfirmedResultBytes;
+    private long lastConfirmed = -Timing.CONFIRM;
     private int confirmAfter = CONFIRM_EVERY;
 
     Session(Timing timing, Locator locator, LongSupplier sequences, BiConsumer<Call, Reply.Failed> onRefused) {
@@ -51,10 +54,7 @@ final class Session {
     }
 
     void submit(Call call) {
-        if (call.place == 0) {
-            call.place = isUrgent(call) ? - ++lastPlace : ++lastPlace;
-        }
-        unsent.add(call);
+        unsent.add(call, isUrgent(call));
         sendWhatFits();
     }
 
@@ -65,13 +65,13 @@ final class Session {
 
     private void sendWhatFits() {
         Connection manager = locator.manager();
-        while (manager != null && !unsent.isEmpty() && fits(unsent.element())) {
+        for (Call call = unsent.first(); manager != null && call != null && fits(call); call = unsent.first()) {
             long now = timing.now();
             // What is kept back from a silent lock manager can still be refused cleanly, or sent to the next.
-            if (manager.suspect(now) && !isUrgent(unsent.element())) {
+            if (manager.suspect(now) && !isUrgent(call)) {
                 return;
             }
-            Call call = unsent.remove();
+            unsent.removeFirst();
             if (now >= call.terms.deadline()) {
                 call.abandon(false, "its deadline passed before it could be sent");
                 continue;
@@ -101,7 +101,7 @@ final class Session {
             if (call.command instanceof Command.Part) {
                 call.fail(ErrorCode.CONFLICT, "the transaction's connection to the lock manager ended");
             } else {
-                unsent.add(call);
+                unsent.add(call, isUrgent(call));
             }
         }
         sendWhatFits();
@@ -118,6 +118,7 @@ final class Session {
     void onDone(Reply.Done done) {
         Call call = settle(done.sequence());
         if (call != null) {
+            unconfirmedResultBytes += done.result().length;
             call.answer.done(done);
             afterAnswer();
         }
@@ -156,6 +157,14 @@ final class Session {
         sendWhatFits();
     }
 
+    /** A confirmation costs the cluster about as much as a call, so a few small outcomes wait for more. */
+    void confirmIfDue(long now) {
+        if ((long) unconfirmed * OUTCOME_BYTES + unconfirmedResultBytes >= CONFIRM_SOON_BYTES
+                || now - lastConfirmed >= Timing.CONFIRM) {
+            confirm();
+        }
+    }
+
     /** Lets the cluster forget the outcomes that have arrived. */
     void confirm() {
         Connection manager = locator.manager();
@@ -170,18 +179,20 @@ final class Session {
         long below = open.length == CONFIRM_EXCEPTIONS ? open[open.length - 1] + 1 : highestSettled + 1;
         manager.send(new Request.Confirm(below, open));
         unconfirmed = 0;
+        unconfirmedResultBytes = 0;
+        lastConfirmed = timing.now();
         confirmAfter = Math.max(CONFIRM_EVERY, open.length);
     }
 
     /** Gives up on the calls that match. */
     void abandon(Predicate<Call> which, String why) {
         takeInFlight(which).forEach(call -> call.abandon(true, why));
-        take(unsent, which).forEach(call -> call.abandon(false, why));
+        unsent.take(which).forEach(call -> call.abandon(false, why));
         sendWhatFits();
     }
 
     void refuseUnsent(Reply.Rejected rejection) {
-        take(unsent, call -> true).forEach(call -> call.fail(rejection.code(), rejection.message()));
+        unsent.take(call -> true).forEach(call -> call.fail(rejection.code(), rejection.message()));
     }
 
     private List<Call> takeInFlight(Predicate<Call> which) {

@@ -11,6 +11,8 @@ public final class Timing {
     static final long TICK_BUSY = 25 * MS;
     static final long TICK_IDLE = 250 * MS;
 
+    static final long CONFIRM = 250 * MS;
+
     static final long PING_WHEN_WAITING = 50 * MS;
     static final long PING_WHEN_WATCHING = 250 * MS;
     static final long PING_ALWAYS = 1000 * MS;
