@@ -97,7 +97,7 @@ public final class Engine implements MemoryMachine, AutoCloseable {
         }
         LockManager manager = role.manager();
         if (manager != null) {
-            manager.lookAhead(batch.arrivals);
+            manager.lookAhead(batch.links, batch.arrivals);
         }
         long now = clock.nowNanos();
         for (int i = 0; i < batch.arrivals.size(); i++) {

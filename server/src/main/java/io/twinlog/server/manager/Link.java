@@ -7,7 +7,9 @@ import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.program.Program;
+import io.twinlog.server.offheap.Touches;
 import io.twinlog.server.port.ClientConnection;
+import io.twinlog.server.state.Session;
 import io.twinlog.server.transactions.PreparedProgram;
 import io.twinlog.server.transactions.PreparedPrograms;
 import java.util.function.Consumer;
@@ -37,6 +39,12 @@ public final class Link implements Consumer<Reply> {
     @Override
     public void accept(Reply reply) {
         connection.send(reply);
+    }
+
+    /** Loads what a call will look at; see {@link Touches}. */
+    int touch() {
+        Session session = client == null ? null : client.session;
+        return prepared.touch() + (session == null ? 0 : (int) session.unconfirmedBytes());
     }
 
     /** Keeps its session alive. */

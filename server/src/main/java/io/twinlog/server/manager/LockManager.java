@@ -7,6 +7,7 @@ import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Request;
 import io.twinlog.server.locks.LockTable;
+import io.twinlog.server.offheap.Touches;
 import io.twinlog.server.port.Arrival;
 import io.twinlog.server.state.CallId;
 import io.twinlog.server.state.Session;
@@ -84,8 +85,13 @@ public final class LockManager {
         }
     }
 
-    /** Warms the processor's cache for these requests, which are about to be run. */
-    public void lookAhead(List<Arrival> arrivals) {
+    /** Warms the processor's cache for these requests and their connections, which are about to be run. */
+    public void lookAhead(List<Link> links, List<Arrival> arrivals) {
+        int sum = 0;
+        for (int i = 0; i < links.size(); i++) {
+            sum += links.get(i).touch();
+        }
+        Touches.keep(sum);
         lookahead.warm(arrivals);
     }
 

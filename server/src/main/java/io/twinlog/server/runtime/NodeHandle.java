@@ -1,6 +1,5 @@
 package io.twinlog.server.runtime;
 
-import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.SslContext;
 import io.twinlog.client.Options;
 import io.twinlog.server.node.Node;
@@ -18,9 +17,6 @@ public interface NodeHandle {
 
     /** The address at which clients and other nodes reach this one. */
     String address();
-
-    /** The threads that serve clients. Their channels are of the class {@code Sockets.serverChannel()}. */
-    EventLoopGroup ioThreads();
 
     /** Null if the node does not use TLS. */
     @Nullable

@@ -1,6 +1,5 @@
 package io.twinlog.server.runtime;
 
-import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.SslContext;
 import io.twinlog.client.Options;
 import io.twinlog.client.Twinlog;
@@ -21,9 +20,9 @@ import io.twinlog.server.storage.DataFolder;
 import io.twinlog.server.storage.RocksStore;
 import io.twinlog.server.storage.StoreKind;
 import io.twinlog.server.transport.Clients;
+import io.twinlog.server.transport.IoThreads;
 import io.twinlog.server.transport.Loop;
 import io.twinlog.server.transport.SeatPort;
-import io.twinlog.server.transport.Sockets;
 import io.twinlog.server.transport.TcpPeerNetwork;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -48,7 +47,7 @@ public final class Server implements NodeHandle, AutoCloseable {
     private final ServerSettings settings;
     private final Deque<AutoCloseable> parts;
     private final Loop loop;
-    private final EventLoopGroup ioThreads;
+    private final IoThreads ioThreads;
     private final Authenticator authenticator;
     private final Node node;
     private @Nullable HttpServer http;
@@ -81,8 +80,7 @@ public final class Server implements NodeHandle, AutoCloseable {
         loop = new Loop(onBug);
         Store logStore = openStore(StoreKind.LOG, settings.memory().logStoreBytes());
         Store tableStore = openStore(StoreKind.TABLES, settings.memory().tableStoreBytes());
-        ioThreads = Sockets.threads("client-io", Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4));
-        own(() -> Sockets.stop(ioThreads));
+        ioThreads = own(IoThreads.forThisMachine());
         TcpPeerNetwork peers = own(new TcpPeerNetwork(loop, settings.tls()));
         var random = new SplittableRandom(new SecureRandom().nextLong());
         node = new Node(nodeSettings(), new Ports(new SystemClock(), random, peers, logStore, tableStore));
@@ -136,8 +134,10 @@ public final class Server implements NodeHandle, AutoCloseable {
     private Credentials followCredentials(String rootHash) {
         Credentials credentials = new Credentials(rootHash);
         CredentialReader reader = new CredentialReader(node.clients(), loop, credentials);
-        var _ = ioThreads.scheduleWithFixedDelay(
-                () -> loop.execute(reader::refresh), 0, CredentialReader.REFRESH_MILLIS, TimeUnit.MILLISECONDS);
+        var _ = ioThreads
+                .group()
+                .scheduleWithFixedDelay(
+                        () -> loop.execute(reader::refresh), 0, CredentialReader.REFRESH_MILLIS, TimeUnit.MILLISECONDS);
         return credentials;
     }
 
@@ -156,7 +156,7 @@ public final class Server implements NodeHandle, AutoCloseable {
             http.close();
         }
         loop.close();
-        Sockets.stop(ioThreads);
+        ioThreads.close();
     }
 
     @Override
@@ -172,11 +172,6 @@ public final class Server implements NodeHandle, AutoCloseable {
     @Override
     public String address() {
         return settings.cluster().self().address();
-    }
-
-    @Override
-    public EventLoopGroup ioThreads() {
-        return ioThreads;
     }
 
     @Override

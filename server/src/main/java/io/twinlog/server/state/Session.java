@@ -2,6 +2,7 @@ package io.twinlog.server.state;
 
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
+import io.twinlog.server.offheap.Touches;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Session {
     private static final int SHRINK_ABOVE_BYTES = 256 << 10;
+    private static final int TOUCH_STRIDE_BYTES = 64;
 
     public record Committed(long position, byte[] result) {}
 
@@ -98,6 +100,12 @@ public final class Session {
 
     private void compact() {
         byte[] array = log.array();
+        // The log has left the cache, and each outcome's place is known only from the one before.
+        int sum = 0;
+        for (int at = 0; at < log.size(); at += TOUCH_STRIDE_BYTES) {
+            sum += array[at];
+        }
+        Touches.keep(sum);
         int kept = 0;
         count = 0;
         for (ByteSource in = from(0); in.hasRemaining(); ) {

@@ -12,6 +12,7 @@ import io.twinlog.server.state.MemoryState;
 import io.twinlog.server.state.TableRef;
 import io.twinlog.server.state.Writes;
 import java.util.List;
+import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,14 +21,16 @@ import org.jspecify.annotations.Nullable;
  * private; its writes wait for any lock on the row.
  */
 public final class DirectWorkspace extends WritingWorkspace {
+    private static final int REMEMBERED_LEASES = 4096;
+
     private final ByteSink entry;
     private final ByteSink undo;
     private int entryStart;
     private int writesStart;
     private int undoStart;
-    // The last lease that passed its check. A client's transactions come in runs that all name the same one.
-    private Version checkedLease = Version.ZERO;
-    private String checkedPrincipal = "";
+    /** The owners of the leases that were found open since any lease last changed, by number. */
+    private final Long2ObjectHashMap<String> openLeases = new Long2ObjectHashMap<>();
+
     private long checkedAtLeaseWrites = -1;
 
     public DirectWorkspace(MemoryState state, DiskRows diskRows, LockTable locks, ByteSink entry, ByteSink undo) {
@@ -83,13 +86,13 @@ public final class DirectWorkspace extends WritingWorkspace {
     @Override
     void checkLease(Version granted, String principal) {
         long leaseWrites = state.tables().leaseWrites();
-        if (leaseWrites != checkedAtLeaseWrites
-                || granted.compareTo(checkedLease) != 0
-                || !principal.equals(checkedPrincipal)) {
-            super.checkLease(granted, principal);
-            checkedLease = granted;
-            checkedPrincipal = principal;
+        if (leaseWrites != checkedAtLeaseWrites || openLeases.size() >= REMEMBERED_LEASES) {
             checkedAtLeaseWrites = leaseWrites;
+            openLeases.clear();
+        }
+        if (granted.epoch() != state.epoch() || !principal.equals(openLeases.get(granted.position()))) {
+            super.checkLease(granted, principal);
+            openLeases.put(granted.position(), principal);
         }
     }
 

@@ -1,9 +1,11 @@
 package io.twinlog.server.transactions;
 
+import io.twinlog.protocol.Command;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.MalformedException;
 import io.twinlog.server.disk.DiskRows;
 import io.twinlog.server.memory.RowKey;
+import io.twinlog.server.offheap.Touches;
 import io.twinlog.server.port.Arrival;
 import io.twinlog.server.state.MemoryState;
 import io.twinlog.server.state.Writes;
@@ -19,10 +21,6 @@ public final class Lookahead {
     private final MemoryState state;
     private final DiskRows diskRows;
     private final Frame frame = new Frame();
-
-    /** Keeps the compiler from removing the loads. */
-    @SuppressWarnings("UnusedVariable")
-    private int checksum;
 
     public Lookahead(MemoryState state, DiskRows diskRows) {
         this.state = state;
@@ -69,6 +67,7 @@ public final class Lookahead {
         }
         for (int i = 0; i < arrivals.size(); i++) {
             if (arrivals.get(i) instanceof PrebuiltCall call) {
+                sum += call.request().command() instanceof Command.Run ? 1 : 0;
                 for (RowKey key : call.prebuilt().keys()) {
                     sum += key == null ? 0 : key.array()[0];
                 }
@@ -77,7 +76,7 @@ public final class Lookahead {
                 }
             }
         }
-        checksum += sum;
+        Touches.keep(sum);
     }
 
     private boolean isCurrent(Prebuilt prebuilt) {

@@ -2,6 +2,7 @@ package io.twinlog.server.transactions;
 
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.Request;
+import io.twinlog.server.offheap.Touches;
 import io.twinlog.server.port.Arrival;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,6 +26,11 @@ public final class PreparedPrograms {
         PreparedProgram replaced = byId.getAndSet(id, program);
         count += replaced == null ? 1 : 0;
         return replaced;
+    }
+
+    /** See {@link Touches}. */
+    public int touch() {
+        return byId.length();
     }
 
     public int count() {

@@ -11,12 +11,15 @@ import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Request;
 import io.twinlog.protocol.wire.RequestDecoder;
 import io.twinlog.protocol.wire.Wire;
+import io.twinlog.server.port.Arrival;
 import io.twinlog.server.security.Access;
 import io.twinlog.server.security.Authenticator;
 import io.twinlog.server.transport.RequestMemory.Loan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes a client's frames and checks its rights, on its I/O thread. Its {@link Backlog} sets the pace. */
@@ -33,8 +36,11 @@ final class ClientReader extends FrameReader {
     private final Authenticator authenticator;
     private final Runnable onOpen;
     private final RequestDecoder decoder = new RequestDecoder();
-    private final Backlog backlog = new Backlog(this::onRoom);
+    private final Backlog backlog = new Backlog();
+    private final Courier courier;
 
+    private volatile Function<List<Request>, List<Arrival>> prebuilder = Arrival::plain;
+    private @Nullable Access access;
     private @Nullable Loan loan;
     private boolean awaitingLoan;
     private long frameBegunAt;
@@ -48,6 +54,12 @@ final class ClientReader extends FrameReader {
         this.memory = clients.requestMemory();
         this.authenticator = authenticator;
         this.onOpen = onOpen;
+        this.courier = clients.courierOf(channel.eventLoop());
+    }
+
+    /** On the loop. */
+    void prebuildWith(Function<List<Request>, List<Arrival>> prebuilder) {
+        this.prebuilder = prebuilder;
     }
 
     @Override
@@ -124,9 +136,9 @@ final class ClientReader extends FrameReader {
         }
         Loan used = loan;
         loan = null;
-        if (backlog.add(client.prebuild(requests), refusals, used, now)) {
-            clients.wake(client);
-        }
+        List<Arrival> arrivals = prebuilder.apply(requests);
+        AtomicBoolean taken = backlog.add(used.bytes(), now);
+        courier.toLoop(new RequestBatch(client, arrivals, List.copyOf(refusals), used, taken, backlog.isFull()));
     }
 
     /** Refuses new work without troubling the loop. */
@@ -158,11 +170,11 @@ final class ClientReader extends FrameReader {
         }
         try {
             if (request instanceof Request.Hello hello) {
-                Access access = authenticator.admit(hello.token(), () -> Sockets.close(channel));
-                client = new RemoteClient(channel, access, clients, backlog);
+                access = authenticator.admit(hello.token(), () -> Sockets.close(channel));
+                client = new RemoteClient(channel, access, this, courier, clients);
                 onOpen.run();
-            } else if (client != null) {
-                client.access().check(request);
+            } else if (access != null) {
+                access.check(request);
             }
             allowed.add(request);
         } catch (Failure failure) {
@@ -182,7 +194,7 @@ final class ClientReader extends FrameReader {
     }
 
     /** On the loop. */
-    private void onRoom() {
+    void onRoom() {
         channel.eventLoop().execute(() -> {
             resume();
             watchUnfinishedFrame();
@@ -192,8 +204,8 @@ final class ClientReader extends FrameReader {
     @Override
     public void channelInactive(ChannelHandlerContext context) {
         repayUnusedLoan();
-        if (client != null) {
-            client.access().close();
+        if (client != null && access != null) {
+            access.close();
             clients.disconnect(client);
         }
     }

@@ -1,13 +1,18 @@
 package io.twinlog.server.transport;
 
+import io.netty.channel.EventLoop;
+import io.twinlog.server.offheap.Touches;
 import io.twinlog.server.port.ClientConnection;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Feeds the node its clients' requests. They take turns, so that a greedy one starves nobody, and a pass takes only so
@@ -26,7 +31,9 @@ public final class Clients {
     private final ClientConnection.Listener node;
     private final ArrayDeque<RemoteClient> line = new ArrayDeque<>();
     private final List<RemoteClient> unflushed = new ArrayList<>();
-    private final AtomicLong unwrittenBytes = new AtomicLong();
+    private final Map<EventLoop, Courier> couriers = new ConcurrentHashMap<>();
+    private final List<Courier> loadedCouriers = new ArrayList<>();
+    private final LongAdder unwrittenBytes = new LongAdder();
     private final RequestMemory requestMemory = new RequestMemory();
     /** The longest congested first. */
     private final SequencedMap<RemoteClient, Long> congestedSince = new LinkedHashMap<>();
@@ -47,14 +54,44 @@ public final class Clients {
         return epoch;
     }
 
-    /** From an I/O thread: the client has requests, or may no longer be congested. */
-    void wake(RemoteClient client) {
-        loop.execute(() -> {
-            if (!client.congested()) {
-                congestedSince.remove(client);
-            }
-            lineUp(client);
-        });
+    /** From any thread. */
+    Courier courierOf(EventLoop ioThread) {
+        return couriers.computeIfAbsent(ioThread, _ -> new Courier(ioThread, loop, this::receive));
+    }
+
+    private void receive(List<RequestBatch> batches) {
+        // They were made on another core. The second round follows pointers that the first has fetched.
+        int sum = 0;
+        for (int i = 0; i < batches.size(); i++) {
+            sum += batches.get(i).touch();
+        }
+        for (int i = 0; i < batches.size(); i++) {
+            sum += batches.get(i).touchFirstRequest();
+        }
+        Touches.keep(sum);
+        for (RequestBatch batch : batches) {
+            batch.client().receive(batch);
+            lineUp(batch.client());
+        }
+    }
+
+    /**
+     * From an I/O thread.
+     *
+     * @param client null unless it may be congested
+     * @param through all that has been written to it
+     */
+    void onWritten(long bytes, @Nullable RemoteClient client, long through) {
+        unwrittenBytes.add(-bytes);
+        if (client != null) {
+            loop.execute(() -> {
+                client.noteWritten(through);
+                if (!client.congested()) {
+                    congestedSince.remove(client);
+                }
+                lineUp(client);
+            });
+        }
     }
 
     /** From an I/O thread. */
@@ -90,6 +127,10 @@ public final class Clients {
         unflushed.add(client);
     }
 
+    void sendLater(Courier courier) {
+        loadedCouriers.add(courier);
+    }
+
     public boolean hasRequests() {
         return !line.isEmpty();
     }
@@ -99,23 +140,27 @@ public final class Clients {
         if (epoch != currentEpoch) {
             epoch = currentEpoch;
         }
-        unflushed.forEach(this::flush);
-        unflushed.clear();
-        cutOffHoarders();
-    }
-
-    private void flush(RemoteClient client) {
-        if (client.congested() && unwrittenBytes.get() >= 2 * UNWRITTEN_BYTES) {
-            client.cutOff();
-        } else if (client.congested()) {
-            congestedSince.putIfAbsent(client, System.nanoTime());
+        long flushed = 0;
+        for (RemoteClient client : unflushed) {
+            if (client.congested() && unwrittenBytes.sum() + flushed >= 2 * UNWRITTEN_BYTES) {
+                client.cutOff();
+            } else if (client.congested()) {
+                congestedSince.putIfAbsent(client, System.nanoTime());
+            }
+            flushed += client.flush();
         }
-        client.flush(unwrittenBytes);
+        unflushed.clear();
+        if (flushed > 0) {
+            unwrittenBytes.add(flushed);
+            loadedCouriers.forEach(Courier::sendReplies);
+            loadedCouriers.clear();
+        }
+        cutOffHoarders();
     }
 
     /** A client that does not read keeps both its replies and its waiting requests in memory, for as long as it likes. */
     private void cutOffHoarders() {
-        if (congestedSince.isEmpty() || (unwrittenBytes.get() < UNWRITTEN_BYTES && !requestMemory.isShort())) {
+        if (congestedSince.isEmpty() || (unwrittenBytes.sum() < UNWRITTEN_BYTES && !requestMemory.isShort())) {
             return;
         }
         long now = System.nanoTime();

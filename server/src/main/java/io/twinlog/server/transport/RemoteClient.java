@@ -6,39 +6,45 @@ import io.twinlog.protocol.Request;
 import io.twinlog.server.port.Arrival;
 import io.twinlog.server.port.ClientConnection;
 import io.twinlog.server.security.Access;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
-/** A client's connection as the loop sees it: requests that wait for their turn, and the replies of this pass. */
+/**
+ * A client's connection as the loop sees it: requests that wait for their turn, and the replies of this pass. Only the loop
+ * touches it, so that it stays in that core's cache.
+ */
 final class RemoteClient implements ClientConnection {
     private static final long CONGESTED_BYTES = 2 << 20;
 
     private final Channel channel;
     private final Access access;
+    private final ClientReader reader;
+    private final Courier courier;
     private final Clients clients;
-    private final AtomicLong unwrittenBytes = new AtomicLong();
-    private final Backlog backlog;
-    private volatile Function<List<Request>, List<Arrival>> prebuilder = Arrival::plain;
-    private Backlog.@Nullable Batch batch;
+    private final ArrayDeque<RequestBatch> batches = new ArrayDeque<>();
 
+    /** Of the first batch. */
     private int delivered;
+
+    private long waitingBytes;
+    private boolean readerStopped;
     private List<Reply> replies = new ArrayList<>();
     private long replyBytes;
+    private long flushedBytes;
+    /** It lags by up to half the limit, because the I/O thread reports only when it might matter. */
+    private long writtenBytes;
+
     private boolean closed;
     private boolean inLine;
 
-    RemoteClient(Channel channel, Access access, Clients clients, Backlog backlog) {
-        this.backlog = backlog;
+    RemoteClient(Channel channel, Access access, ClientReader reader, Courier courier, Clients clients) {
         this.channel = channel;
         this.access = access;
+        this.reader = reader;
+        this.courier = courier;
         this.clients = clients;
-    }
-
-    Access access() {
-        return access;
     }
 
     @Override
@@ -53,7 +59,7 @@ final class RemoteClient implements ClientConnection {
 
     @Override
     public boolean congested() {
-        return !closed && unwrittenBytes.get() + replyBytes >= CONGESTED_BYTES;
+        return !closed && flushedBytes - writtenBytes + replyBytes >= CONGESTED_BYTES;
     }
 
     @Override
@@ -84,12 +90,7 @@ final class RemoteClient implements ClientConnection {
 
     @Override
     public void prebuildWith(Function<List<Request>, List<Arrival>> prebuilder) {
-        this.prebuilder = prebuilder;
-    }
-
-    /** On the I/O thread. */
-    List<Arrival> prebuild(List<Request> requests) {
-        return prebuilder.apply(requests);
+        reader.prebuildWith(prebuilder);
     }
 
     /** Sends the replies so far, then closes. */
@@ -113,21 +114,27 @@ final class RemoteClient implements ClientConnection {
         closed = true;
         replies = new ArrayList<>();
         replyBytes = 0;
-        dropBacklog();
+        batches.forEach(RequestBatch::release);
+        batches.clear();
     }
 
-    private void dropBacklog() {
-        do {
-            batch = backlog.next();
-        } while (batch != null);
+    int touch() {
+        return batches.size() + replies.size();
+    }
+
+    void receive(RequestBatch batch) {
+        if (closed) {
+            batch.release();
+        } else {
+            batches.add(batch);
+            waitingBytes += batch.loan().bytes();
+            readerStopped |= batch.fillsBacklog();
+        }
     }
 
     /** Returns true if it wants a turn and is not yet in line for one. It then counts as in line. */
     boolean joinLine() {
-        if (closed) {
-            dropBacklog();
-        }
-        boolean joins = !inLine && !congested() && (batch != null || !backlog.isEmpty());
+        boolean joins = !inLine && !congested() && !batches.isEmpty();
         inLine |= joins;
         return joins;
     }
@@ -135,47 +142,57 @@ final class RemoteClient implements ClientConnection {
     /** Gives the node at most {@code limit} requests, and returns how many. */
     int takeTurn(int limit, Listener node) {
         inLine = false;
-        batch = batch != null ? batch : backlog.next();
         int given = 0;
-        while (given < limit && batch != null && !closed && !congested()) {
-            Backlog.Batch current = batch;
+        while (given < limit && !batches.isEmpty() && !congested()) {
+            RequestBatch batch = batches.getFirst();
+            List<Arrival> requests = batch.requests();
             int from = delivered;
-            delivered = Math.min(current.requests.size(), from + limit - given);
+            delivered = Math.min(requests.size(), from + limit - given);
             if (delivered > from) {
-                node.onArrivals(this, current.requests.subList(from, delivered));
+                node.onArrivals(this, requests.subList(from, delivered));
             }
             given += delivered - from;
-            if (!closed && delivered == current.requests.size()) {
-                for (Reply.Failed refusal : current.refusals) {
-                    send(new Reply.Failed(refusal.sequence(), clients.epoch(), refusal.code(), refusal.message()));
-                }
-                given += current.refusals.size();
-                delivered = 0;
-                batch = backlog.next();
+            if (!closed && delivered == requests.size()) {
+                given += batch.refusals().size();
+                finish(batches.removeFirst());
             }
         }
         return given;
     }
 
-    /** Hands this pass's replies to the I/O thread. {@code total} counts the unwritten bytes of all clients. */
-    void flush(AtomicLong total) {
-        if (replies.isEmpty()) {
-            return;
+    private void finish(RequestBatch batch) {
+        for (Reply.Failed refusal : batch.refusals()) {
+            send(new Reply.Failed(refusal.sequence(), clients.epoch(), refusal.code(), refusal.message()));
         }
-        List<Reply> flushed = replies;
+        delivered = 0;
+        waitingBytes -= batch.loan().bytes();
+        batch.release();
+        if (readerStopped && waitingBytes < Backlog.FULL_BYTES) {
+            readerStopped = false;
+            reader.onRoom();
+        }
+    }
+
+    /** Hands this pass's replies to the courier, and returns their weight. */
+    long flush() {
+        if (replies.isEmpty()) {
+            return 0;
+        }
         long bytes = replyBytes;
-        replies = new ArrayList<>(flushed.size());
+        long through = flushedBytes += bytes;
+        // Half the limit, because the replies of a later pass count towards it before they are flushed.
+        RemoteClient toTell = through - writtenBytes >= CONGESTED_BYTES / 2 ? this : null;
+        Clients all = clients;
+        Runnable onWritten = () -> all.onWritten(bytes, toTell, through);
+        if (courier.toClient(new Courier.Replies(channel, replies, onWritten))) {
+            clients.sendLater(courier);
+        }
+        replies = new ArrayList<>(replies.size());
         replyBytes = 0;
-        unwrittenBytes.addAndGet(bytes);
-        total.addAndGet(bytes);
-        channel.eventLoop()
-                .execute(() -> ReplyWriter.write(channel, flushed).addListener(_ -> {
-                    total.addAndGet(-bytes);
-                    // Half the limit, because the loop counts the replies of its pass too, which this thread cannot
-                    // see.
-                    if (unwrittenBytes.getAndAdd(-bytes) >= CONGESTED_BYTES / 2) {
-                        clients.wake(this);
-                    }
-                }));
+        return bytes;
+    }
+
+    void noteWritten(long through) {
+        writtenBytes = Math.max(writtenBytes, through);
     }
 }

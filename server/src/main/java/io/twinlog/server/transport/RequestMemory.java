@@ -24,15 +24,6 @@ final class RequestMemory {
             return allowance == null || allowance.take(bytes, granted);
         }
 
-        /** One loan to repay in place of both; null if they are from different allowances. */
-        @Nullable
-        Loan plus(Loan later) {
-            if (allowance == null || later.allowance == null) {
-                return allowance == null ? later : this;
-            }
-            return allowance == later.allowance ? new Loan(allowance, bytes + later.bytes) : null;
-        }
-
         void repay() {
             if (allowance != null) {
                 allowance.giveBack(bytes);

@@ -6,7 +6,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.EventLoopGroup;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.ssl.SslHandler;
 import io.twinlog.protocol.ErrorCode;
@@ -49,15 +48,16 @@ public final class SeatPort implements AutoCloseable {
     }
 
     /** Returns the address that it listens on. */
-    public InetSocketAddress listen(InetSocketAddress address, EventLoopGroup ioThreads) throws IOException {
+    public InetSocketAddress listen(InetSocketAddress address, IoThreads ioThreads) throws IOException {
         var bound = new ServerBootstrap()
-                .group(ioThreads)
+                .group(ioThreads.group())
                 .channel(Sockets.serverChannel())
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .childOption(ChannelOption.SO_KEEPALIVE, true)
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
+                        ioThreads.count(channel);
                         accept(channel);
                     }
                 })

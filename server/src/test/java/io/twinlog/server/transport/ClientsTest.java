@@ -92,6 +92,39 @@ class ClientsTest {
     }
 
     @Test
+    void eachOfACrowdWhoseCallsCrossTogetherGetsItsOwnAnswers() throws Exception {
+        List<RawClient> crowd = new ArrayList<>();
+        for (int i = 0; i < 80; i++) {
+            crowd.add(new RawClient(node.port).hello(""));
+        }
+        Semaphore thaw = freezeLoop();
+        for (int round = 0; round < 3; round++) {
+            for (int i = 0; i < crowd.size(); i++) {
+                crowd.get(i).send(List.of(resent(run(1 + 10L * i + round, 1))));
+            }
+        }
+        thaw.release();
+        for (int i = 0; i < crowd.size(); i++) {
+            try (RawClient client = crowd.get(i)) {
+                for (int round = 0; round < 3; round++) {
+                    assertThat(((Reply.Done) client.next()).sequence()).isEqualTo(1 + 10L * i + round);
+                }
+            }
+        }
+    }
+
+    @Test
+    void aClientThatReadsEachAnswerIsNeverTakenForCongested() throws Exception {
+        result = new byte[100 << 10];
+        try (RawClient client = new RawClient(node.port).hello("")) {
+            for (long sequence = 1; sequence <= 100; sequence++) {
+                client.send(List.of(resent(run(sequence, 1))));
+                assertThat(((Reply.Done) client.next()).sequence()).isEqualTo(sequence);
+            }
+        }
+    }
+
+    @Test
     void theLargestRequestsOfSeveralClientsTakeTurnsForMemory() throws Exception {
         List<Request.Call> calls = resentCalls(2, Limits.REQUEST_BYTES - 100);
         List<RawClient> clients = new CopyOnWriteArrayList<>();

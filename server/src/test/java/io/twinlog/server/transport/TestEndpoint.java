@@ -2,7 +2,6 @@ package io.twinlog.server.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.netty.channel.EventLoopGroup;
 import io.twinlog.protocol.Request;
 import io.twinlog.server.port.Arrival;
 import io.twinlog.server.port.ClientConnection;
@@ -31,7 +30,7 @@ final class TestEndpoint implements PeerNetwork.Listener, ClientConnection.Liste
     final int port;
     volatile BiConsumer<ClientConnection, Request> onRequest = (_, _) -> {};
 
-    private final EventLoopGroup ioThreads = Sockets.threads("test-io", 2);
+    private final IoThreads ioThreads = new IoThreads(2);
     private final TcpPeerNetwork peers;
     private final SeatPort seat;
 
@@ -122,7 +121,7 @@ final class TestEndpoint implements PeerNetwork.Listener, ClientConnection.Liste
         seat.close();
         loop.close();
         peers.close();
-        Sockets.stop(ioThreads);
+        ioThreads.close();
         assertThat(bugs).isEmpty();
     }
 }
