@@ -71,9 +71,11 @@ final class MemoryFetch {
         taken++;
         asked = false;
         askAt = context.now();
-        if (!copying()) {
+        boolean level = tables.applied() >= pulled.applied();
+        // Otherwise the next pull acknowledges, and the source goes on with the stream.
+        if (!copying() && (level || part != null)) {
             // A short pause lets entries gather, so that a busy source is not woken for each.
-            restart(tables.applied() >= pulled.applied() ? context.pace.notice() : 0);
+            restart(level ? context.pace.notice() : 0);
         }
         return true;
     }
