@@ -94,6 +94,15 @@ public final class Keys {
         value.writeRaw(key, at, end - at);
     }
 
+    /** Where the key column of this number starts, counting from zero. */
+    public static int columnStart(byte[] key, int column) {
+        int at = 0;
+        for (int i = 0; i < column; i++) {
+            at = columnEnd(key, at);
+        }
+        return at;
+    }
+
     /** Where the key column at {@code offset} ends. */
     public static int columnEnd(byte[] key, int offset) {
         if (key[offset] != Values.STRING && key[offset] != Values.BYTES) {

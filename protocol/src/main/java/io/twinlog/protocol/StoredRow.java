@@ -9,6 +9,18 @@ public record StoredRow(byte[] key, byte[] value) {
         return new ByteSource(value).readVarLong();
     }
 
+    /** Where a column starts in the row's value that is at {@code offset}. The first outside the key is number zero. */
+    public static int columnStart(byte[] array, int offset, int column) {
+        int at = offset;
+        while (array[at++] < 0) {
+            // Past the lease number.
+        }
+        for (int i = 0; i < column; i++) {
+            at = Values.end(array, at);
+        }
+        return at;
+    }
+
     /** Every column, by slot. */
     public List<Value> columns() {
         List<Value> columns = Keys.decode(key);

@@ -88,6 +88,7 @@ abstract sealed class AbstractTable implements MemoryTable permits OrderedTable,
     public final boolean scan(byte[] from, byte @Nullable [] to, byte @Nullable [] after, RowVisitor visitor) {
         checkReadable();
         RowScanner scanner = set.beginScan();
+        scanner.begin();
         runningScans++;
         try {
             if (from.length == 0 && to == null) {

@@ -5,10 +5,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Hands rows to a visitor, loading them a window at a time so that their cache misses overlap. */
 final class RowScanner {
+    /** Most scans stop after a few rows, so the window starts small. */
+    private static final int FIRST_WINDOW = 8;
+
     private static final int WINDOW = 32;
 
     private final CacheWarmer warmer = new CacheWarmer();
     private byte[] row = new byte[256];
+    private int window;
+
+    void begin() {
+        window = FIRST_WINDOW;
+    }
 
     /**
      * Visits one sorted set's rows between two bounds, and returns false if the visitor stopped that.
@@ -64,7 +72,7 @@ final class RowScanner {
 
     private long warmWindow(long firstCell, long endCell) {
         long cell = firstCell;
-        for (int queued = 0; queued < WINDOW && cell < endCell; cell += TaggedAddress.BYTES) {
+        for (int queued = 0; queued < window && cell < endCell; cell += TaggedAddress.BYTES) {
             long block = TaggedAddress.block(Memory.getLong(cell));
             if (block != 0) {
                 warmer.addBlock(block);
@@ -72,6 +80,7 @@ final class RowScanner {
             }
         }
         warmer.load();
+        window = WINDOW;
         return cell;
     }
 

@@ -152,6 +152,11 @@ final class Compiler {
                 leading(table, order, step.from(), step.prefix()),
                 leading(table, order, step.to(), step.prefix()),
                 after);
+        Key start = bounds.after().length() > 0 ? after : bounds.from().length() > 0 ? bounds.from() : bounds.prefix();
+        TableRef scanned = index == null ? TableRef.of(table) : TableRef.of(table, index);
+        if (start.length() > 0 && !scanned.onDisk()) {
+            hints.add(new KeyHints.Hint(number, scanned, start));
+        }
         return new ScanAction(number, table, index, bounds, Math.min(step.limit(), Limits.SCAN_ROWS), step.quiet());
     }
 

@@ -6,6 +6,7 @@ import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Keys;
 import io.twinlog.protocol.Limits;
+import io.twinlog.protocol.StoredRow;
 import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Values;
 import io.twinlog.protocol.Version;
@@ -145,30 +146,19 @@ public final class Frame {
             return NULL;
         }
         if (slot < keyColumns) {
-            int at = 0;
-            for (int i = 0; i < slot; i++) {
-                at = Keys.columnEnd(rowKeys[step], at);
-            }
+            int at = Keys.columnStart(rowKeys[step], slot);
             examine(at);
             int offset = memory.size();
             Keys.appendAsValue(rowKeys[step], at, memory);
             return checked(offset);
         }
         examine(2 * (slot - keyColumns));
-        int at = firstColumn(step);
-        for (int i = keyColumns; i < slot; i++) {
-            at = Values.end(memory.array(), at);
-        }
-        return at;
+        return StoredRow.columnStart(memory.array(), rowValues[step], slot - keyColumns);
     }
 
     /** The offset of the first column outside the key of the row that a step found. The others follow it. */
     int firstColumn(int step) {
-        int at = rowValues[step];
-        while (memory.array()[at++] < 0) {
-            // Past the lease number.
-        }
-        return at;
+        return StoredRow.columnStart(memory.array(), rowValues[step], 0);
     }
 
     long leaseOfRow(int step) {

@@ -31,12 +31,15 @@ final class Indexes {
             if (index.state() == Index.State.FAILED) {
                 continue;
             }
-            List<Value> before = old == null ? null : indexed(table, index, new StoredRow(key, old));
-            List<Value> after = value == null ? null : indexed(table, index, new StoredRow(key, value));
-            if (before != null && !before.equals(after)) {
-                workspace.overwrite(TableRef.of(table, index), entryKey(Keys.encode(before), key), null);
+            byte[] before = old == null ? null : indexed(table, index, key, old);
+            byte[] after = value == null ? null : indexed(table, index, key, value);
+            if (Arrays.equals(before, after)) {
+                continue;
             }
-            if (after != null && !after.equals(before)) {
+            if (before != null) {
+                workspace.overwrite(TableRef.of(table, index), entryKey(before, key), null);
+            }
+            if (after != null) {
                 add(workspace, table, index, after, key);
             }
         }
@@ -44,40 +47,44 @@ final class Indexes {
 
     /** For a row that is older than the index. It may have its entry already. */
     static void addExisting(Workspace workspace, Table table, Index index, StoredRow row) {
-        add(workspace, table, index, indexed(table, index, row), row.key());
+        add(workspace, table, index, indexed(table, index, row.key(), row.value()), row.key());
     }
 
     /** The key of the row that an entry points to. */
     static byte[] rowKey(Index index, byte[] entryKey) {
-        int at = 0;
-        for (int i = 0; i < index.definition().columns().size(); i++) {
-            at = Keys.columnEnd(entryKey, at);
-        }
+        int at = Keys.columnStart(entryKey, index.definition().columns().size());
         return Arrays.copyOfRange(entryKey, at, entryKey.length);
     }
 
-    private static void add(Workspace workspace, Table table, Index index, List<Value> values, byte[] key) {
+    private static void add(Workspace workspace, Table table, Index index, byte[] prefix, byte[] key) {
         TableRef entries = TableRef.of(table, index);
-        byte[] prefix = Keys.encode(values);
         byte[] entry = entryKey(prefix, key);
         Failure.checkLimit(entry.length, Limits.KEY_BYTES, "bytes in an index entry (its columns and the row's key)");
-        if (index.definition().unique() && !values.contains(Value.NULL)) {
+        if (index.definition().unique() && !Keys.decode(prefix).contains(Value.NULL)) {
             List<StoredRow> same = new ArrayList<>();
             workspace.scan(entries, KeyRange.prefix(prefix), 2, true, row -> same.add(row) && same.size() < 2);
             if (same.stream().anyMatch(row -> !Arrays.equals(row.key(), entry))) {
                 throw ErrorCode.UNIQUE_VIOLATION.failure(
                         "index " + index.definition().name() + " of table " + table.name()
-                                + " is unique, and another row has " + ValueText.of(values));
+                                + " is unique, and another row has " + ValueText.of(Keys.decode(prefix)));
             }
         }
         workspace.overwrite(entries, entry, ENTRY_VALUE);
     }
 
-    private static List<Value> indexed(Table table, Index index, StoredRow row) {
-        List<Value> columns = row.columns();
-        return index.definition().columns().stream()
-                .map(name -> columns.get(table.slotOf(name)))
-                .toList();
+    /** The row's indexed columns, encoded as a key. */
+    private static byte[] indexed(Table table, Index index, byte[] key, byte[] value) {
+        ByteSink columns = new ByteSink();
+        for (String name : index.definition().columns()) {
+            int slot = table.slotOf(name);
+            if (slot < table.keyColumns()) {
+                int at = Keys.columnStart(key, slot);
+                columns.writeRaw(key, at, Keys.columnEnd(key, at) - at);
+            } else {
+                Keys.append(value, StoredRow.columnStart(value, 0, slot - table.keyColumns()), columns);
+            }
+        }
+        return columns.toByteArray();
     }
 
     private static byte[] entryKey(byte[] prefix, byte[] key) {

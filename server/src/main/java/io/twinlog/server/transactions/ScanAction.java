@@ -6,6 +6,7 @@ import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.Results;
 import io.twinlog.protocol.StoredRow;
 import io.twinlog.protocol.Table;
+import io.twinlog.server.memory.RowKey;
 import io.twinlog.server.state.TableRef;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,8 +26,14 @@ record ScanAction(int step, Table table, @Nullable Index index, Bounds bounds, i
             Page entries = page;
             page = new Page(limit);
             page.more = entries.more;
-            for (StoredRow entry : entries.rows) {
-                byte[] key = Indexes.rowKey(index, entry.key());
+            List<RowKey> keys = entries.rows.stream()
+                    .map(entry -> new RowKey(Indexes.rowKey(index, entry.key())))
+                    .toList();
+            for (int i = 0; i < keys.size(); i++) {
+                if (i % Lookahead.BATCH == 0) {
+                    workspace.willGet(rows, keys.subList(i, Math.min(keys.size(), i + Lookahead.BATCH)));
+                }
+                byte[] key = keys.get(i).array();
                 byte[] value = workspace.get(rows, key, false);
                 if (value != null && !page.add(new StoredRow(key, value))) {
                     break;

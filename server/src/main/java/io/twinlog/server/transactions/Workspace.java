@@ -105,6 +105,14 @@ public class Workspace {
         return get(table, new RowKey(key), forWrite, out) == Writes.NONE ? null : out.toByteArray();
     }
 
+    /** Changes nothing, but lets the cache misses of these rows overlap. */
+    final void willGet(TableRef table, List<RowKey> keys) {
+        if (!table.onDisk() && keys.size() > 1) {
+            keys.forEach(state.tables().table(table.id())::willNeed);
+            state.tables().store().prefetch();
+        }
+    }
+
     /**
      * Gives rows to the consumer, which must not use the workspace, until it refuses one.
      *
