@@ -9,7 +9,7 @@ public sealed interface Command {
     /** Commands that any node answers, on a connection that need not be attached. */
     sealed interface Local extends Command {}
 
-    /** A transaction, or a part of one, that the lock manager runs. */
+    /** A transaction, or a part of one. */
     sealed interface WithProgram extends Command {
         ProgramRef program();
 
@@ -44,7 +44,7 @@ public sealed interface Command {
      * A program that writes nothing, served by the node that gets it. A stale read skips the check with the lock
      * manager; its version says how old it is. {@link ErrorCode#UNAVAILABLE} means: ask the lock manager.
      */
-    record Read(ProgramRef program, byte[] arguments, boolean stale) implements Local {}
+    record Read(ProgramRef program, byte[] arguments, boolean stale) implements Local, WithProgram {}
 
     /** Succeeds too if the table exists with the same definition. */
     record CreateTable(TableDefinition definition) implements Command {}

@@ -23,7 +23,7 @@ import io.twinlog.server.port.Clock;
 import io.twinlog.server.port.Ports;
 import io.twinlog.server.state.DiskState;
 import io.twinlog.server.state.MemoryState;
-import io.twinlog.server.transactions.PrebuiltCall;
+import io.twinlog.server.transactions.InlinePlans;
 import io.twinlog.server.watches.Watches;
 import java.util.List;
 import java.util.function.Consumer;
@@ -41,7 +41,8 @@ public final class Engine implements MemoryMachine, AutoCloseable {
     private final Watches watches;
     private final Applier applier;
     private final Role role;
-    private final Links links = new Links();
+    private final InlinePlans inlinePlans = new InlinePlans();
+    private final Links links = new Links(inlinePlans);
     private final ArrivalBatch batch = new ArrivalBatch();
 
     private LocalReads reads;
@@ -98,6 +99,8 @@ public final class Engine implements MemoryMachine, AutoCloseable {
         LockManager manager = role.manager();
         if (manager != null) {
             manager.lookAhead(batch.links, batch.arrivals);
+        } else if (isWhole()) {
+            reads.lookAhead(batch.arrivals);
         }
         long now = clock.nowNanos();
         for (int i = 0; i < batch.arrivals.size(); i++) {
@@ -116,10 +119,10 @@ public final class Engine implements MemoryMachine, AutoCloseable {
         LockManager manager = role.manager();
         switch (arrival.request()) {
             case Request.Call call
-            when call.command() instanceof Command.Local -> reads.start(link, call, isWhole(), nowNanos);
+            when call.command() instanceof Command.Local -> reads.start(link, call, arrival, isWhole(), nowNanos);
             case Request.Call call -> {
                 if (manager != null) {
-                    manager.call(link, call, arrival instanceof PrebuiltCall early ? early.prebuilt() : null, nowNanos);
+                    manager.call(link, call, arrival, nowNanos);
                 }
             }
             case Request.Confirm confirm -> {
@@ -164,6 +167,7 @@ public final class Engine implements MemoryMachine, AutoCloseable {
         EngineContext context = applier.context();
         context.effort().beginOwnTurn();
         role.poll();
+        inlinePlans.follow(memory(), diskRows);
         LockManager manager = role.manager();
         long wait = Math.min(context.fetcher().poll(now), reads.poll(now));
         if (manager != null) {

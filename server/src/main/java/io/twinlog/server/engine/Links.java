@@ -8,6 +8,7 @@ import io.twinlog.protocol.program.Program;
 import io.twinlog.server.manager.Link;
 import io.twinlog.server.port.ClientConnection;
 import io.twinlog.server.port.HeapGauge;
+import io.twinlog.server.transactions.InlinePlans;
 import io.twinlog.server.transactions.PreparedProgram;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -34,15 +35,20 @@ final class Links {
     /** Clients mostly run the same few programs. One plan for all of them stays in the processor's cache. */
     private final Map<Program, PreparedProgram> recentPrograms = new HashMap<>();
 
+    private final InlinePlans inlinePlans;
     private boolean waitingAttach;
     private long preparedBytes;
+
+    Links(InlinePlans inlinePlans) {
+        this.inlinePlans = inlinePlans;
+    }
 
     int count() {
         return links.size();
     }
 
     Link of(ClientConnection connection) {
-        return links.computeIfAbsent(connection, Link::new);
+        return links.computeIfAbsent(connection, _ -> new Link(connection, inlinePlans));
     }
 
     @Nullable

@@ -13,10 +13,12 @@ import io.twinlog.server.manager.ExpressLane;
 import io.twinlog.server.manager.Link;
 import io.twinlog.server.manager.LockManager;
 import io.twinlog.server.manager.RunQueue;
+import io.twinlog.server.port.Arrival;
 import io.twinlog.server.port.ClientConnection;
 import io.twinlog.server.port.HeapGauge;
 import io.twinlog.server.state.MemoryState;
 import io.twinlog.server.transactions.Frame;
+import io.twinlog.server.transactions.Lookahead;
 import io.twinlog.server.transactions.Operation;
 import io.twinlog.server.transactions.Workspace;
 import io.twinlog.server.watches.Watches;
@@ -66,6 +68,7 @@ final class LocalReads {
     private final EngineContext context;
     private final ReadBarrier barrier;
     private final Watches watches;
+    private final Lookahead lookahead;
     private final Workspace workspace;
     private final Frame frame = new Frame();
     private final ByteSink result = new ByteSink();
@@ -87,6 +90,7 @@ final class LocalReads {
         this.watches = watches;
         this.queue = new RunQueue(context.effort(), this::hasRoomForResults);
         this.lane = new ExpressLane(queue, context.clock());
+        this.lookahead = new Lookahead(context.memory(), context.diskRows());
         this.workspace = new Workspace(context.memory(), context.diskRows());
     }
 
@@ -104,8 +108,13 @@ final class LocalReads {
         heldResultBytes = 0;
     }
 
+    /** Warms the processor's cache for these requests. Reads run soon enough for it to last. */
+    void lookAhead(List<Arrival> arrivals) {
+        lookahead.warm(arrivals);
+    }
+
     /** @param whole whether this node's tables are fit to be read */
-    void start(Link link, Request.Call request, boolean whole, long nowNanos) {
+    void start(Link link, Request.Call request, Arrival arrival, boolean whole, long nowNanos) {
         int timeoutMs = Math.min(request.timeoutMs(), manager == null ? PATIENCE_MS : Limits.CALL_TIMEOUT_MS);
         Read read = new Read(link, request, nowNanos + TimeUnit.MILLISECONDS.toNanos(timeoutMs));
         waiting.add(read);
@@ -114,7 +123,7 @@ final class LocalReads {
                 throw ErrorCode.UNAVAILABLE.failure("this node is not caught up with a lock manager");
             }
             if (request.command() instanceof Command.Read command) {
-                read.operation = operation(read, command);
+                read.operation = link.operation(command, arrival, frame);
             }
             charge(read);
         } catch (Failure failure) {
@@ -126,12 +135,6 @@ final class LocalReads {
         } else {
             barrier.await(() -> run(read));
         }
-    }
-
-    private Operation operation(Read read, Command.Read command) {
-        return read.link
-                .program(command.program())
-                .operation(command.arguments(), null, read.link.connection().principal(), frame);
     }
 
     /** Throws a {@link Failure} if there is no room for the read to wait. */

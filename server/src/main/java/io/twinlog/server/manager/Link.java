@@ -8,8 +8,13 @@ import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.program.Program;
 import io.twinlog.server.offheap.Touches;
+import io.twinlog.server.port.Arrival;
 import io.twinlog.server.port.ClientConnection;
 import io.twinlog.server.state.Session;
+import io.twinlog.server.transactions.Frame;
+import io.twinlog.server.transactions.InlinePlans;
+import io.twinlog.server.transactions.Operation;
+import io.twinlog.server.transactions.PrebuiltCall;
 import io.twinlog.server.transactions.PreparedProgram;
 import io.twinlog.server.transactions.PreparedPrograms;
 import java.util.function.Consumer;
@@ -18,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** What the node keeps for one client connection. */
 public final class Link implements Consumer<Reply> {
     private final ClientConnection connection;
-    private final PreparedPrograms prepared = new PreparedPrograms();
+    private final PreparedPrograms prepared;
     private long preparedSteps;
     private long preparedBytes;
     private long schemaRevisionSent;
@@ -27,7 +32,8 @@ public final class Link implements Consumer<Reply> {
     @Nullable
     Client client;
 
-    public Link(ClientConnection connection) {
+    public Link(ClientConnection connection, InlinePlans inlinePlans) {
+        this.prepared = new PreparedPrograms(inlinePlans);
         this.connection = connection;
         connection.prebuildWith(prepared::prebuild);
     }
@@ -79,7 +85,15 @@ public final class Link implements Consumer<Reply> {
         return preparedBytes;
     }
 
-    public PreparedProgram program(Command.ProgramRef reference) {
+    /** @param frame the calling thread's one */
+    public Operation operation(Command.WithProgram command, Arrival arrival, Frame frame) {
+        PrebuiltCall early = arrival instanceof PrebuiltCall call ? call : null;
+        PreparedProgram program = early != null && early.inline() != null ? early.inline() : program(command.program());
+        return program.operation(
+                command.arguments(), early == null ? null : early.prebuilt(), connection.principal(), frame);
+    }
+
+    PreparedProgram program(Command.ProgramRef reference) {
         Program inline = reference.inline();
         PreparedProgram program = inline != null ? new PreparedProgram(inline, false) : prepared.find(reference);
         if (program == null) {

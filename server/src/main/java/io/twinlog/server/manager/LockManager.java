@@ -16,14 +16,12 @@ import io.twinlog.server.transactions.Lease;
 import io.twinlog.server.transactions.LeaseOperations;
 import io.twinlog.server.transactions.Lookahead;
 import io.twinlog.server.transactions.Operation;
-import io.twinlog.server.transactions.Prebuilt;
 import io.twinlog.server.transactions.SchemaChanges;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** The lock manager, from the moment that both logs have committed its registration until it loses either. */
 public final class LockManager {
@@ -95,7 +93,7 @@ public final class LockManager {
         lookahead.warm(arrivals);
     }
 
-    public void call(Link link, Request.Call request, @Nullable Prebuilt prebuilt, long nowNanos) {
+    public void call(Link link, Request.Call request, Arrival arrival, long nowNanos) {
         Client client = link.client;
         Session session = client == null ? null : client.session;
         long sequence = request.sequence();
@@ -116,7 +114,7 @@ public final class LockManager {
                 throw ErrorCode.OVERLOADED.failure(
                         "too many results wait for the memory log, or for their clients to confirm them");
             }
-            start(link, client, request, prebuilt, nowNanos);
+            start(link, client, request, arrival, nowNanos);
         } catch (Failure failure) {
             if (command instanceof Command.Part part) {
                 scheduler.abandon(client, part.transactionId());
@@ -132,12 +130,12 @@ public final class LockManager {
         }
     }
 
-    private void start(Link link, Client client, Request.Call request, @Nullable Prebuilt prebuilt, long nowNanos) {
+    private void start(Link link, Client client, Request.Call request, Arrival arrival, long nowNanos) {
         String principal = link.connection().principal();
         Consumer<Reply> caller = link;
         Operation operation = switch (request.command()) {
-            case Command.WithProgram command ->
-                link.program(command.program()).operation(command.arguments(), prebuilt, principal, frame);
+            case Command.Local _ -> throw new IllegalArgumentException("any node serves " + request.command());
+            case Command.WithProgram command -> link.operation(command, arrival, frame);
             case Command.CreateTable create -> SchemaChanges.createTable(create.definition());
             case Command.DropTable drop -> SchemaChanges.dropTable(drop.table());
             case Command.CreateIndex create -> SchemaChanges.createIndex(create.table(), create.definition());
@@ -153,7 +151,6 @@ public final class LockManager {
                 caller = leases.onClose(end.lease().granted().position(), link);
                 yield LeaseOperations.close(end.lease(), link.connection().isAdmin() ? null : principal);
             }
-            case Command.Local _ -> throw new IllegalArgumentException("any node serves " + request.command());
         };
         long deadline = nowNanos + TimeUnit.MILLISECONDS.toNanos(Math.min(request.timeoutMs(), Limits.CALL_TIMEOUT_MS));
         if (request.command() instanceof Command.Part part) {

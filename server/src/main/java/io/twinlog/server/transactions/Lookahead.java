@@ -67,6 +67,7 @@ public final class Lookahead {
         }
         for (int i = 0; i < arrivals.size(); i++) {
             if (arrivals.get(i) instanceof PrebuiltCall call) {
+                sum += call.inline() == null ? 0 : (int) call.inline().heapBytes();
                 sum += call.request().command() instanceof Command.Run ? 1 : 0;
                 for (RowKey key : call.prebuilt().keys()) {
                     sum += key == null ? 0 : key.array()[0];

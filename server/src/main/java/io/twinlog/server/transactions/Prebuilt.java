@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 public record Prebuilt(
         Plan plan, byte[] arguments, @Nullable RowKey[] keys, NewRow.@Nullable Built[] rows) {
     /** A larger call gains nothing worth a second copy of its arguments. */
-    private static final int MAX_ARGUMENT_BYTES = 4096;
+    static final int MAX_ARGUMENT_BYTES = 4096;
 
     /** What a key or row costs beside its bytes. */
     private static final int OBJECT_BYTES = 56;

@@ -35,7 +35,7 @@ public final class PreparedProgram {
     /**
      * One call of the program.
      *
-     * @param prebuilt from these arguments, perhaps for another plan
+     * @param prebuilt from these arguments, perhaps for another plan; by {@link InlinePlans} if the program is not reused
      * @param frame the calling thread's one
      */
     public Operation operation(byte[] arguments, @Nullable Prebuilt prebuilt, String principal, Frame frame) {
@@ -50,16 +50,16 @@ public final class PreparedProgram {
             Frame frame) implements Operation {
         @Override
         public void run(Workspace workspace, ByteSink result) {
-            Plan plan = program.planFor(workspace);
-            frame.begin(
-                    prebuilt != null && prebuilt.plan() == plan ? prebuilt : Prebuilt.bare(plan, arguments), principal);
-
+            Prebuilt usable = prebuilt != null && program.canRun(prebuilt.plan(), workspace) ? prebuilt : null;
+            Prebuilt start = usable != null ? usable : Prebuilt.bare(program.planFor(workspace), arguments);
+            frame.begin(start, principal);
             try {
-                Action.runAll(plan.actions(), frame, workspace, result);
+                Action.runAll(start.plan().actions(), frame, workspace, result);
             } finally {
-                // One that is not reused has just been compiled, which costs far more than running it.
+                // Compiling costs far more than running.
+                boolean compiledForThis = usable == null && !program.reused;
                 workspace.spendBytes(
-                        (program.reused ? program.heapBytes / 4 : program.heapBytes * 2) + frame.workingBytes());
+                        (compiledForThis ? program.heapBytes * 2 : program.heapBytes / 4) + frame.workingBytes());
                 frame.shrinkIfLarge();
             }
         }
@@ -71,6 +71,11 @@ public final class PreparedProgram {
                     + (prebuilt == null ? 0 : prebuilt.maxBytes())
                     + (program.reused ? 0 : program.heapBytes);
         }
+    }
+
+    /** A prepared program may have been replaced since its call was prebuilt. */
+    private boolean canRun(Plan prebuiltFor, Workspace workspace) {
+        return reused ? prebuiltFor == planFor(workspace) : prebuiltFor.isFor(workspace.schema());
     }
 
     Plan planFor(Workspace workspace) {

@@ -2,6 +2,7 @@ package io.twinlog.server.transactions;
 
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.Request;
+import io.twinlog.protocol.program.Program;
 import io.twinlog.server.offheap.Touches;
 import io.twinlog.server.port.Arrival;
 import java.util.ArrayList;
@@ -11,8 +12,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The programs that one connection has prepared. The loop adds them, and its I/O thread prebuilds calls of them. */
 public final class PreparedPrograms {
+    private final InlinePlans inlinePlans;
     private volatile AtomicReferenceArray<@Nullable PreparedProgram> byId = new AtomicReferenceArray<>(8);
     private int count;
+
+    public PreparedPrograms(InlinePlans inlinePlans) {
+        this.inlinePlans = inlinePlans;
+    }
 
     /** Returns the program that it replaces. */
     public @Nullable PreparedProgram put(int id, PreparedProgram program) {
@@ -54,10 +60,14 @@ public final class PreparedPrograms {
 
     private Arrival prebuild(Request request, Frame frame) {
         if (request instanceof Request.Call call && call.command() instanceof Command.WithProgram command) {
+            Program inline = command.program().inline();
+            if (inline != null) {
+                return inlinePlans.prebuild(call, inline, command.arguments(), frame);
+            }
             PreparedProgram program = find(command.program());
             Plan plan = program == null ? null : program.lastPlan();
             if (plan != null) {
-                return new PrebuiltCall(call, Prebuilt.of(plan, command.arguments(), frame));
+                return new PrebuiltCall(call, Prebuilt.of(plan, command.arguments(), frame), null);
             }
         }
         return new Arrival.Plain(request);
