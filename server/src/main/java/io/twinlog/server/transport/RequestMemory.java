@@ -12,6 +12,8 @@ final class RequestMemory {
     private static final int DECODED_FACTOR = 16;
 
     private static final long DECODED_PROGRAM_BYTES = 24 << 20;
+    /** What it takes to queue a frame, however small. */
+    private static final int QUEUED_FRAME_BYTES = 256;
     /** A connection may always have this much waiting, so that a modest client passes a crowd. */
     private static final int FREE_BYTES = 24 << 10;
 
@@ -36,7 +38,8 @@ final class RequestMemory {
     }
 
     Loan loanFor(int frameLength, long backlogBytes) {
-        long bytes = Math.min((long) frameLength * DECODED_FACTOR, frameLength + DECODED_PROGRAM_BYTES);
+        long decodedBytes = Math.min((long) frameLength * DECODED_FACTOR, frameLength + DECODED_PROGRAM_BYTES);
+        long bytes = QUEUED_FRAME_BYTES + decodedBytes;
         if (backlogBytes + bytes <= FREE_BYTES) {
             return new Loan(null, bytes);
         }

@@ -4,11 +4,13 @@ import static io.twinlog.server.transport.RawClient.run;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Request;
 import io.twinlog.protocol.Version;
+import io.twinlog.server.port.Arrival;
 import io.twinlog.server.security.Authenticator;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -19,6 +21,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -56,9 +59,13 @@ class ClientsTest {
     }
 
     private static void sendInBackground(RawClient client, List<Request.Call> calls) {
+        sendInBackground(client, RawClient.encode(calls));
+    }
+
+    private static void sendInBackground(RawClient client, byte[] frames) {
         Thread.startVirtualThread(() -> {
             try {
-                client.send(calls);
+                client.socket.getOutputStream().write(frames);
             } catch (IOException e) {
                 throw new AssertionError(e);
             }
@@ -109,6 +116,38 @@ class ClientsTest {
                 for (int round = 0; round < 3; round++) {
                     assertThat(((Reply.Done) client.next()).sequence()).isEqualTo(1 + 10L * i + round);
                 }
+            }
+        }
+    }
+
+    @Test
+    void theSmallestFramesCountForTheHeapThatTheyTake() throws Exception {
+        int frames = 100_000;
+        int heapBytesOfEach = 200;
+        AtomicInteger decoded = new AtomicInteger();
+        node.onRequest = (client, request) -> {
+            if (request instanceof Request.Hello) {
+                client.prebuildWith(requests -> {
+                    decoded.incrementAndGet();
+                    return Arrival.plain(requests);
+                });
+            }
+            client.send(new Reply.Pong(1, 1));
+        };
+        ByteSink pings = new ByteSink();
+        byte[] ping = RawClient.encode(List.of(new Request.Ping()));
+        IntStream.range(0, frames).forEach(_ -> pings.writeRaw(ping));
+        try (RawClient client = new RawClient(node.port).hello("")) {
+            assertThat(client.next()).isInstanceOf(Reply.Pong.class);
+            Semaphore thaw = freezeLoop();
+            sendInBackground(client, pings.toByteArray());
+            TimeUnit.SECONDS.sleep(1);
+            long waiting = decoded.get();
+            thaw.release();
+
+            assertThat(waiting * heapBytesOfEach).isLessThan(Backlog.FULL_BYTES);
+            for (int i = 0; i < frames; i++) {
+                assertThat(client.next()).isInstanceOf(Reply.Pong.class);
             }
         }
     }

@@ -43,9 +43,13 @@ final class RawClient implements AutoCloseable {
     }
 
     void send(List<? extends Request> requests) throws IOException {
+        socket.getOutputStream().write(encode(requests));
+    }
+
+    static byte[] encode(List<? extends Request> requests) {
         FrameWriter frames = new FrameWriter();
         requests.forEach(frames::add);
-        socket.getOutputStream().write(frames.finish().toByteArray());
+        return frames.finish().toByteArray();
     }
 
     Reply next() throws IOException {
