@@ -4,6 +4,7 @@ import static io.twinlog.client.Terms.value;
 import static io.twinlog.simulation.world.Time.MICROSECOND;
 import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
+import static java.util.stream.Collectors.averagingLong;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.client.Arguments;
@@ -93,21 +94,34 @@ class FullHeapTest extends EngineScenario {
         crowd.forEach(client -> await(call(client, scan, manager, asReads)));
         Twinlog modest = connectWithoutRetries();
         await(call(modest, get, manager, asReads));
-        manager.pause();
-        crowd.forEach(client -> many(3, _ -> call(client, scan, manager, asReads)));
-        cluster.runFor(5 * MILLISECOND);
-        CompletableFuture<Result> small = call(modest, get, manager, asReads);
-        cluster.runFor(5 * MILLISECOND);
-        assertThat(small).isNotDone();
-        long before = status(manager).totals().reads();
-
         // A simulated scan takes no time, so a slow answer would count as dozens of them.
         cluster.network().setWeather(new Network.Weather(20 * MICROSECOND, 0, 0, 0));
-        manager.resume();
 
-        assertThat(cluster.world().runUntil(small::isDone, SECOND)).isTrue();
-        assertThat(status(manager).totals().reads() - before).isBetween(1L, 14L);
-        await(small);
+        List<Long> runsUntilAnswer = many(5, _ -> {
+            manager.pause();
+            var scans = crowd.stream()
+                    .flatMap(client -> many(3, _ -> call(client, scan, manager, asReads)).stream())
+                    .toList();
+            cluster.runFor(5 * MILLISECOND);
+            long runs = resumeAndCountRunsUntil(call(modest, get, manager, asReads), manager);
+            await(allOf(scans));
+            return runs;
+        });
+
+        assertThat(runsUntilAnswer).allMatch(runs -> runs >= 1 && runs <= 14);
+        assertThat(runsUntilAnswer.stream().collect(averagingLong(runs -> runs)))
+                .isLessThanOrEqualTo(11);
+    }
+
+    private long resumeAndCountRunsUntil(CompletableFuture<Result> answer, SimulatedNode paused) {
+        cluster.runFor(5 * MILLISECOND);
+        assertThat(answer).isNotDone();
+        long before = status(paused).totals().reads();
+        paused.resume();
+        assertThat(cluster.world().runUntil(answer::isDone, SECOND)).isTrue();
+        long runs = status(paused).totals().reads() - before;
+        await(answer);
+        return runs;
     }
 
     private static CompletableFuture<Result> call(
