@@ -20,11 +20,11 @@ final class UnsentCalls {
     private long lastPlace;
 
     void add(Call call, boolean urgent) {
-        boolean first = call.place == 0;
-        if (first) {
+        boolean isNew = call.place == 0;
+        if (isNew) {
             call.place = urgent ? - ++lastPlace : ++lastPlace;
         }
-        (first && !urgent ? fresh : ahead).add(call);
+        (isNew && !urgent ? fresh : ahead).add(call);
     }
 
     boolean isEmpty() {

@@ -233,7 +233,6 @@ final class Compiler {
     }
 
     private Operand operand(Expression expression) {
-
         return switch (expression) {
             case Expression.Literal literal -> new Operand.Literal(Values.encode(List.of(literal.value())));
             case Expression.Argument argument when argument.index() >= 0 -> new Operand.Argument(argument.index());

@@ -34,7 +34,7 @@ public final class InlinePlans {
     private final AtomicInteger missesWhileFull = new AtomicInteger();
     private volatile @Nullable Target target;
 
-    /** On the loop, in each pass. */
+    /** On the loop, in each pass. Tables that are cleared get a new hasher, but always a new schema object too. */
     @SuppressWarnings("ReferenceEquality") // As in Plan.isFor.
     public void follow(MemoryState state, DiskRows diskRows) {
         Target known = target;
@@ -50,12 +50,12 @@ public final class InlinePlans {
         if (current == null || program.steps().size() > MAX_STEPS || arguments.length > Prebuilt.MAX_ARGUMENT_BYTES) {
             return new Arrival.Plain(call);
         }
-        PreparedProgram weighed = new PreparedProgram(program, false);
-        ShapedCall shaped = weighed.heapBytes() > MAX_PROGRAM_BYTES ? null : ShapedCall.of(program, arguments);
+        PreparedProgram asSent = new PreparedProgram(program, false);
+        ShapedCall shaped = asSent.heapBytes() > MAX_PROGRAM_BYTES ? null : ShapedCall.of(program, arguments);
         Plan plan = shaped == null ? null : planFor(shaped.shape(), program, current);
         return shaped == null || plan == null
                 ? new Arrival.Plain(call)
-                : new PrebuiltCall(call, Prebuilt.of(plan, shaped.arguments(), frame), weighed);
+                : new PrebuiltCall(call, Prebuilt.of(plan, shaped.arguments(), frame), asSent);
     }
 
     private @Nullable Plan planFor(ShapedCall.Shape shape, Program asSent, Target current) {

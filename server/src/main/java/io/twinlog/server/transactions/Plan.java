@@ -26,7 +26,6 @@ final class Plan {
         this.schema = schema;
         this.actions = actions;
         this.steps = steps;
-
         this.keyMemos = memoized.size();
         this.earlyKeys = memoized.stream().filter(Key::isKnownEarly).toArray(Key[]::new);
         this.earlyRows = earlyRows.toArray(NewRow[]::new);
@@ -60,7 +59,7 @@ final class Plan {
         return earlyRows;
     }
 
-    /** Worked out on demand, since a program that is sent once never needs them. */
+    /** Worked out on demand, since a plan that serves only one call never needs them. */
     KeyHints hints() {
         if (hints == null) {
             hints = KeyHints.of(allHints);

@@ -29,7 +29,6 @@ public record Prebuilt(
     static Prebuilt of(Plan plan, byte[] arguments, Frame frame) {
         Prebuilt prebuilt = bare(plan, arguments);
         if (arguments.length <= MAX_ARGUMENT_BYTES) {
-
             frame.begin(prebuilt, "");
             try {
                 prebuilt.build(frame);

@@ -73,7 +73,7 @@ public final class PreparedProgram {
         }
     }
 
-    /** A prepared program may have been replaced since its call was prebuilt. */
+    /** Since the call was prebuilt the schema may have changed, and a prepared program may have been replaced. */
     private boolean canRun(Plan prebuiltFor, Workspace workspace) {
         return reused ? prebuiltFor == planFor(workspace) : prebuiltFor.isFor(workspace.schema());
     }

@@ -134,9 +134,9 @@ final class ClientReader extends FrameReader {
             repayUnusedLoan();
             return;
         }
+        List<Arrival> arrivals = prebuilder.apply(requests);
         Loan used = loan;
         loan = null;
-        List<Arrival> arrivals = prebuilder.apply(requests);
         AtomicBoolean taken = backlog.add(used.bytes(), now);
         courier.toLoop(new RequestBatch(client, arrivals, List.copyOf(refusals), used, taken, backlog.isFull()));
     }

@@ -64,6 +64,7 @@ final class Courier {
         outbound = new ArrayList<>(all.size());
         ioThread.execute(() -> {
             for (Replies each : all) {
+                // A write that stalls must not keep the replies as well as their bytes.
                 Runnable onWritten = each.onWritten;
                 ReplyWriter.write(each.channel, each.replies).addListener(_ -> onWritten.run());
             }

@@ -10,7 +10,7 @@ import io.netty.util.concurrent.ThreadPerTaskExecutor;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * The threads for clients' sockets. A few connections share half of them, because the loop pays for each thread that it
+ * The threads for clients' sockets. A few connections share only some of them, because the loop pays for each thread that it
  * wakes. A crowd needs them all, because it takes a system call for nearly every call and answer.
  */
 public final class IoThreads implements AutoCloseable {
@@ -42,8 +42,7 @@ public final class IoThreads implements AutoCloseable {
         return group;
     }
 
-    /** Until it closes. */
-    void count(Channel connection) {
+    void countUntilClosed(Channel connection) {
         connections.incrementAndGet();
         connection.closeFuture().addListener(_ -> connections.decrementAndGet());
     }

@@ -3,6 +3,7 @@ package io.twinlog.server.transport;
 import io.netty.channel.Channel;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Request;
+import io.twinlog.server.offheap.Touches;
 import io.twinlog.server.port.Arrival;
 import io.twinlog.server.port.ClientConnection;
 import io.twinlog.server.security.Access;
@@ -28,8 +29,10 @@ final class RemoteClient implements ClientConnection {
     /** Of the first batch. */
     private int delivered;
 
+    /** The loop's own count of what the reader's {@link Backlog} holds. */
     private long waitingBytes;
-    private boolean readerStopped;
+
+    private boolean readerMayHaveStopped;
     private List<Reply> replies = new ArrayList<>();
     private long replyBytes;
     private long flushedBytes;
@@ -118,6 +121,7 @@ final class RemoteClient implements ClientConnection {
         batches.clear();
     }
 
+    /** See {@link Touches}. */
     int touch() {
         return batches.size() + replies.size();
     }
@@ -128,7 +132,7 @@ final class RemoteClient implements ClientConnection {
         } else {
             batches.add(batch);
             waitingBytes += batch.loan().bytes();
-            readerStopped |= batch.fillsBacklog();
+            readerMayHaveStopped |= batch.fillsBacklog();
         }
     }
 
@@ -167,8 +171,8 @@ final class RemoteClient implements ClientConnection {
         delivered = 0;
         waitingBytes -= batch.loan().bytes();
         batch.release();
-        if (readerStopped && waitingBytes < Backlog.FULL_BYTES) {
-            readerStopped = false;
+        if (readerMayHaveStopped && waitingBytes < Backlog.FULL_BYTES) {
+            readerMayHaveStopped = false;
             reader.onRoom();
         }
     }
@@ -182,6 +186,7 @@ final class RemoteClient implements ClientConnection {
         long through = flushedBytes += bytes;
         // Half the limit, because the replies of a later pass count towards it before they are flushed.
         RemoteClient toTell = through - writtenBytes >= CONGESTED_BYTES / 2 ? this : null;
+        // Copied, so that the I/O thread does not read this object.
         Clients all = clients;
         Runnable onWritten = () -> all.onWritten(bytes, toTell, through);
         if (courier.toClient(new Courier.Replies(channel, replies, onWritten))) {

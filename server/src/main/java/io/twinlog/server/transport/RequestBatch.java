@@ -11,6 +11,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * The requests of one frame, on their way to the loop.
  *
  * @param refusals the answers to those calls that the node is not to see
+ * @param taken tells the reader's {@link Backlog} that the frame no longer waits
  * @param fillsBacklog whether the reader may have stopped after it, and must be told when there is room
  */
 record RequestBatch(
@@ -26,6 +27,7 @@ record RequestBatch(
         return requests.size() + (int) loan.bytes() + client.touch();
     }
 
+    /** The test of its type is the load. */
     int touchFirstRequest() {
         return !requests.isEmpty() && requests.getFirst() instanceof Arrival.Plain ? 1 : 0;
     }

@@ -57,7 +57,7 @@ public final class SeatPort implements AutoCloseable {
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
-                        ioThreads.count(channel);
+                        ioThreads.countUntilClosed(channel);
                         accept(channel);
                     }
                 })

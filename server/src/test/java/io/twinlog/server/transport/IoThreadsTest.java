@@ -14,7 +14,7 @@ class IoThreadsTest {
             assertThat(inUse(threads)).isEqualTo(4);
             List<EmbeddedChannel> crowd =
                     Stream.generate(EmbeddedChannel::new).limit(200).toList();
-            crowd.forEach(threads::count);
+            crowd.forEach(threads::countUntilClosed);
             assertThat(inUse(threads)).isEqualTo(8);
             crowd.forEach(Sockets::close);
             assertThat(inUse(threads)).isEqualTo(4);
