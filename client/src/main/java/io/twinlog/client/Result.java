@@ -76,7 +76,11 @@ public final class Result {
         return decoded;
     }
 
-    /** The table that one of {@link #steps} names, even if it has since been dropped. */
+    /**
+     * The table that one of {@link #steps} names, even if it has since been dropped.
+     *
+     * @throws IllegalStateException if it was both made and dropped while this client heard from no node
+     */
     public Table table(int id) {
         return catalog.table(id);
     }

@@ -13,6 +13,7 @@ import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.Outcome;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Request;
+import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.Version;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -56,6 +57,22 @@ class FailoverTest extends ScriptedTest {
         readAgain.done(4);
         assertThat(cluster.outcome(written).version().position()).isEqualTo(3);
         assertThat(cluster.outcome(read).version().position()).isEqualTo(4);
+    }
+
+    @Test
+    void aLateAnswerFromATableThatCameAndWentUnseenStillSaysThatItCommitted() {
+        CompletableFuture<Result> written = write(cluster.connect());
+        cluster.nextCall();
+        cluster.kill(A);
+        cluster.schema = new Schema(3, 11, List.of(MEMORY, DISK));
+        cluster.elect(B);
+        cluster.nextCall().done(3);
+
+        Result result = cluster.outcome(written);
+        assertThat(result.version()).isEqualTo(new Version(1, 3));
+        assertThatThrownBy(() -> result.table(10))
+                .isInstanceOf(IllegalStateException.class)
+                .hasMessageContainingAll("the call succeeded", "made and dropped");
     }
 
     @Test

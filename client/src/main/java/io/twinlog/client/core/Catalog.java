@@ -26,7 +26,8 @@ public final class Catalog {
     public Table table(int id) {
         Table table = byId.get(id);
         if (table == null) {
-            throw new IllegalStateException("no node has described the table with the id " + id);
+            throw new IllegalStateException("the call succeeded, but its rows cannot be read: their table (id " + id
+                    + ") was made and dropped while this client was out of touch");
         }
         return table;
     }
