@@ -71,11 +71,9 @@ final class MemoryFetch {
         taken++;
         asked = false;
         askAt = context.now();
-        boolean level = tables.applied() >= pulled.applied();
-        // Otherwise the next pull acknowledges, and the source goes on with the stream.
-        if (!copying() && (level || part != null)) {
+        if (!copying()) {
             // A short pause lets entries gather, so that a busy source is not woken for each.
-            restart(level ? context.pace.notice() : 0);
+            restart(tables.applied() >= pulled.applied() ? context.pace.notice() : 0);
         }
         return true;
     }

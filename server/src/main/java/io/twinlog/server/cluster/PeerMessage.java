@@ -48,7 +48,7 @@ sealed interface PeerMessage {
     }
 
     /**
-     * Asks for what follows a place. A copy or a backlog runs a few replies ahead of the asker, so a pull also acknowledges.
+     * Asks for what follows a place. A copy runs a few replies ahead of the asker, so a pull also acknowledges.
      *
      * @param stream new whenever the asker wants the source to go back to the given place
      * @param taken how many replies of this stream the asker has taken

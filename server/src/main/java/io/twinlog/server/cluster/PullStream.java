@@ -15,8 +15,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The replies to one asker's pulls. A copy or a backlog runs a few replies ahead of its acknowledgements, so that the source
- * reads and the link carries while the asker installs. Losing a stream loses nothing: the next pull says where to go on.
+ * The replies to one asker's pulls. A copy runs a few parts ahead of its acknowledgements, so that the source reads while
+ * the joiner installs. Losing a stream loses nothing: the next pull says where to go on.
  */
 final class PullStream {
     private static final Logger LOG = LoggerFactory.getLogger(PullStream.class);
@@ -105,12 +105,11 @@ final class PullStream {
 
     private boolean hasRoom() {
         return inFlight.size() < REPLIES_AHEAD
-                && inFlight.stream().mapToLong(Long::longValue).sum()
-                        < context.settings.sizes().inFlightBytes();
+                && inFlight.stream().mapToLong(Long::longValue).sum() < batchBytes();
     }
 
     private long batchBytes() {
-        return context.settings.sizes().appendBytes();
+        return context.settings.sizes().inFlightBytes() / 2;
     }
 
     private long replyWith(CopyPart read) {
@@ -140,13 +139,12 @@ final class PullStream {
                         sent));
         inFlight.addLast(
                 entries.stream().mapToLong(Entry::sizeInBytes).sum() + (sent == null ? 0 : sent.content().length));
-        // An asker of entries shows that it wants more on this stream by acknowledging. Older ones never do.
-        ended = place.cursor() == null && (taken == 0 || entries.isEmpty());
+        ended = place.cursor() == null;
         place = sent == null
                 ? new Place(place.after() + entries.size(), place.cursor())
                 : new Place(sent.position().index(), sent.next());
-        if (place.cursor() == null && (sent != null || place.after() == tables.applied())) {
-            // The copy or backlog is sent. The stream stays a while, so that late acknowledgements do not restart it.
+        if (place.cursor() == null && !ended) {
+            // The copy is complete. The stream stays a while, so that late acknowledgements do not start it again.
             reading = true;
         }
         return ended ? NO_WORK : 0;
