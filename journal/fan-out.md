@@ -75,3 +75,43 @@ Deferring three followers of eight was expected to save about a third of the wak
 the sequencer proposes a small entry whenever fewer than two are in flight, so a cheaper round is simply run more often. The leader's loop
 went from 54% busy to 60% in those runs. By the same rule the cost at 60,000 a second follows the round trip: about 4.4 CPU-seconds
 across the slow network, against 14 on quiet loopback. To save that CPU, propose fewer entries, and pay in latency.
+
+## Forty replicas
+
+One run at d149d49 had a p99 of 105 ms with 40 replicas, against 35 with none. It did not recur: six runs with 40 gave 5.4 to 6.5 ms, and five with none 5.7 to 7.9.
+The old commit was not run again, so its cause is unknown.
+
+## Slow links
+
+Flat out, the same followers always left the window, and began a copy every two or three seconds. A plain TCP stream from the lock manager showed why: exactly those
+links carried 70 MB/s, against 300 to 500 for the others, and the log was 120 MB/s. The leader does not wait for a minority. Slowing down for one would
+let any slow node set the cluster's pace, and was not tried.
+
+## Sending a backlog ahead
+
+A source sends a replica or a joiner one reply of up to 4 MiB, and waits. On a link of 70 MB/s that carries 58. `7159560` sent replies of 1 MiB, with 8 MiB in flight as for a follower.
+It passed 28,531 simulator seeds. Forty replicas, two alternating runs each:
+
+| | One at a time | Ahead |
+| --- | --- | --- |
+| A copy on the slow link, in the clear, MB/s | 58 | 68 |
+| Lag at 200,000 a second: p50, ms | 13, 8 | 10, 11 |
+| p99 | 230, 141 | 1,628, 161 |
+| Lag at 280,000: p50 | 129, 44 | 30, 36 |
+| p99 | 1,756, 1,091 | 219, 266 |
+| Replicas that began a copy, at 280,000 | 5, 1 | 1, 0 |
+| **A copy on the slow link, with TLS, MB/s** | **58** | **20** |
+
+The 1,628 was five replicas working off what they had missed while the devices were loaded.
+
+**It was reverted.** With TLS the source sent about 35 MB at the link's full speed, and then nothing, with both sockets empty, until the copy was begun again or turned to another source.
+One copy took 39 s. The change alone, on 20153e2, showed it too. The cause was not found. The size suggests the 24 MiB past which `PeerLink` drops messages, as if
+`unsentBytes` did not fall while a TLS connection stays backed up. If so, a follower's log, which also has 8 MiB in flight, could meet it on a slow link. Find that before trying again.
+
+Three pairs with and without TLS on that commit gave 476,000 to 509,000 a second in the clear and 496,000 to 528,000 with TLS. They are not the current figures: followers were
+still copying in two of the TLS runs at 60,000, and during the first, stray replicas kept dialling the nodes.
+
+## Churn again
+
+Two more runs of thirty minutes on nine machines did not bring back the [pause of a second](fault-testing.md#the-two-pauses). The longest gap, 72 ms, was a
+collection of 66 ms on the lock manager. The other run's longest, 68 ms, matched no collection there, and its cause is unknown.
