@@ -68,14 +68,14 @@ The saturated loop at 8573821, on nine nodes:
 
 With 1,000 clients a call costs twice as much, and that too is spread thinly: a miss each on the client's link, backlog, session and lease, while the
 I/O threads spend a system call on nearly every call and answer. Sharing one plan among connections gave a third more (266,000 to 361,000 flat out).
-Grouped hand-overs, eight I/O threads, lazier confirmations and Nagle's algorithm gave nothing that could be measured.
+Grouped hand-overs, eight I/O threads, lazier confirmations and Nagle's algorithm gave nothing that could be measured, until [a second attempt](many-clients.md) combined the first three.
 
 ## A queue makes the node slower
 
 Flat out, with 4,096 calls open, the wave gave 748,000 to 921,000 a second at 78ee608. Offered 600,000 for 40 s it fell behind for 15 s on end, and worked the queue off at
 little more than it was offered. With a queue the longest gaps went from 3 to 6 ms, though hardly any collection took over 4.5 ms. The suspects are that collections must copy the waiting
-calls, which are now larger, and that the calls have left every cache by their turn. Whether the host's other tenants started it was not found out, and no remedy was tried. The first to try is to
-keep a long queue as undecoded frames.
+calls, which are now larger, and that the calls have left every cache by their turn. Whether the host's other tenants started it was not found out, and no remedy was tried. The first to try was to
+keep a long queue as undecoded frames. [A later profile](many-clients.md#the-backlog) found the clients to be the larger cause.
 
 ## What it cost elsewhere
 
