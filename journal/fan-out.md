@@ -105,8 +105,9 @@ It passed 28,531 simulator seeds. Forty replicas, two alternating runs each:
 The 1,628 was five replicas working off what they had missed while the devices were loaded.
 
 **It was reverted.** With TLS the source sent about 35 MB at the link's full speed, and then nothing, with both sockets empty, until the copy was begun again or turned to another source.
-One copy took 39 s. The change alone, on 20153e2, showed it too. The cause was not found. The size suggests the 24 MiB past which `PeerLink` drops messages, as if
-`unsentBytes` did not fall while a TLS connection stays backed up. If so, a follower's log, which also has 8 MiB in flight, could meet it on a slow link. Find that before trying again.
+One copy took 39 s. The change alone, on 20153e2, showed it too. The cause was in the transport, and as old as TLS. `PeerLink` drops messages past 24 MiB unsent, and counted a write as
+sent when its promise completed. Netty's TLS handler completed none while new writes kept joining its queue: in a test, 25 MB counted as unsent while the channel held 6. A follower on a saturated link could
+lose entries the same way, and have to ask again. The link now asks the channel what it holds. Sending ahead was not tried again after that.
 
 Three pairs with and without TLS on that commit gave 476,000 to 509,000 a second in the clear and 496,000 to 528,000 with TLS. They are not the current figures: followers were
 still copying in two of the TLS runs at 60,000, and during the first, stray replicas kept dialling the nodes.

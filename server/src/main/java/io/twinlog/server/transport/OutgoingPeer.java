@@ -38,7 +38,7 @@ final class OutgoingPeer extends SimpleChannelInboundHandler<ByteBuf> {
     private final PeerHello hello;
     private final EventLoop home;
     private final Events events;
-    private final AtomicLong unsentBytes = new AtomicLong();
+    private final AtomicLong comingBytes = new AtomicLong();
 
     private boolean greeted;
     private boolean abandoned;
@@ -88,17 +88,26 @@ final class OutgoingPeer extends SimpleChannelInboundHandler<ByteBuf> {
         }
     }
 
-    /** From any thread. */
-    AtomicLong unsentBytes() {
-        return unsentBytes;
+    /**
+     * From any thread. It asks the channel, because under TLS no write is reported as done for as long as others keep
+     * joining the queue behind it.
+     */
+    long unsentBytes() {
+        return comingBytes.get() + Math.min(channel.bytesBeforeWritable(), Integer.MAX_VALUE);
     }
 
-    /** Takes over the buffers, which hold {@code messageBytes} of what {@link #unsentBytes} counts. */
+    /** From any thread: this much is on its way to {@link #write}. */
+    void expect(long messageBytes) {
+        comingBytes.addAndGet(messageBytes);
+    }
+
+    /** Takes over the buffers. */
     void write(List<ByteBuf> buffers, long messageBytes) {
-        for (ByteBuf buffer : buffers.subList(0, buffers.size() - 1)) {
+        for (ByteBuf buffer : buffers) {
             var _ = channel.write(buffer);
         }
-        channel.writeAndFlush(buffers.getLast()).addListener(_ -> unsentBytes.addAndGet(-messageBytes));
+        channel.flush();
+        comingBytes.addAndGet(-messageBytes);
         if (giveUp == null && System.nanoTime() - receiptAt >= RECEIPT_DUE_NANOS) {
             awaitReceipt(SILENCE_MILLIS);
         }

@@ -46,8 +46,7 @@ final class PeerLink {
 
     /** Returns true if the message is the first in the queue, so that the link now needs a flush. */
     boolean add(byte[][] message) {
-        long backlog =
-                queuedBytes + (connection == null ? 0 : connection.unsentBytes().get());
+        long backlog = queuedBytes + (connection == null ? 0 : connection.unsentBytes());
         if (backlog >= (hello.lane() == Lane.CONTROL ? CONTROL_QUEUE_BYTES : QUEUE_BYTES)) {
             return false;
         }

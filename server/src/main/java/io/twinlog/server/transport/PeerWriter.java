@@ -34,7 +34,7 @@ final class PeerWriter {
     }
 
     void add(OutgoingPeer connection, List<byte[][]> messages, long bytes) {
-        connection.unsentBytes().addAndGet(bytes);
+        connection.expect(bytes);
         deliveries.add(new Delivery(connection, messages, bytes));
     }
 

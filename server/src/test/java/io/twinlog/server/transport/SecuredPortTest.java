@@ -2,6 +2,7 @@ package io.twinlog.server.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.twinlog.client.Authority;
 import io.twinlog.protocol.Command;
@@ -17,11 +18,14 @@ import io.twinlog.server.security.Rights;
 import io.twinlog.server.security.Tls;
 import io.twinlog.server.security.Tokens;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -77,6 +81,48 @@ class SecuredPortTest {
             for (Lane lane : Lane.values()) {
                 peer.send(node.address(), lane, new byte[100_000]);
                 while (node.nextMessage().length != 100_000) {}
+            }
+        }
+    }
+
+    @Test
+    void aLinkThatStaysBackedUpLosesNothing() throws Exception {
+        int inFlight = 8;
+        try (TestEndpoint peer = endpoint(tls(ours, ours));
+                ServerSocket relay = new ServerSocket(0, 10, InetAddress.getLoopbackAddress())) {
+            inBackground(() -> {
+                while (true) {
+                    Socket lane = relay.accept();
+                    inBackground(() -> relaySlowly(lane));
+                }
+            });
+            String address = "127.0.0.1:" + relay.getLocalPort();
+            for (int sent = 0; sent < 100 + inFlight; sent++) {
+                if (sent < 100) {
+                    peer.send(address, Lane.BULK, new byte[20], new byte[1 << 20]);
+                }
+                if (sent >= inFlight) {
+                    assertThat(node.nextMessage()).hasSize(20 + (1 << 20));
+                }
+            }
+        }
+    }
+
+    /** It ends with an error when its sockets close. */
+    private static void inBackground(ThrowingCallable work) {
+        Thread.startVirtualThread(() -> {
+            var _ = catchThrowable(work);
+        });
+    }
+
+    private void relaySlowly(Socket sender) throws IOException, InterruptedException {
+        try (sender;
+                Socket receiver = new Socket(InetAddress.getLoopbackAddress(), node.port)) {
+            inBackground(() -> receiver.getInputStream().transferTo(sender.getOutputStream()));
+            byte[] buffer = new byte[64 << 10];
+            for (int count; (count = sender.getInputStream().read(buffer)) >= 0; ) {
+                receiver.getOutputStream().write(buffer, 0, count);
+                TimeUnit.MILLISECONDS.sleep(1);
             }
         }
     }
