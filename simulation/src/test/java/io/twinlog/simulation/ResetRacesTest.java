@@ -1,5 +1,6 @@
 package io.twinlog.simulation;
 
+import static io.twinlog.client.Columns.with;
 import static io.twinlog.simulation.Scripts.DISK;
 import static io.twinlog.simulation.Scripts.MEMORY;
 import static io.twinlog.simulation.Scripts.connectAndCreateTables;
@@ -9,6 +10,7 @@ import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.client.Reads;
 import io.twinlog.client.Twinlog;
 import io.twinlog.server.cluster.OrderResult;
 import io.twinlog.server.port.Lane;
@@ -62,6 +64,26 @@ class ResetRacesTest {
 
         assertThat(leader.node().cluster().leadership()).isNotEqualTo(tenure);
         expectEpoch(2, cluster.nodes());
+    }
+
+    @Test
+    void aClientThatConnectsBetweenTwoEpochsIsToldOfTheTables() {
+        followers.forEach(ResetRacesTest::restart);
+        stopAtTheInstant(() -> leader.node().engine().epoch() == 2);
+        leader.life().peers().setBlocked(Lane.MEMORY_LOG, true);
+        Twinlog late = cluster.connect();
+        for (SimulatedNode follower : followers) {
+            cluster.network().cut(cluster.clients().getLast().task().host(), follower.host());
+        }
+        Reads reads = late.onNode(leader.seat().address()).reads();
+        var tooEarly = reads.getAsync(DISK, with("id", "a"));
+        cluster.runFor(20 * MILLISECOND);
+        assertThat(tooEarly).isCompletedExceptionally();
+        leader.life().peers().setBlocked(Lane.MEMORY_LOG, false);
+        cluster.awaitReady(old);
+
+        var row = cluster.await(reads.getAsync(DISK, with("id", "a")));
+        assertThat(row.orElseThrow().getLong("count")).isEqualTo(1);
     }
 
     @Test

@@ -85,6 +85,8 @@ final class Applier implements AutoCloseable {
         context = context.with(new MemoryState(epoch, hashSeed, context.diskRows()));
         appliedIndex = 0;
         copying = false;
+        // A client that connects before the tables are back is given no schema, so it must be announced again.
+        schemaRevisionSent = 0;
         watches.restartAt(new Version(epoch, 0));
     }
 
