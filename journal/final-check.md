@@ -1,125 +1,132 @@
 # The final check
 
-An independent check of each promise against what clients sent and got back while real nodes failed. It found no wrong
-answer. It found [two promises](#findings) that said more than the code does, both as old as 0.1.0.
+An independent check of each promise against what clients sent and got back while real nodes failed. The code checked last is `4957eed`.
+No node of this release gave a wrong answer. There were [three findings](#findings): one defect, now fixed, and two limits.
 
 ## Method
 
 Two judges ran side by side, under the wave.
 
 - **The runner**, `twinlog faults`, and its checker.
-- **A second recorder** and checker, which use only HTTP and the Java client and are not kept here. Over HTTP and as prepared programs, it appends unique
-  numbers to lists in ordered, unordered and disk tables, with timeouts from 30 ms to 8 s. It builds no graph: each list that anyone saw must hold
-  exactly the writers at or below that answer's version. A write in doubt must fit one place in that order on all its rows.
+- **A second recorder** and checker, which use only the Java client and the status over HTTP, and are not kept here. The recorder is compiled against 0.1.0.
+  It appends unique numbers to lists in ordered, unordered and disk tables, with timeouts from 30 ms to 100 s. Each list that anyone saw must hold exactly
+  the writers at or below that answer's version. A write in doubt must fit one place in that order on all its rows.
 
-The second recorder also aimed at what changed since 0.1.0.
-
-| change | load |
+| aim | load |
 | --- | --- |
-| Keys and rows built against a plan that may be stale; shared plans | Four clients pipeline one program while its table is made again about twice a second, with other keys, types, column order, orderedness and storage. Each answer is replayed against the definition at its version |
-| The same, for leases and rights | Forty pipelined writes straddle each lease's end. Credentials with different rights prepare equal programs |
-| Followers' reads; recent disk writes | Cold disk rows are read and changed at once, with a user for each device and the lock manager's page cache dropped every second. Followers then made thousands of reads a second |
-| Locks | Twelve transactions always hold locks, in memory, on disk or both, with a rival waiting. Range locks must keep rows six keys apart |
-| The client's retry queue | Up to 60,000 calls open on one client across two failovers, each counting its own row |
+| Many clients | 1,000 light clients on nine machines, and 100 to 1,000 on one. Twelve more ask for 8 MB and stop reading for up to 1.5 s. From `4957eed`, new clients connect all the time |
+| Resends, `erased`, at most once | Sixty clients lose the replies to their writes or commits, stay away for up to 14 s, and ask again. Some calls make and delete a disk row, or update a missing one |
+| Shared plans | Two thirds of one-shot writes go whole, with literals and sometimes shuffled columns. One table is made again and again, with other storage, types and column order |
+| Ages | Transactions of 50 ms on a disk row that one-shots also write. Clocks are equal, 2 s or 1 h ahead, 1 h behind, near 1970, or set back every 3 s |
+| Reads, indexes | Local and stale reads on every node. A scan by index must equal the table's in the same program, while indexes are dropped and built |
+| Locks, leases, watches | Eight transactions hold locks for up to 1.1 s. Leases are written under until they end. Three watches, one of them slow |
 
-Fourteen faults were planted in a real record, and the checker caught each: a refused write seen, an old read, a lost disk row, a doubled effect, half a transaction, a
-read out of real time, a stale lock holder's commit, a skipped event, a row of the wrong type, a row that outlives a drop, a write under an ended lease, a leased
-row left over, an early `unknown`, and a reset without cause. With the range scan moved outside its transaction, phantoms showed within 5 s.
+Twelve faults were planted in a real record, and the checker caught each: a refused write seen, an old read, a lost disk row, a doubled effect, half a transaction,
+a read out of real time, an erased disk write, a missing index entry, a skipped event, a lease that ended early, starvation, and a reset without cause.
+Against 0.1.0 it also finds the doubled effects, needless `erased` and starvation that the changelog lists as fixed.
 
 ## Runs
 
-Every machine is a VM of 8 cores. "Full" is 60,000 a second over 2 million devices. "Judged" is the runner's recorded transactions, plus the second recorder's calls.
+Machines are VMs of 8 cores, unless the row says otherwise. "Full" is 60,000 a second over 2 million devices. "Judged" is the runner's recorded
+transactions, plus the second recorder's calls.
 
 | commit | nodes | faults | wave | judged | result |
 | --- | --- | --- | --- | --- | --- |
-| `5b9cef6` | Nine machines, full | Failovers and power | 32.1 million | 167,963 + 511,132 | **Finding 1** |
-| `5b9cef6` | Nine machines, full | Misses and full disks | 19.0 million | 92,748 + 410,633 | Passed |
-| `5b9cef6` | Five or nine on one, 5,000/s to full | 33 scenarios over four runs | 20.3 million | 267,166 | Passed |
-| `d830458` | Nine machines and a read replica, full | Random | 22.2 million | 143,908 + 387,557 by the replica | **Finding 1** again |
-| `d830458` | Five on one, full | 30 minutes of `churn` | 108.3 million | 1,554,036 | Passed |
-| `cea16f0` | Nine machines, full | Failovers and power | 28.6 million | 131,938 + 420,577 | Passed; led to **finding 2** |
-| `cea16f0` | Nine machines, full | Misses and full disks | 16.2 million | 67,022 + 342,488 | Passed |
-| `cea16f0` | Five on one, full | `faults all`: 34 scenarios | 36.2 million | 250,840 | Passed |
-| `cea16f0` | Nine on one, 5,000/s | `faults all` | 2.2 million | 170,741 | Passed |
-| `cea16f0` | Five on one, full | 30 minutes of `churn` | 108.4 million | 1,512,897 | Passed |
-| `78ee608` | Nine machines, full | Random | 21.8 million | 144,607 + 399,587 | Passed |
-| `78ee608` | Nine on one, 5,000/s | `faults all` | 2.0 million | 178,762 | Passed |
-| `78ee608` | Five on one, full | `lock-manager`, `power`, `disks` | 19.6 million | 146,876 | Passed |
-| `78ee608` | Five on one, 8,000/s | Upgrade; also passed at `5b9cef6` and `cea16f0` | 0.6 million | 56,787 + 134,497 | Passed |
+| `4957eed` | Nine machines, full | Failovers and power | 20.6 million | 125,368 + 606,487 | Passed |
+| `4957eed` | Five on one, full | `faults all`: 34 scenarios | 29.4 million | 245,576 | Passed |
+| `4957eed` | Five on one | Kills | | 0 + 604,376 | Passed |
+| `4957eed` | Five on one | Upgrade, with old and with new clients | | 0 + 358,677 | Only [defects of 0.1.0](#other-alarms) |
+| `fb700cb` | Nine machines, full | Failovers and power | 25.7 million | 145,886 + 695,906 | Passed |
+| `fb700cb` | Nine machines, full | Random | 22.1 million | 174,218 + 633,899 | **Finding 3** |
+| `fb700cb` | Five on one, full; nine on one, 5,000/s | `faults all`, twice | 29.5 million | 421,796 | Passed |
+| `fb700cb` | Five on one | Kills, with and without TLS | | 0 + 943,371 | Passed |
+| `2c5c375` | Nine machines, full | Failovers and power | 24.9 million | 160,036 + 690,232 | Passed |
+| `2c5c375` | Five on one, full; nine on 22 cores, full | `faults all`, twice | 60.4 million | 496,702 | Passed |
+| `2c5c375` | Five on one | Kills | | 0 + 578,757 | **Finding 1** |
+| `e2dbe7d` | Nine machines, full | Failovers and power, with no cuts | 23.2 million | 138,546 + 620,486 | Passed |
+| `e2dbe7d` | Five on one, full | `faults all` | 26.9 million | 230,076 | Passed |
+| `433a7cd` | Five on 22 cores | Kills, four times; upgrade, twice | | 0 + 1,112,390 | **Finding 2** |
 
-`78ee608` differs from `cea16f0` only in how sockets are read and in a sync of exports.
+`4957eed` differs from `fb700cb` only by the fix of finding 1.
 
-- **Failovers and power.** The lock manager is cut off from the nodes, killed, frozen and woken twice, and stopped. Five lose power, which drops writes that were not synced.
-  They return together; one by one, with two survivors stale; one alone; and just before all nine go. Then, at 8 ms and 0.5% loss: two more failovers; four
-  return with two empty and two old disks; three disks fill, and at least two refuse a write; five lose power and four stay silent until declared lost.
-- **Misses and full disks.** Disks are capped at 8,000 operations a second. The lock manager is killed or frozen six times, three followers freeze, and four nodes are cut off one way. Every disk
-  fills. Five fill again, all nine lose power, and those five start on full disks.
-- **Random.** A fault about every 7 s for 330 s: power cuts of one or all, failovers, cuts, disks at 50 operations a second, and 2% loss with reordering.
-- **Upgrade.** From `95c25c3`, a node at a time under old clients, with a kill and a freeze of the lock manager after each, and an empty disk. Then a cluster
-  of `95c25c3` is killed while it writes and opened by the new build, which also restores the old build's backup.
+- **Failovers and power.** The lock manager is cut off from the nodes, killed and frozen. Two nodes are isolated or made deaf. Five lose power, which drops writes that were not synced.
+  They return together; one by one; and just before five more go. All nine lose power. Then, at 8 ms and 0.5% loss: two more failovers; four return with two empty
+  and two old disks; and five lose power again.
+- **Random.** A fault about every 7 s for 360 s: power cuts of one, four or five, failovers, wiped disks, cuts, no replies to any client, disks at 50 operations a second, and 2% loss.
+- **Kills.** Every few seconds the lock manager is killed or frozen, a majority or all are killed, or a node returns with an empty or old disk.
+- **Upgrade.** From `95c25c3` a node at a time, back, and up again, with a kill and a freeze of the lock manager after each node, and an empty disk after each round.
+  Then all are killed and opened by the old build, and again by the new.
 
 ## The promises
 
-Figures are from the first nine-machine run of `cea16f0`, unless the row says otherwise.
+Figures are from the nine-machine run of `4957eed`, unless the row says otherwise.
 
 | promise | how it was checked | result |
 | --- | --- | --- |
 | Disk writes last | Every list read from every node at the end, after real power cuts | Held |
-| One serial order, in real time; versions are that order; a stale read is true of its version | Both checkers; 718,309 sightings of a list | Held |
-| Memory tables are whole or empty; a reset happens when a majority is lost, and only then | Six losses, six resets. No list or lease in a second epoch | Held |
-| Silence is no evidence | Nothing committed until `seats lost`, and `status` named the seats and the command | Held |
-| All or nothing, at most once; `not_applied` never takes effect | 2,972 writes in doubt were seen later, each whole and once. So were 33,435 of the retry queue's | Held |
-| `unknown` comes only at the deadline | Time of each such answer; a broken HTTP connection is not one | Held |
-| `erased` comes only to calls that write memory alone | | **Broken**; the promise was reworded |
-| One lock manager; old locks never commit | 85 holders tried to commit across 18 new registrations, and none did | Held |
-| A returning node catches up before it answers | Its 8,557 stale reads have all that was acknowledged before its port last refused a connection | Held |
-| An old, empty or damaged disk gives up its vote | Both old disks said so. On three nodes, 24 disks were wiped in turn, each as soon as the last was ready | Held |
-| A full disk recovers by itself | Real full file systems, on up to all nine nodes. None exited | Held |
-| A table that is made again starts empty, and takes only its own types | 95,131 answers over 1,092 definitions | Held |
-| No phantoms; a unique index matches its table; large rows are whole | 229,630 range transactions; 465 writes of up to 3 MiB | Held |
-| No starvation; wall clocks may say anything | A client with its clock ahead | **Broken** |
-| Leases; watches | 791 leases; 187,415 events, resumed on any node | Held |
-| Memory stays within 2 GB, and disk commits do not pause | The churn of `cea16f0`: 1,909 MB at most, 79 ms at most, no failover | Held |
-| Full memory refuses growth, and deletes work | A refused mixed write left nothing on disk (`78ee608`) | Held |
-| A backup is one point; `recover`; `--disk-restored`; export and import | Row counts and checksums, once each (`78ee608`) | Held |
-| Data and clients of 0.1.0 work, and an upgrade resets nothing | Checksums of 200,000 rows and their index; both checkers | Held |
-| Bad input gets a quick error that names the cause, and nothing is lost | Four kinds of bad step after good writes, under faults. 22 bad requests, each refused within 31 ms. Damaged backups | Held |
-| Defaults are safe; rights hold | No start beyond loopback without TLS, or on a folder that is foreign, in use or another seat's. No restore over data. A shared plan gave no rights | Held |
+| One serial order, in real time, on any node; a stale read is true of its version | Both checkers; 3.2 million sightings of a list | Held |
+| Memory tables are whole or empty; a reset happens when a majority is lost, and only then | Six losses, six resets | Held |
+| All or nothing, at most once; `not_applied` never takes effect | 1,833 writes in doubt were seen, each whole and once. 11,253 were answered after their client had been away | Held |
+| `erased` comes only where the guarantees allow it, and leaves nothing | 1,521 such answers. The 111 that had to change a disk table were one-shots around the drop of a memory table | Held |
+| A lost answer is reported later, with its result | | Held, but for **finding 2** |
+| Any client can read the rows that it is given | | **Broken, and fixed**: finding 1 |
+| `unknown` comes only at the deadline; a call ends by its deadline | 5,344 such answers. Only calls over 3 s late were flagged | The first held. **Finding 3** |
+| Old locks never commit | Lock holders across 11 new registrations, judged by their reads being true at their commits | Held |
+| No starvation, whatever the clocks say | 3,631 transactions took 1.02 attempts on average with every kind of clock, and at most 3 | Held |
+| A returning node catches up before it answers; an old or empty disk gives up its vote | 34,346 stale reads on nodes that had restarted. Both old disks said so | Held |
+| Indexes match their tables | 164,386 scans, and 25,810 of a unique index | Held |
+| A table that is made again starts empty, and its rows have its own layout | 292 definitions and 19 resets, in the run with kills | Held |
+| Leases; watches; slow readers | 698 leases; 239,699 events; 50,940 large rows, all whole | Held |
+| Data and clients of 0.1.0 work, both ways, and an upgrade resets nothing | Epoch 1 through all three rounds. Checksums of 100,000 rows and their index, from folders and backups | Held |
+| Bad input gets a quick error that names the cause, and nothing is lost | 9,559 bad or aborting steps after good writes, under faults. Twelve bad HTTP requests. A backup cut short | Held |
+| Defaults are safe | No start beyond loopback without TLS, or on a folder that is foreign or in use. No restore over other files | Held |
 | Progress | Commits resumed after each fault, and no call of the wave failed | Held |
 
 ## Findings
 
-**1. A mixed interactive transaction can end as `erased`.** Four that each put a memory row and a disk row sent their commits as five nodes lost
-power. None took effect, so a retry was safe, but the promise kept `erased` for calls that write only memory. The client cannot tell whether its disk steps changed anything.
-The later runs here were judged by a wider wording, that an erased call changed no disk table. The client has since learned to tell when its steps
-must change one, and then runs the function again; [the guarantees](../docs/guarantees.md) say what remains.
+**1. A client that connected in the middle of a reset might never be told of the tables.** A surviving node has no schema between clearing its tables and the new epoch's first
+entry, and did not announce again a revision that it had announced before. A client with no other source then got an `IllegalStateException` for its rows until the
+schema next changed. Two reads showed it. The code is as old as 0.1.0. It is fixed in `4957eed`, and `ResetRacesTest` fails without the fix.
 
-**2. A client whose wall clock is ahead can starve.** An interactive transaction's age is its client's wall clock, and a one-shot's is the lock manager's.
-Against a disk row written every 10 ms, a transaction of 50 ms took 1 attempt with equal clocks, and 15 attempts over 2.2 s when 2 s ahead. At 60 s ahead it failed with `conflict` at
-its deadline. `95c25c3` does the same. No answer is wrong, so no checker saw it. The hint was that, on separate machines, hundreds of lock holders were run again with no fault. It is not fixed at `78ee608`.
+**2. The rows of a late answer cannot be read if their table came and went unseen.** A client hears nothing while a table is made, its own put commits there, and the table is dropped.
+It asks again and learns that the call committed, but nothing has the definition any more, so `db.put` throws. It is not fixed. The exception now says that the call
+succeeded, and [the manual](../docs/transactions.md#errors) states the limit.
 
-## False alarms
+**3. With over 1,000 clients in one process, calls can end seconds after their deadlines.** After 2 s with no replies from any node, four calls ended 3.0 to 3.4 s late, with true outcomes.
+A repeat on `4957eed` gave 2.0 s. Every client had dialled every seat, from 3,500 sockets to 11,000, and the eight event threads that they share were
+connecting and decoding a schema for each. It is not fixed.
 
-The second checker failed three records by its own mistakes. Each was traced in the record.
+## Other alarms
 
-| alarm | cause | then |
+| alarm | cause |
+| --- | --- |
+| Doubled effects, and refused writes seen, in upgrade runs | All came from the reset that 0.1.0 served. Each call had made and deleted a disk row, or used a table that was now on disk. The reset that the new build served had none |
+| Needless `erased` in upgrade runs | Only interactive transactions of the old client |
+| Starvation in upgrade runs | Only clients whose clocks were ahead, as under 0.1.0 alone. It was not matched call by call to the lock manager's build |
+| `BrokerTest` hung once in the build | A racer waited without limit in Paho's `connect`, whose socket and threads were gone. The cluster was ready, with six rows for six devices |
+
+## The earlier check
+
+It ran from `5b9cef6` to `78ee608` with another second recorder: six runs on nine machines at full load, `faults all`, two half hours of `churn`, and upgrades.
+It found no wrong answer. It also covered real full disks, silent seats declared lost, cold disk rows, range locks, a read replica, rights, full memory, `recover`,
+and the memory bound (1,909 MB at most). Both of its findings are now seen to be fixed:
+
+| finding | 0.1.0 | now |
 | --- | --- | --- |
-| A node was ready in an old epoch | It asked for the status, and 0.6 s later for readiness | Both now come from one answer |
-| Old locks committed, and resets had no cause | It polled only a read replica, which learns a second late | The same record passed with the voters' statuses |
-| A majority was lost with no reset | It counted a node as refusing while that node's slow answer was on its way | Refusals must now overlap. The same record passed, and real losses are still seen |
+| A mixed interactive transaction that must change a disk table could be `erased` | 14 in five resets | None with the new client |
+| A client whose wall clock was ahead could starve | Up to 102 attempts, and failure after 40 s | At most 3 attempts |
 
 ## Checks that are weaker than they look
 
-- In these runs the runner required committed transactions, but no watch event or lease. It now requires all three.
-- A run passes with skipped scenarios, and with answers that the wave counts as unchecked (at most 996 in a run here).
+- A run passes with skipped scenarios (none here), and with answers that the wave counts as unchecked (at most 623 here).
 - A node counts as down until it is seen ready, which can excuse a reset. Scenarios close that gap by stating the epoch; `--connect` does not.
-- One delete in doubt excuses any number of unexplained deletes of that row in a watch.
-- Runs like these miss rare defects. An earlier check passed over a doubled effect that the simulator found once in 101,000 seeds.
+- In the runner, one delete in doubt excuses any number of unexplained deletes of that row in a watch.
+- Runs like these miss rare defects. Finding 1 showed in one run, and an earlier check passed over a doubled effect that the simulator found once in 101,000 seeds.
 
 ## Not checked
 
-- Churn on nine machines, and tables larger than memory. The largest data folder was 2.4 GB.
-- Seat changes, clock jumps, damaged files and hung flushes had only the runner as judge, on one machine.
-- TLS and index builds during faults; certificate renewal; mirrors and the recipes; most of the [limits](../docs/limits.md); going back to 0.1.0.
-- Whether each `unique_violation` or `gap` was deserved.
+- What only the earlier check covered, above, and tables larger than memory.
+- Seat changes, silent seats, nodes' clock jumps, and damaged, full or hung disks had only the runner as judge, on one machine.
+- Transactions over HTTP during faults; TLS across machines or on saturated links; certificate renewal; mirrors and the recipes; most of the [limits](../docs/limits.md).
+- Whether each `unique_violation` was deserved. No watch had a `gap`.
 - That a returning node does not *vote* early is invisible to clients. Only its effects and its log were seen.
