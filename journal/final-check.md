@@ -78,8 +78,8 @@ Figures are from the nine-machine run of `4957eed`, unless the row says otherwis
 | A table that is made again starts empty, and its rows have its own layout | 292 definitions and 19 resets, in the run with kills | Held |
 | Leases; watches; slow readers | 698 leases; 239,699 events; 50,940 large rows, all whole | Held |
 | Data and clients of 0.1.0 work, both ways, and an upgrade resets nothing | Epoch 1 through all three rounds. Checksums of 100,000 rows and their index, from folders and backups | Held |
-| Bad input gets a quick error that names the cause, and nothing is lost | 9,559 bad or aborting steps after good writes, under faults. Twelve bad HTTP requests. A backup cut short | Held |
-| Defaults are safe | No start beyond loopback without TLS, or on a folder that is foreign or in use. No restore over other files | Held |
+| Bad input gets a quick error that names the cause, and nothing is lost | 9,559 bad or aborting steps after good writes, under faults. Twelve bad HTTP requests. A backup cut short (`433a7cd`) | Held |
+| Defaults are safe | No start beyond loopback without TLS, or on a folder that is foreign or in use. No restore over other files (`433a7cd`) | Held |
 | Progress | Commits resumed after each fault, and no call of the wave failed | Held |
 
 ## Findings
