@@ -1,6 +1,7 @@
 # A thousand clients, and a deep backlog
 
-**Result.** With 1,000 clients the highest rate within 10 ms rose by 16% on Zen 3, where flat out nothing changed. ZENFIVE
+**Result.** With 1,000 clients the highest rate within 10 ms rose by 16% on Zen 3, where flat out nothing changed. On Zen 5 it is 195,000 to 256,000 on a busy host, under half
+of the rate with nine clients, and was 452,000 in one search on a quiet one. The goal of 70% is missed.
 
 ## The problem
 
@@ -34,7 +35,8 @@ Each wins one case, so a node uses four until it has 128 connections. The two co
 
 ## Against the old code
 
-d44dc6a against 433a7cd (the first row, e05f5c9), alternately, on 32 Zen 3 cores. Two of the old build's runs in the lower rows, and two of the new one's, lost a minute or more of CPU to the host's other tenants.
+d44dc6a against e05f5c9 in the first row and 433a7cd in the rest, alternately, on 32 Zen 3 cores. The old build's first run in the first row, and two runs of each build in the rest, lost
+about a minute of CPU or more to the host's other tenants.
 
 | Thousands a second | Before | After |
 | --- | --- | --- |
@@ -44,12 +46,12 @@ d44dc6a against 433a7cd (the first row, e05f5c9), alternately, on 32 Zen 3 cores
 | The claim, flat out | 398, 548, 496 | 565, 567, 526 |
 | Commits at three times capacity, % of the peak | 72, 84, 71 | 83, 85, 71 |
 
-Only the first row is clear of the noise.
+Only the first row is clear of the noise. On the busy Zen 5 host, nine clients flat out gave 615,000 and 627,000 at 20153e2, against 721,000 and 702,000 at fb700cb, alternately.
 
 ## The backlog
 
 At three times capacity the loop was only 76% busy. The clients starved it: a sixth of their time went on a priority queue of 50,000 unsent calls, nearly all of which
-had arrived in order. New calls now wait in a plain queue, and only those that come back are sorted. On Zen 5 the share went from 55, 66 and 82% to 89 and 86%.
+had arrived in order. New calls now wait in a plain queue, and only those that come back are sorted. On Zen 5 the share went from 55, 66 and 82% to 89 and 86%, and later, on a busy host, 87, 77 and 98%.
 
 ## Wrong guesses
 
