@@ -15,8 +15,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.eclipse.paho.client.mqttv3.MqttClient;
@@ -27,12 +27,9 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Three broker processes on a cluster of three, driven by the Paho MQTT client. */
-// Paho can wait for ever on a connection that was closed just as it opened.
-@Timeout(value = 5, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class BrokerTest {
     private static final Duration PATIENCE = Duration.ofSeconds(60);
 
@@ -122,14 +119,13 @@ class BrokerTest {
     void racingTakeoversAcrossAFailoverLeaveOneDeviceForEachId() throws Exception {
         List<String> ids = IntStream.range(0, 6).mapToObj(i -> "dev-" + i).toList();
         String lockManager = cluster.awaitLockManager();
-        List<Thread> racers = IntStream.range(0, 3)
-                .mapToObj(broker -> Thread.ofPlatform().start(() -> race(broker, ids)))
+        List<CompletableFuture<?>> racers = IntStream.range(0, 3)
+                .<CompletableFuture<?>>mapToObj(
+                        broker -> CompletableFuture.runAsync(() -> race(broker, ids), Thread.ofPlatform()::start))
                 .toList();
         eventually(() -> devices.size() >= ids.size());
         cluster.restart(lockManager);
-        for (Thread racer : racers) {
-            racer.join();
-        }
+        racers.forEach(CompletableFuture::join);
         assertSettlesWith(ids);
         cluster.awaitReady();
     }
@@ -228,10 +224,24 @@ class BrokerTest {
         options.setMqttVersion(MqttConnectOptions.MQTT_VERSION_3_1_1);
         options.setUserName("ada");
         options.setPassword(password.toCharArray());
+        OneSocket sockets = new OneSocket();
+        options.setSocketFactory(sockets);
         MqttClient device =
                 new MqttClient("tcp://127.0.0.1:" + brokers.get(broker).port, clientId, new MemoryPersistence());
         devices.add(device);
-        device.connect(options);
+        device.setTimeToWait(PATIENCE.toMillis());
+        try {
+            device.connect(options);
+        } catch (MqttException e) {
+            // Paho can miss the end of a connection that is closed just as it opens, and go on waiting.
+            if (e.getReasonCode() == MqttException.REASON_CODE_CLIENT_TIMEOUT) {
+                assertThat(sockets.socket.isClosed())
+                        .as("the broker has answered or hung up")
+                        .isTrue();
+                devices.remove(device);
+            }
+            throw e;
+        }
         return device;
     }
 }
