@@ -11,16 +11,17 @@
     <module>protocol</module>
     <module>client</module>
     <module>raft</module>
+    <module>core</module>
     <module>server</module>
-    <module>checker</module>
-    <module>workload</module>
-    <module>simulation</module>
+    <module>testing/checker</module>
+    <module>testing/workload</module>
+    <module>testing/simulation</module>
     <module>launcher</module>
     <module>bench</module>
-    <module>faults</module>
+    <module>testing/faults</module>
     <module>cli</module>
     <module>examples/broker</module>
-    <module>peers</module>
+    <module>testing/peers</module>
   </modules>
 
   <properties>
@@ -67,6 +68,11 @@
       <dependency>
         <groupId>io.twinlog</groupId>
         <artifactId>twinlog-raft</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.twinlog</groupId>
+        <artifactId>twinlog-core</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -20,7 +20,7 @@
     </dependency>
     <dependency>
       <groupId>io.twinlog</groupId>
-      <artifactId>twinlog-raft</artifactId>
+      <artifactId>twinlog-core</artifactId>
     </dependency>
     <dependency>
       <groupId>io.netty</groupId>

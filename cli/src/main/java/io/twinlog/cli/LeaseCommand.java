@@ -1,10 +1,10 @@
 package io.twinlog.cli;
 
 import io.twinlog.client.Twinlog;
+import io.twinlog.core.engine.EngineStatus;
 import io.twinlog.protocol.LeaseId;
 import io.twinlog.server.admin.AdminActions;
 import io.twinlog.server.admin.Operator;
-import io.twinlog.server.engine.EngineStatus;
 import io.twinlog.server.json.Records;
 import io.twinlog.server.json.ResultWriter;
 import java.time.Duration;

@@ -1,9 +1,9 @@
 package io.twinlog.cli;
 
 import io.twinlog.client.Twinlog;
+import io.twinlog.core.engine.EngineStatus;
 import io.twinlog.server.admin.AdminActions;
 import io.twinlog.server.admin.Operator;
-import io.twinlog.server.engine.EngineStatus;
 import io.twinlog.server.json.Records;
 import picocli.CommandLine.Command;
 

@@ -1,12 +1,12 @@
 package io.twinlog.cli;
 
 import io.twinlog.client.Twinlog;
+import io.twinlog.core.cluster.Seat;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import io.twinlog.server.admin.AdminActions;
 import io.twinlog.server.admin.NodeStatus;
 import io.twinlog.server.admin.Operator;
-import io.twinlog.server.cluster.Seat;
 import io.twinlog.server.json.Json;
 import io.twinlog.server.json.Records;
 import java.util.LinkedHashMap;

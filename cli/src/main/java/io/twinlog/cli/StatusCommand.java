@@ -1,9 +1,9 @@
 package io.twinlog.cli;
 
 import io.twinlog.client.Twinlog;
+import io.twinlog.core.cluster.ClusterStatus;
 import io.twinlog.server.admin.NodeStatus;
 import io.twinlog.server.admin.Operator;
-import io.twinlog.server.cluster.ClusterStatus;
 import io.twinlog.server.json.Json;
 import io.twinlog.server.json.Records;
 import picocli.CommandLine.Command;

@@ -3,9 +3,9 @@ package io.twinlog.bench.tables;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import io.twinlog.core.memory.MemoryStore;
+import io.twinlog.core.memory.MemoryTable;
 import io.twinlog.protocol.ByteSink;
-import io.twinlog.server.memory.MemoryStore;
-import io.twinlog.server.memory.MemoryTable;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.nio.ByteBuffer;

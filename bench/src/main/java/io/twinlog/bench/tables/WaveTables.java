@@ -1,9 +1,9 @@
 package io.twinlog.bench.tables;
 
+import io.twinlog.core.memory.MemoryStore;
+import io.twinlog.core.memory.MemoryTable;
+import io.twinlog.core.memory.RowVisitor;
 import io.twinlog.protocol.ByteSink;
-import io.twinlog.server.memory.MemoryStore;
-import io.twinlog.server.memory.MemoryTable;
-import io.twinlog.server.memory.RowVisitor;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.SplittableRandom;

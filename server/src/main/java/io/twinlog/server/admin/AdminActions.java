@@ -2,19 +2,19 @@ package io.twinlog.server.admin;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.twinlog.core.cluster.OrderResult;
+import io.twinlog.core.cluster.Seat;
+import io.twinlog.core.engine.EngineStatus;
+import io.twinlog.core.node.AdminHandler;
+import io.twinlog.core.node.Node;
+import io.twinlog.core.port.ClientConnection;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Reply;
-import io.twinlog.server.cluster.OrderResult;
-import io.twinlog.server.cluster.Seat;
-import io.twinlog.server.engine.EngineStatus;
 import io.twinlog.server.json.Input;
 import io.twinlog.server.json.Json;
 import io.twinlog.server.json.Records;
-import io.twinlog.server.node.AdminHandler;
-import io.twinlog.server.node.Node;
-import io.twinlog.server.port.ClientConnection;
 import io.twinlog.server.storage.RocksStore;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

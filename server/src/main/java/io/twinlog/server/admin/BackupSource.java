@@ -1,15 +1,15 @@
 package io.twinlog.server.admin;
 
+import io.twinlog.core.cluster.ClusterStatus;
+import io.twinlog.core.node.AdminHandler;
+import io.twinlog.core.port.ClientConnection;
+import io.twinlog.core.port.Store;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Reply;
-import io.twinlog.server.cluster.ClusterStatus;
 import io.twinlog.server.json.Input;
 import io.twinlog.server.json.Json;
-import io.twinlog.server.node.AdminHandler;
-import io.twinlog.server.port.ClientConnection;
-import io.twinlog.server.port.Store;
 import io.twinlog.server.storage.RocksStore;
 import java.nio.charset.StandardCharsets;
 import java.util.Base64;

@@ -10,7 +10,7 @@ import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPoin
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
-import io.twinlog.server.cluster.ClusterStatus;
+import io.twinlog.core.cluster.ClusterStatus;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -1,9 +1,9 @@
 package io.twinlog.server.admin;
 
-import io.twinlog.server.cluster.ClusterStatus;
-import io.twinlog.server.engine.EngineStatus;
-import io.twinlog.server.manager.Counters;
-import io.twinlog.server.node.Node;
+import io.twinlog.core.cluster.ClusterStatus;
+import io.twinlog.core.engine.EngineStatus;
+import io.twinlog.core.manager.Counters;
+import io.twinlog.core.node.Node;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;

@@ -1,5 +1,8 @@
 package io.twinlog.server.rehearsal;
 
+import io.twinlog.core.node.Node;
+import io.twinlog.core.port.Arrival;
+import io.twinlog.core.port.ClientConnection;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.Reply;
@@ -8,9 +11,6 @@ import io.twinlog.protocol.wire.ReplyCodec;
 import io.twinlog.protocol.wire.RequestDecoder;
 import io.twinlog.protocol.wire.RequestEncoder;
 import io.twinlog.protocol.wire.Wire;
-import io.twinlog.server.node.Node;
-import io.twinlog.server.port.Arrival;
-import io.twinlog.server.port.ClientConnection;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;

@@ -1,8 +1,8 @@
 package io.twinlog.server.rehearsal;
 
+import io.twinlog.core.port.Store;
+import io.twinlog.core.port.WriteBatch;
 import io.twinlog.protocol.StoredRow;
-import io.twinlog.server.port.Store;
-import io.twinlog.server.port.WriteBatch;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;

@@ -1,16 +1,16 @@
 package io.twinlog.server.rehearsal;
 
+import io.twinlog.core.cluster.ClusterSettings;
+import io.twinlog.core.cluster.Seat;
+import io.twinlog.core.manager.EngineSettings;
+import io.twinlog.core.node.Node;
+import io.twinlog.core.node.NodeSettings;
+import io.twinlog.core.port.Clock;
+import io.twinlog.core.port.Lane;
+import io.twinlog.core.port.PeerNetwork;
+import io.twinlog.core.port.Ports;
+import io.twinlog.core.port.Store;
 import io.twinlog.protocol.ByteSink;
-import io.twinlog.server.cluster.ClusterSettings;
-import io.twinlog.server.cluster.Seat;
-import io.twinlog.server.manager.EngineSettings;
-import io.twinlog.server.node.Node;
-import io.twinlog.server.node.NodeSettings;
-import io.twinlog.server.port.Clock;
-import io.twinlog.server.port.Lane;
-import io.twinlog.server.port.PeerNetwork;
-import io.twinlog.server.port.Ports;
-import io.twinlog.server.port.Store;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Arrays;

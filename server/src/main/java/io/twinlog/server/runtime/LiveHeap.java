@@ -1,6 +1,6 @@
 package io.twinlog.server.runtime;
 
-import io.twinlog.server.port.HeapGauge;
+import io.twinlog.core.port.HeapGauge;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.lang.management.MemoryType;

@@ -2,7 +2,7 @@ package io.twinlog.server.runtime;
 
 import io.netty.handler.ssl.SslContext;
 import io.twinlog.client.Options;
-import io.twinlog.server.node.Node;
+import io.twinlog.core.node.Node;
 import io.twinlog.server.security.Authenticator;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;

@@ -1,6 +1,6 @@
 package io.twinlog.server.runtime;
 
-import io.twinlog.server.cluster.ForeignFolderException;
+import io.twinlog.core.cluster.ForeignFolderException;
 import io.twinlog.server.rehearsal.Rehearsal;
 import io.twinlog.server.transport.Address;
 import java.io.IOException;

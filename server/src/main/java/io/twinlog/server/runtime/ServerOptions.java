@@ -1,7 +1,7 @@
 package io.twinlog.server.runtime;
 
-import io.twinlog.server.cluster.ClusterSettings;
-import io.twinlog.server.cluster.Seat;
+import io.twinlog.core.cluster.ClusterSettings;
+import io.twinlog.core.cluster.Seat;
 import io.twinlog.server.security.Tls;
 import io.twinlog.server.security.Tokens;
 import io.twinlog.server.storage.DiskFaults;

@@ -1,6 +1,6 @@
 package io.twinlog.server.runtime;
 
-import io.twinlog.server.cluster.ClusterSettings;
+import io.twinlog.core.cluster.ClusterSettings;
 import io.twinlog.server.security.Tls;
 import io.twinlog.server.storage.DiskFaults;
 import java.net.InetSocketAddress;

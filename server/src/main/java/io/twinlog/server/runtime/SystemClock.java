@@ -1,6 +1,6 @@
 package io.twinlog.server.runtime;
 
-import io.twinlog.server.port.Clock;
+import io.twinlog.core.port.Clock;
 
 /** The machine's clocks. */
 final class SystemClock implements Clock {

@@ -1,5 +1,6 @@
 package io.twinlog.server.security;
 
+import io.twinlog.core.port.ClientConnection;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Limits;
@@ -13,7 +14,6 @@ import io.twinlog.protocol.program.Expression;
 import io.twinlog.protocol.program.Program;
 import io.twinlog.protocol.program.Step;
 import io.twinlog.protocol.wire.Wire;
-import io.twinlog.server.port.ClientConnection;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -1,8 +1,8 @@
 package io.twinlog.server.storage;
 
+import io.twinlog.core.port.Store.Page;
+import io.twinlog.core.port.WriteBatch;
 import io.twinlog.protocol.StoredRow;
-import io.twinlog.server.port.Store.Page;
-import io.twinlog.server.port.WriteBatch;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

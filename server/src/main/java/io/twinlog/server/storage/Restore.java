@@ -1,6 +1,6 @@
 package io.twinlog.server.storage;
 
-import io.twinlog.server.port.WriteBatch;
+import io.twinlog.core.port.WriteBatch;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

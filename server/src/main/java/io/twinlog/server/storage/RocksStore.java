@@ -1,8 +1,8 @@
 package io.twinlog.server.storage;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
-import io.twinlog.server.port.Store;
-import io.twinlog.server.port.WriteBatch;
+import io.twinlog.core.port.Store;
+import io.twinlog.core.port.WriteBatch;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

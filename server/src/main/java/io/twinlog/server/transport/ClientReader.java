@@ -2,6 +2,7 @@ package io.twinlog.server.transport;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.twinlog.core.port.Arrival;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;
@@ -11,7 +12,6 @@ import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Request;
 import io.twinlog.protocol.wire.RequestDecoder;
 import io.twinlog.protocol.wire.Wire;
-import io.twinlog.server.port.Arrival;
 import io.twinlog.server.security.Access;
 import io.twinlog.server.security.Authenticator;
 import io.twinlog.server.transport.RequestMemory.Loan;

@@ -1,8 +1,8 @@
 package io.twinlog.server.transport;
 
 import io.netty.channel.EventLoop;
-import io.twinlog.server.offheap.Touches;
-import io.twinlog.server.port.ClientConnection;
+import io.twinlog.core.offheap.Touches;
+import io.twinlog.core.port.ClientConnection;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

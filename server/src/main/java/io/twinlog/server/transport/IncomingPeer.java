@@ -4,9 +4,9 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
+import io.twinlog.core.port.PeerNetwork;
 import io.twinlog.protocol.MalformedException;
 import io.twinlog.protocol.wire.Wire;
-import io.twinlog.server.port.PeerNetwork;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 

@@ -1,9 +1,9 @@
 package io.twinlog.server.transport;
 
+import io.twinlog.core.port.Lane;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.wire.Wire;
-import io.twinlog.server.port.Lane;
 
 /**
  * Opens a connection between nodes: the magic, then this as a frame. The answer is one byte, the version that both will

@@ -1,8 +1,8 @@
 package io.twinlog.server.transport;
 
 import io.netty.channel.EventLoop;
-import io.twinlog.server.port.Lane;
-import io.twinlog.server.port.PeerNetwork;
+import io.twinlog.core.port.Lane;
+import io.twinlog.core.port.PeerNetwork;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;

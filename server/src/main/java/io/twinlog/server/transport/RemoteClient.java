@@ -1,11 +1,11 @@
 package io.twinlog.server.transport;
 
 import io.netty.channel.Channel;
+import io.twinlog.core.offheap.Touches;
+import io.twinlog.core.port.Arrival;
+import io.twinlog.core.port.ClientConnection;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Request;
-import io.twinlog.server.offheap.Touches;
-import io.twinlog.server.port.Arrival;
-import io.twinlog.server.port.ClientConnection;
 import io.twinlog.server.security.Access;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -1,8 +1,8 @@
 package io.twinlog.server.transport;
 
+import io.twinlog.core.offheap.Touches;
+import io.twinlog.core.port.Arrival;
 import io.twinlog.protocol.Reply;
-import io.twinlog.server.offheap.Touches;
-import io.twinlog.server.port.Arrival;
 import io.twinlog.server.transport.RequestMemory.Loan;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;

@@ -2,8 +2,8 @@ package io.twinlog.server.transport;
 
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
-import io.twinlog.server.port.Lane;
-import io.twinlog.server.port.PeerNetwork;
+import io.twinlog.core.port.Lane;
+import io.twinlog.core.port.PeerNetwork;
 import io.twinlog.server.security.Tls;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -2,10 +2,10 @@ package io.twinlog.server.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.core.cluster.ClusterStatus;
+import io.twinlog.core.port.ClientConnection;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.Reply;
-import io.twinlog.server.cluster.ClusterStatus;
-import io.twinlog.server.port.ClientConnection;
 import io.twinlog.server.storage.DiskFaults;
 import io.twinlog.server.storage.RocksStore;
 import io.twinlog.server.storage.StoreKind;

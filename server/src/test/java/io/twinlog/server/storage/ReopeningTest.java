@@ -3,8 +3,8 @@ package io.twinlog.server.storage;
 import static io.twinlog.server.storage.DrivenStore.bytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.server.port.Store;
-import io.twinlog.server.port.WriteBatch;
+import io.twinlog.core.port.Store;
+import io.twinlog.core.port.WriteBatch;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -4,13 +4,13 @@ import static io.twinlog.server.transport.RawClient.run;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.twinlog.core.port.Arrival;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Request;
 import io.twinlog.protocol.Version;
-import io.twinlog.server.port.Arrival;
 import io.twinlog.server.security.Authenticator;
 import java.io.DataOutputStream;
 import java.io.IOException;

@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.twinlog.client.Authority;
+import io.twinlog.core.port.Lane;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Request;
 import io.twinlog.protocol.Version;
-import io.twinlog.server.port.Lane;
 import io.twinlog.server.security.Certificates;
 import io.twinlog.server.security.Credential;
 import io.twinlog.server.security.Credentials;

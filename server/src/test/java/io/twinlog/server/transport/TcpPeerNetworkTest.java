@@ -2,8 +2,8 @@ package io.twinlog.server.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.core.port.Lane;
 import io.twinlog.protocol.ByteSink;
-import io.twinlog.server.port.Lane;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;

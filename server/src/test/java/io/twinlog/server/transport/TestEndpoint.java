@@ -2,11 +2,11 @@ package io.twinlog.server.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.core.port.Arrival;
+import io.twinlog.core.port.ClientConnection;
+import io.twinlog.core.port.Lane;
+import io.twinlog.core.port.PeerNetwork;
 import io.twinlog.protocol.Request;
-import io.twinlog.server.port.Arrival;
-import io.twinlog.server.port.ClientConnection;
-import io.twinlog.server.port.Lane;
-import io.twinlog.server.port.PeerNetwork;
 import io.twinlog.server.security.Authenticator;
 import java.io.IOException;
 import java.net.InetAddress;

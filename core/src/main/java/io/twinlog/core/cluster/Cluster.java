@@ -1,0 +1,282 @@
+package io.twinlog.core.cluster;
+
+import io.twinlog.core.cluster.PeerMessage.Beacon;
+import io.twinlog.core.cluster.PeerMessage.ChangeSeats;
+import io.twinlog.core.cluster.PeerMessage.DeclareLost;
+import io.twinlog.core.cluster.PeerMessage.Declined;
+import io.twinlog.core.cluster.PeerMessage.EngineNote;
+import io.twinlog.core.cluster.PeerMessage.News;
+import io.twinlog.core.cluster.PeerMessage.Order;
+import io.twinlog.core.cluster.PeerMessage.Pull;
+import io.twinlog.core.port.Lane;
+import io.twinlog.core.port.PeerNetwork;
+import io.twinlog.core.port.Ports;
+import io.twinlog.core.port.Store;
+import io.twinlog.protocol.MalformedException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One node's part in its cluster: it runs the two logs for the transaction engine, and keeps the cluster whole. The
+ * constructor calls nothing back; the first {@link #poll} opens the disk.
+ */
+public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Cluster.class);
+    private static final Duration DECLARE_LOST_LIMIT = Duration.ofSeconds(5);
+    private static final Duration CHANGE_SEATS_LIMIT = Duration.ofSeconds(60);
+    private static final long WARNING_INTERVAL_NANOS = Duration.ofSeconds(10).toNanos();
+
+    private final Context context;
+    private final MemoryMachine memoryMachine;
+    private final EpochTables tables;
+    private final Participant participant;
+    private final MemorySource source;
+    private long warnAt;
+    private String explanation = "";
+    private long explainAgainAt;
+
+    public Cluster(ClusterSettings settings, Ports ports, DiskMachine diskMachine, MemoryMachine memoryMachine) {
+        this.context = new Context(settings, ports);
+        this.memoryMachine = memoryMachine;
+        this.tables = new EpochTables(context, memoryMachine);
+        this.participant =
+                settings.replica() ? new ReadReplica(context, tables) : new SeatedNode(context, tables, diskMachine);
+        this.source = new MemorySource(context, tables, participant);
+    }
+
+    /** Applies, sends and times out whatever is due. Returns the nanoseconds until it next has work. */
+    public long poll() {
+        long next = Math.min(participant.poll(), source.poll());
+        return Math.max(0, next - context.now());
+    }
+
+    /**
+     * The id that clients are told, and hold the cluster to. It is zero until the first epoch: before that the charter may
+     * be on one disk alone, and be lost with it.
+     */
+    public long clusterId() {
+        return context.roster().epoch().number() == 0 ? 0 : context.clusterId();
+    }
+
+    /** Grows with each new epoch and each change of the seats. */
+    public long rosterRevision() {
+        return context.roster().revision();
+    }
+
+    @Override
+    public List<String> seatAddresses() {
+        return context.roster().allSeats().stream().map(context::addressOf).toList();
+    }
+
+    /** Whether this node is up and caught up in both groups, and knows a lock manager. */
+    public boolean ready() {
+        return participant.waitingFor().isEmpty();
+    }
+
+    /** Whether this process counts as up in the memory group of the epoch that its tables are in. */
+    public boolean up() {
+        return participant instanceof SeatedNode node && node.up();
+    }
+
+    public ClusterStatus status() {
+        return participant.status();
+    }
+
+    /** Gives up the lead for good, before a planned stop. Calls back once another node has it, or none can. */
+    public void handOver(Runnable done) {
+        if (participant instanceof SeatedNode node) {
+            node.handOver(done);
+        } else {
+            done.run();
+        }
+    }
+
+    /** Takes the operator's word that silent seats have lost their memory. If that loses the majority, the epoch ends. */
+    public void declareLost(List<String> seats, Consumer<OrderResult> done) {
+        order(new DeclareLost(context.newId(), context.roster().epoch().number(), seats), DECLARE_LOST_LIMIT, done);
+    }
+
+    /** Makes these the cluster's seats. New ones must be running. A known name with a new address moves that seat. */
+    public void changeSeats(List<Seat> seats, Consumer<OrderResult> done) {
+        List<Seat> checked;
+        try {
+            checked = Seat.checkedList(seats);
+        } catch (IllegalArgumentException invalid) {
+            done.accept(new OrderResult(false, String.valueOf(invalid.getMessage())));
+            return;
+        }
+        order(
+                new ChangeSeats(context.newId(), Seat.names(context.roster().seats()), checked),
+                CHANGE_SEATS_LIMIT,
+                done);
+    }
+
+    @Override
+    public void close() {
+        if (participant instanceof SeatedNode node) {
+            node.disk.close();
+        }
+        tables.close();
+    }
+
+    @Override
+    public long leadership() {
+        return participant instanceof SeatedNode node ? node.leadership() : 0;
+    }
+
+    @Override
+    public String name() {
+        return context.name();
+    }
+
+    @Override
+    public long proposeDisk(byte[] command) {
+        return Objects.requireNonNull(leading().diskGroup()).propose(DiskTables.engineCommand(command));
+    }
+
+    @Override
+    public long proposeMemory(byte[] entry) {
+        return Objects.requireNonNull(leading().memoryGroup()).propose(entry);
+    }
+
+    /** The index of the last memory entry appended here, Raft's own included. */
+    public long lastMemoryIndex() {
+        Group group = participant instanceof SeatedNode node ? node.memoryGroup() : null;
+        return Math.max(tables.applied(), group == null ? 0 : group.raft.log().lastIndex());
+    }
+
+    @Override
+    public byte @Nullable [] memoryEntry(long index) {
+        return tables.payload(index);
+    }
+
+    @Override
+    public boolean following() {
+        return participant.following();
+    }
+
+    @Override
+    public String leaderAddress() {
+        return context.addressOf(participant.lockManager());
+    }
+
+    @Override
+    public String whyUnavailable() {
+        // Every refused request asks, and there are most of them when the node can least afford it.
+        if (context.now() >= explainAgainAt) {
+            explainAgainAt = context.now() + context.pace.notice();
+            explanation = participant.waitingFor();
+        }
+        return explanation.isEmpty() ? "the lock manager is registering" : explanation;
+    }
+
+    @Override
+    public void send(String address, Lane lane, byte[] message) {
+        context.sendTo(address, lane, new EngineNote(context.settings.self().address(), tables.epoch(), message));
+    }
+
+    @Override
+    public @Nullable String replicaSource() {
+        return participant instanceof ReadReplica replica ? replica.source() : null;
+    }
+
+    @Override
+    public void onMessage(byte[] bytes) {
+        PeerCodec.Envelope envelope;
+        try {
+            envelope = PeerCodec.decode(bytes);
+        } catch (MalformedException malformed) {
+            warn("Dropped a message from another node: " + malformed.getMessage());
+            return;
+        }
+        if (!admits(envelope)) {
+            return;
+        }
+        switch (envelope.message()) {
+            case Pull pull -> source.onPull(envelope.from(), pull);
+            case EngineNote note -> deliver(envelope.from(), note);
+            default -> participant.onMessage(envelope.from(), envelope.message());
+        }
+    }
+
+    @Override
+    public void onConnected(String address) {
+        participant.onConnected(address);
+    }
+
+    @Override
+    public void onClosed(String address) {
+        participant.onDisconnected(address, false);
+    }
+
+    @Override
+    public void onRefused(String address) {
+        participant.onDisconnected(address, true);
+    }
+
+    @Override
+    public void onStoreFault(Store store, Store.Fault fault, String detail) {
+        if (participant instanceof SeatedNode node) {
+            node.disk.onFault(store, fault, detail);
+        }
+    }
+
+    /** Between a node that has no cluster and any other, only what is needed to find one gets through. */
+    private boolean admits(PeerCodec.Envelope envelope) {
+        PeerMessage message = envelope.message();
+        if (envelope.clusterId() == 0 || context.clusterId() == 0) {
+            return message instanceof Beacon
+                    || (message instanceof Pull pull && pull.replica() && pull.revision() < 0)
+                    || message instanceof News
+                    || message instanceof Declined;
+        }
+        if (envelope.clusterId() != context.clusterId()) {
+            warn("Ignoring " + envelope.from() + ", which belongs to cluster "
+                    + Long.toHexString(envelope.clusterId()));
+            if (participant instanceof SeatedNode node) {
+                Peer peer = node.peers.get(envelope.from());
+                peer.sawForeign();
+                if (message instanceof Beacon beacon && beacon.fromAddress().equals(context.addressOf(peer.seat))) {
+                    peer.takenBy(envelope.clusterId());
+                    node.refuseForeignFolder(envelope.clusterId());
+                }
+            }
+            return false;
+        }
+        return true;
+    }
+
+    private void deliver(String from, EngineNote note) {
+        if (note.epoch() == tables.epoch()) {
+            String known = context.addressOf(from);
+            memoryMachine.onMessage(known.isEmpty() ? note.fromAddress() : known, note.content());
+        }
+    }
+
+    private void order(Order order, Duration timeLimit, Consumer<OrderResult> done) {
+        if (participant instanceof SeatedNode node && context.roster().epoch().number() != 0) {
+            node.orders.add(order, timeLimit, done);
+        } else {
+            done.accept(new OrderResult(false, "give this order to a node that has a seat in a running cluster"));
+        }
+    }
+
+    private SeatedNode leading() {
+        if (participant instanceof SeatedNode node && node.leadership() != 0) {
+            return node;
+        }
+        throw new IllegalStateException("this node does not lead both logs");
+    }
+
+    private void warn(String line) {
+        if (context.now() >= warnAt) {
+            warnAt = context.now() + WARNING_INTERVAL_NANOS;
+            LOG.warn("{}", line);
+        }
+    }
+}

@@ -1,0 +1,106 @@
+package io.twinlog.core.cluster;
+
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * How one node takes part in its cluster.
+ *
+ * @param self this node's name, and the address at which others reach it
+ * @param seats whom to found a cluster with, or to ask for it. Once there is a cluster, its own list decides who sits.
+ * @param replica whether this is a read replica, which has no seat, no vote and nothing on disk
+ * @param diskRestored the operator's word that this disk is an old copy, so that it must give up its vote and rejoin
+ */
+public record ClusterSettings(
+        Seat self, List<Seat> seats, boolean replica, boolean diskRestored, Timing timing, Loss loss, Sizes sizes) {
+
+    /**
+     * @param silence how long a leader may be silent before it is replaced; heartbeats come four times as often
+     * @param diskStall how long a flush of the disk log may take before its leader hands over
+     */
+    public record Timing(Duration silence, Duration diskStall) {
+        public static final Timing DEFAULT = new Timing(Duration.ofMillis(400), Duration.ofSeconds(1));
+    }
+
+    /**
+     * When an absent seat counts as having lost its memory. Zero means never.
+     *
+     * @param afterRefusing for how long its host must refuse connections while the memory log has no leader
+     * @param afterSilence for how long it must be silent while the memory log has no leader. This is no evidence: it may
+     *     wipe memory tables that a cut-off majority still holds.
+     */
+    public record Loss(Duration afterRefusing, Duration afterSilence) {
+        public static final Loss DEFAULT = new Loss(Duration.ofSeconds(10), Duration.ZERO);
+    }
+
+    /**
+     * @param windowBytes the applied entries of the memory log that are kept, off the heap
+     * @param appendBytes the entries in one message, unless a single one is larger
+     * @param inFlightBytes what a follower may be sent beyond its acknowledgements, in each log
+     * @param diskLogBytes the entries of the disk log that are kept behind the table store, for nodes that are away
+     * @param tableFlushBytes how much of the disk log is applied between flushes of the table store, and so replayed at most
+     *     on a restart
+     * @param checkpointBytesPerSecond the rate at which a joiner fetches the disk tables
+     */
+    public record Sizes(
+            long windowBytes,
+            int appendBytes,
+            int inFlightBytes,
+            long diskLogBytes,
+            long tableFlushBytes,
+            long checkpointBytesPerSecond) {
+        public static final Sizes DEFAULT = new Sizes(192 << 20, 1 << 20, 8 << 20, 512 << 20, 24 << 20, 200 << 20);
+
+        public Sizes withWindowBytes(long bytes) {
+            return new Sizes(
+                    bytes, appendBytes, inFlightBytes, diskLogBytes, tableFlushBytes, checkpointBytesPerSecond);
+        }
+
+        public Sizes withDiskLogBytes(long bytes) {
+            return new Sizes(windowBytes, appendBytes, inFlightBytes, bytes, tableFlushBytes, checkpointBytesPerSecond);
+        }
+    }
+
+    public ClusterSettings {
+        seats = Seat.checkedList(seats);
+        if (replica == Seat.names(seats).contains(self.name())) {
+            throw new IllegalArgumentException(
+                    replica
+                            ? "the replica " + self.name() + " has a seat's name"
+                            : self.name() + " is not among the seats");
+        }
+    }
+
+    /** For the node in the named seat. */
+    public static ClusterSettings defaults(String name, List<Seat> seats) {
+        Seat self = seats.stream()
+                .filter(seat -> seat.name().equals(name))
+                .findFirst()
+                .orElseThrow(() -> new IllegalArgumentException(name + " is not among the seats"));
+        return new ClusterSettings(self, seats, false, false, Timing.DEFAULT, Loss.DEFAULT, Sizes.DEFAULT);
+    }
+
+    public static ClusterSettings forReplica(Seat self, List<Seat> seats) {
+        return new ClusterSettings(self, seats, true, false, Timing.DEFAULT, Loss.DEFAULT, Sizes.DEFAULT);
+    }
+
+    public String name() {
+        return self.name();
+    }
+
+    public ClusterSettings withDiskRestored(boolean restored) {
+        return new ClusterSettings(self, seats, replica, restored, timing, loss, sizes);
+    }
+
+    public ClusterSettings with(Timing changed) {
+        return new ClusterSettings(self, seats, replica, diskRestored, changed, loss, sizes);
+    }
+
+    public ClusterSettings with(Loss changed) {
+        return new ClusterSettings(self, seats, replica, diskRestored, timing, changed, sizes);
+    }
+
+    public ClusterSettings with(Sizes changed) {
+        return new ClusterSettings(self, seats, replica, diskRestored, timing, loss, changed);
+    }
+}

@@ -1,0 +1,23 @@
+package io.twinlog.core.cluster;
+
+import io.twinlog.core.port.WriteBatch;
+import io.twinlog.protocol.StoredRow;
+import java.util.List;
+
+/** The engine's state in the disk log. It is held on the heap, and its changes go to the table store in order. */
+public interface DiskMachine {
+    /** The table store is about to be replaced or set aside. Reads of it are worthless until the next load. */
+    void unload();
+
+    /** Replaces the state with the keys under {@link StoreKeys#ENGINE}: at start-up and after a checkpoint. */
+    void load(List<StoredRow> state);
+
+    /** Applies a committed command. The effects are written in one batch with the applied position. */
+    void apply(long index, byte[] command, WriteBatch effects);
+
+    /** Applies the entry that starts an epoch, the first one and that of a restored cluster included. */
+    void reset(long index, long epoch, WriteBatch effects);
+
+    /** Reads of the table store now see the effects of every entry up to this one. */
+    void written(long index);
+}

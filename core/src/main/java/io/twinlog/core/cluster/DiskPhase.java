@@ -1,0 +1,21 @@
+package io.twinlog.core.cluster;
+
+/** How far a node's disk is from voting. */
+enum DiskPhase {
+    /** It is being read, or emptied. */
+    OPENING,
+    /** It has never belonged to a cluster, and may found one. */
+    BLANK,
+    /** It lost its content, and waits to hear of its cluster. */
+    ORPHANED,
+    /** It waits for other nodes to confirm that it is not an old copy. */
+    CHECKING,
+    /** It takes part in the disk log. */
+    ACTIVE,
+    /** It takes part in elections only, while it fetches a checkpoint. */
+    COPYING;
+
+    boolean inGroup() {
+        return this == ACTIVE || this == COPYING;
+    }
+}

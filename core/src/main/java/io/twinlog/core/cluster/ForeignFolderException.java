@@ -1,0 +1,10 @@
+package io.twinlog.core.cluster;
+
+/** Ends a node that was started on the data folder of one cluster, among the nodes of another. It is no bug. */
+public final class ForeignFolderException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    ForeignFolderException(String message) {
+        super(message);
+    }
+}

@@ -1,0 +1,149 @@
+package io.twinlog.core.cluster;
+
+import io.twinlog.raft.Member;
+import io.twinlog.raft.Position;
+import io.twinlog.raft.Progress;
+import io.twinlog.raft.Raft;
+import java.util.Comparator;
+import java.util.Optional;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Brings both leaderships to one healthy node. The memory log's follows the disk log's, and the disk log's moves only
+ * when its holder is stopping, has a stalled disk, or cannot have the memory log.
+ */
+final class HandOvers {
+    private static final Logger LOG = LoggerFactory.getLogger(HandOvers.class);
+
+    private final Context context;
+    private final Peers peers;
+    /** Since when this node has led the disk log while others keep leading the memory log. */
+    private long apartSince = Long.MAX_VALUE;
+
+    private long apartAt = Peer.NEVER;
+    /** The entry that was proposed to try the other disks, during this stall. */
+    private Position trial = Position.START;
+
+    private long nextAttemptAt;
+
+    HandOvers(Context context, Peers peers) {
+        this.context = context;
+        this.peers = peers;
+    }
+
+    void followDiskLeader(Group memory, @Nullable String diskLeader) {
+        if (diskLeader == null || diskLeader.equals(context.name()) || memory.raft.isHandingOver()) {
+            return;
+        }
+        Peer peer = peers.get(diskLeader);
+        if (peer.heard()
+                && !peer.standing().stopping()
+                && votes(memory, peer.process()).isPresent()) {
+            LOG.debug("The memory log's leadership follows the disk log's");
+            memory.raft.handOver(peer.process());
+        }
+    }
+
+    /** @param commitsInMemory whether this node leads the memory log, and has committed in it */
+    void reviewDiskLeadership(DiskMember disk, Standing own, boolean commitsInMemory) {
+        long now = context.now();
+        // Across a partition, we may know of the memory log's leader only from those who hear us both.
+        boolean ledElsewhere =
+                anyone(peer -> peer.standing().leadsMemory() || peer.report().memoryLed());
+        boolean apart = own.leadsDisk() && !own.leadsMemory() && ledElsewhere;
+        if (apart) {
+            apartSince = Math.min(apartSince, now);
+            apartAt = now;
+        } else if (!own.leadsDisk() || commitsInMemory || now - apartAt > context.pace.patience()) {
+            // Merely winning the memory log does not count: a node whose entries cannot pass wins it again and again.
+            apartSince = Long.MAX_VALUE;
+        }
+        if (own.diskHealthy()) {
+            trial = Position.START;
+        }
+        String reason = own.leadsDisk() ? reasonToLeave(own, apart ? now - apartSince : 0) : null;
+        if (reason == null || now < nextAttemptAt || disk.group.raft.isHandingOver()) {
+            return;
+        }
+        successor(disk)
+                .filter(_ -> own.diskHealthy() || electionCanFinish(disk.group.raft))
+                .ifPresent(successor -> {
+                    trial = Position.START;
+                    LOG.info("{} hands the lead to {}, because {}", context.name(), successor.seat, reason);
+                    disk.group.raft.handOver(successor.disk());
+                    // Nothing commits during an attempt, so those that fail must be rare.
+                    nextAttemptAt = own.stopping() ? now : now + context.pace.patience();
+                });
+    }
+
+    /** Whether some other node could be the lock manager. */
+    boolean anyoneFit() {
+        return peers.present().stream().anyMatch(this::fit);
+    }
+
+    private @Nullable String reasonToLeave(Standing own, long apartNanos) {
+        if (own.stopping()) {
+            return "it is stopping";
+        }
+        if (!own.diskHealthy()) {
+            return "its disk is stalled";
+        }
+        boolean hopeless = (!own.up() || !own.memoryWhole())
+                && anyone(peer -> peer.standing().leadsMemory());
+        if (hopeless || apartNanos > 2 * context.pace.silence()) {
+            return "it cannot lead the memory log";
+        }
+        return null;
+    }
+
+    private Optional<Peer> successor(DiskMember disk) {
+        Raft raft = disk.group.raft;
+        // With every disk stalled or slow, a successor would be no better. One that soon flushed what we could not, is.
+        long proof =
+                disk.logStalled() ? Math.min(raft.durableIndex() + 1, raft.log().lastIndex()) : 0;
+        return peers.present().stream()
+                .filter(this::fit)
+                .filter(peer -> proof == 0 || disk.logStuck() || peer.standing().diskQuick())
+                .filter(peer -> votes(disk.group, peer.disk())
+                        .filter(progress -> progress.acknowledged() >= proof)
+                        .isPresent())
+                .max(Comparator.comparing((Peer peer) -> peer.standing().leadsMemory())
+                        .thenComparing(peer -> peer.report().memoryLed())
+                        .thenComparing(peer -> votes(disk.group, peer.disk())
+                                .map(Progress::acknowledged)
+                                .orElse(0L)));
+    }
+
+    /**
+     * An election needs a majority of disks that flush. Without one, handing over would stop memory transactions too. So
+     * a leader whose disk is unwell first sees a new entry committed.
+     */
+    private boolean electionCanFinish(Raft raft) {
+        if (trial.term() != raft.term()) {
+            trial = new Position(raft.proposeNothing(), raft.term());
+        }
+        return raft.log().commitIndex() >= trial.index();
+    }
+
+    private boolean anyone(Predicate<Peer> matches) {
+        return peers.present().stream().filter(Peer::inOurEpoch).anyMatch(matches);
+    }
+
+    private boolean fit(Peer peer) {
+        Standing standing = peer.standing();
+        return peer.inOurEpoch()
+                && standing.up()
+                && standing.memoryWhole()
+                && standing.diskHealthy()
+                && standing.diskCaughtUp()
+                && !standing.stopping();
+    }
+
+    private static Optional<Progress> votes(Group group, Member member) {
+        return group.responsive(member)
+                .filter(_ -> group.raft.log().configuration().voters().contains(member));
+    }
+}

@@ -1,0 +1,25 @@
+package io.twinlog.core.cluster;
+
+import io.twinlog.protocol.ByteSink;
+
+/** The layout of the log store. */
+final class LogKeys {
+    static final byte[] IDENTITY = {0, 'i'};
+    static final byte[] BALLOT = {0, 'b'};
+    /** The position after which the stored entries begin. */
+    static final byte[] LOG_START = {0, 's'};
+
+    static final byte[] WITNESSED = {0, 'w'};
+    static final byte[] RESTORE_MARK = {0, 'r'};
+    static final byte[] ENTRIES_START = {1};
+    static final byte[] ENTRIES_END = {2};
+
+    private LogKeys() {}
+
+    static byte[] entry(long index) {
+        return new ByteSink(1 + Long.BYTES)
+                .writeRaw(ENTRIES_START)
+                .writeLong(index)
+                .array();
+    }
+}

@@ -1,0 +1,46 @@
+package io.twinlog.core.cluster;
+
+import io.twinlog.core.port.Lane;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The two logs, as the transaction engine sees them. */
+public interface Logs {
+    /**
+     * Not zero while this node leads both logs, the memory log in the disk log's current epoch, has applied every
+     * entry of earlier leaders in both, and is not handing over. The number is new after any break. It changes before
+     * the memory machine is given any entry that this node did not propose under it, and before a new epoch or copy.
+     */
+    long leadership();
+
+    /** This node's name. */
+    String name();
+
+    /** Appends to the disk log and returns the entry's index. Only under {@link #leadership}. Never calls back. */
+    long proposeDisk(byte[] command);
+
+    /** Appends to the memory log and returns the entry's index. Only under {@link #leadership}. Never calls back. */
+    long proposeMemory(byte[] entry);
+
+    /** An applied entry of the memory log, if the window still has it. */
+    byte @Nullable [] memoryEntry(long index);
+
+    /** Whether the memory tables are whole and follow a leader (or, on a replica, a source) that is heard from. */
+    boolean following();
+
+    /** The address of the node that is, or is about to be, the lock manager; empty if none is known. */
+    String leaderAddress();
+
+    /** Those of all seats, this node's too. */
+    List<String> seatAddresses();
+
+    /** In one line for users, why there is no lock manager, naming any silent seats and the command that helps. */
+    String whyUnavailable();
+
+    /** Sends the engine's own message, which arrives at {@link MemoryMachine#onMessage} in the same epoch or not at all. */
+    void send(String address, Lane lane, byte[] message);
+
+    /** On a read replica, the voter or replica that feeds it, which also answers its disk reads; otherwise null. */
+    @Nullable
+    String replicaSource();
+}

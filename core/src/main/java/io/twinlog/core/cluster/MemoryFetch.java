@@ -1,0 +1,165 @@
+package io.twinlog.core.cluster;
+
+import io.twinlog.core.cluster.PeerMessage.Declined;
+import io.twinlog.core.cluster.PeerMessage.Place;
+import io.twinlog.core.cluster.PeerMessage.Pull;
+import io.twinlog.core.cluster.PeerMessage.Pulled;
+import io.twinlog.core.port.Lane;
+import java.time.Duration;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Pulls from another node into the memory tables. A copy comes in parts, each with the entries that were applied since the
+ * last, so it finishes under any churn that the node could follow, and can change source half way.
+ */
+final class MemoryFetch {
+    private static final Logger LOG = LoggerFactory.getLogger(MemoryFetch.class);
+
+    private final Context context;
+    private final EpochTables tables;
+    private final Supplier<@Nullable String> chooseSource;
+    private final long atLeast;
+    private @Nullable String source;
+    private Place place;
+    private long stream;
+    private int taken;
+    private long askAt;
+    private boolean asked;
+    private long sourceTerm;
+    private long copyBegunAt;
+
+    /** @param atLeast the lowest index at which a copy is of use */
+    MemoryFetch(
+            Context context, EpochTables tables, Supplier<@Nullable String> chooseSource, Place from, long atLeast) {
+        this.context = context;
+        this.tables = tables;
+        this.chooseSource = chooseSource;
+        this.atLeast = atLeast;
+        this.place = from;
+    }
+
+    boolean copying() {
+        return place.cursor() != null;
+    }
+
+    long sourceTerm() {
+        return sourceTerm;
+    }
+
+    @Nullable
+    String source() {
+        return source;
+    }
+
+    /** Returns whether it fitted. */
+    boolean onPulled(Pulled pulled) {
+        PeerMessage.Part part = pulled.part();
+        if (pulled.epoch() != tables.epoch()
+                || !pulled.from().sameAs(place)
+                || (part != null && part.position().index() < lowestUseful())) {
+            return false;
+        }
+        sourceTerm = Math.max(sourceTerm, pulled.term());
+        pulled.entries().forEach(tables::apply);
+        if (part != null) {
+            install(part);
+        }
+        place = new Place(tables.applied(), part == null ? place.cursor() : part.next());
+        taken++;
+        asked = false;
+        askAt = context.now();
+        if (!copying()) {
+            // A short pause lets entries gather, so that a busy source is not woken for each.
+            restart(tables.applied() >= pulled.applied() ? context.pace.notice() : 0);
+        }
+        return true;
+    }
+
+    void onDeclined(Declined declined) {
+        if (declined.stream() != stream) {
+            return;
+        }
+        if (declined.gone()) {
+            LOG.debug("The entries that a fetch needs have left the source's window");
+            place = Place.START_OF_COPY;
+        } else {
+            source = declined.askInstead();
+        }
+        restart(source == null ? context.pace.urgent() : 0);
+    }
+
+    /** Turns to another source if this one is at the address. */
+    void abandon(String address) {
+        if (address.equals(source)) {
+            changeSource();
+        }
+    }
+
+    void changeSource() {
+        source = null;
+        restart(context.pace.urgent());
+    }
+
+    void askAgain() {
+        restart(0);
+    }
+
+    /** Asks if that is due, and returns when it next has work. */
+    long poll() {
+        long now = context.now();
+        if (now < askAt) {
+            return askAt;
+        }
+        if (source == null || asked) {
+            source = chooseSource.get();
+            restart(0);
+        }
+        asked = source != null;
+        askAt = now + (asked ? context.pace.patience() : context.pace.urgent());
+        if (source != null) {
+            long revision = context.charter() == null ? -1 : context.roster().revision();
+            context.sendTo(
+                    source,
+                    Lane.CONTROL,
+                    new Pull(
+                            context.settings.self().address(),
+                            stream,
+                            taken,
+                            context.settings.replica(),
+                            revision,
+                            tables.epoch(),
+                            lowestUseful(),
+                            place));
+        }
+        return askAt;
+    }
+
+    /** The tables never go back, even for a new copy. */
+    private long lowestUseful() {
+        return Math.max(atLeast, tables.applied());
+    }
+
+    private void restart(long pause) {
+        stream = context.newId();
+        taken = 0;
+        asked = false;
+        askAt = context.now() + pause;
+    }
+
+    private void install(PeerMessage.Part part) {
+        boolean first = place.after() < 0;
+        if (first) {
+            copyBegunAt = context.now();
+            LOG.info("Copying the memory tables from {}", source);
+        }
+        tables.install(part, first);
+        if (part.next() == null) {
+            LOG.info(
+                    "Copied the memory tables in {} ms",
+                    Duration.ofNanos(context.now() - copyBegunAt).toMillis());
+        }
+    }
+}

@@ -1,0 +1,75 @@
+package io.twinlog.core.cluster;
+
+import io.twinlog.core.cluster.PeerMessage.Order;
+import io.twinlog.core.cluster.PeerMessage.OrderReply;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** The operator's orders that this node has taken. Each is repeated until it is finished or its time is up. */
+final class Orders {
+    private static final int MAX_ORDERS = 16;
+
+    private static final class Pending {
+        final Order order;
+        final long giveUpAt;
+        final Consumer<OrderResult> done;
+        String obstacle = "the disk log has no leader";
+
+        Pending(Order order, long giveUpAt, Consumer<OrderResult> done) {
+            this.order = order;
+            this.giveUpAt = giveUpAt;
+            this.done = done;
+        }
+    }
+
+    private final Context context;
+    private final Map<Long, Pending> pending = new LinkedHashMap<>();
+    private long repeatAt;
+
+    Orders(Context context) {
+        this.context = context;
+    }
+
+    void add(Order order, Duration timeLimit, Consumer<OrderResult> done) {
+        if (pending.size() >= MAX_ORDERS) {
+            done.accept(new OrderResult(false, "this node is already carrying out " + MAX_ORDERS + " orders"));
+            return;
+        }
+        pending.put(order.id(), new Pending(order, context.now() + timeLimit.toNanos(), done));
+        repeatAt = 0;
+        context.requestReview();
+    }
+
+    void onReply(OrderReply reply) {
+        Pending answered = pending.get(reply.id());
+        if (answered != null && reply.finished()) {
+            pending.remove(reply.id());
+            answered.done.accept(reply.result());
+        } else if (answered != null) {
+            answered.obstacle = reply.result().message();
+        }
+    }
+
+    /** Returns when it next has work. */
+    long repeat(Consumer<Order> toLeader) {
+        if (pending.isEmpty()) {
+            return Long.MAX_VALUE;
+        }
+        if (context.now() >= repeatAt) {
+            repeatAt = context.now() + context.pace.heartbeat();
+            for (Pending next : List.copyOf(pending.values())) {
+                if (context.now() < next.giveUpAt) {
+                    toLeader.accept(next.order);
+                } else {
+                    pending.remove(next.order.id());
+                    next.done.accept(
+                            new OrderResult(false, "not finished in time, and safe to repeat: " + next.obstacle));
+                }
+            }
+        }
+        return repeatAt;
+    }
+}

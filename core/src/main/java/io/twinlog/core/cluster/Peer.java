@@ -1,0 +1,178 @@
+package io.twinlog.core.cluster;
+
+import io.twinlog.core.cluster.PeerMessage.Beacon;
+import io.twinlog.raft.Member;
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** What this node knows of the process in another seat. */
+final class Peer {
+    static final long NEVER = Long.MIN_VALUE / 2;
+
+    final String seat;
+    private final Context context;
+    private @Nullable Beacon beacon;
+    private @Nullable Report report;
+    private long firstHeardAt = NEVER;
+    private long heardAt = NEVER;
+    private long answeredAfter = NEVER;
+    private long disconnectedAt = NEVER;
+    private long refusingSince = NEVER;
+    private long refusedAt = NEVER;
+    private long foreignAt = NEVER;
+    private long takenByCluster;
+    /** When it is next sent a beacon. */
+    long beaconDueAt;
+
+    Peer(String seat, Context context) {
+        this.seat = seat;
+        this.context = context;
+    }
+
+    /**
+     * Takes a beacon unless it is out of date. Another process replaces the known one only by answering something that
+     * we sent after hearing from that one, which proves it to be the later of the two.
+     */
+    boolean take(Beacon next, Report told) {
+        boolean answersUs = next.echoProcess() == context.process.id();
+        if (beacon != null && beacon.process() == next.process()) {
+            if (next.sentAt() < beacon.sentAt()) {
+                return false;
+            }
+        } else if (beacon == null || (answersUs && next.echoAt() > firstHeardAt)) {
+            firstHeardAt = context.now();
+            answeredAfter = NEVER;
+        } else {
+            return false;
+        }
+        beacon = next;
+        report = told;
+        heardAt = context.now();
+        if (answersUs) {
+            answeredAfter = next.echoAt();
+        }
+        return true;
+    }
+
+    Report decode(byte[] encoded) {
+        return beacon != null && Arrays.equals(beacon.report(), encoded) ? report() : Report.decode(encoded);
+    }
+
+    void forgetUnlessOf(long clusterId) {
+        Charter theirs = report == null ? null : report.charter();
+        if (theirs != null && theirs.clusterId() != clusterId) {
+            beacon = null;
+            report = null;
+            heardAt = NEVER;
+        }
+    }
+
+    void connected() {
+        disconnectedAt = NEVER;
+        refusingSince = NEVER;
+        refusedAt = NEVER;
+    }
+
+    void closed() {
+        disconnectedAt = context.now();
+    }
+
+    void refused() {
+        if (!refusing()) {
+            refusingSince = context.now();
+        }
+        refusedAt = context.now();
+        closed();
+    }
+
+    void sawForeign() {
+        foreignAt = context.now();
+    }
+
+    /** Whether a node of another cluster answers under this name. */
+    boolean foreign() {
+        return context.now() - foreignAt < context.pace.patience();
+    }
+
+    /** Notes that a node of another cluster has this seat's name and its very address. */
+    void takenBy(long clusterId) {
+        takenByCluster = clusterId;
+    }
+
+    boolean isTakenBy(long clusterId) {
+        return takenByCluster == clusterId && foreign() && !heard();
+    }
+
+    boolean refusing() {
+        return context.now() - refusedAt < context.pace.patience();
+    }
+
+    long refusingSince() {
+        return refusingSince;
+    }
+
+    long refusedAt() {
+        return refusedAt;
+    }
+
+    /** The process was running at this time of ours. */
+    long firstHeardAt() {
+        return firstHeardAt;
+    }
+
+    long heardAt() {
+        return heardAt;
+    }
+
+    /** The last report was made after this time of ours. */
+    long answeredAfter() {
+        return answeredAfter;
+    }
+
+    @Nullable
+    Beacon lastBeacon() {
+        return beacon;
+    }
+
+    /** Whether it has been heard lately, and since its connection last broke. */
+    boolean heard() {
+        return context.now() - heardAt < context.pace.patience() && heardAt > disconnectedAt;
+    }
+
+    /** Whether it is heard, and hears us. */
+    boolean inTouch() {
+        return heard() && context.now() - answeredAfter < context.pace.patience();
+    }
+
+    /** Only for a peer that has been heard at some time, as are all that follow. */
+    Report report() {
+        return Objects.requireNonNull(report);
+    }
+
+    Standing standing() {
+        return report().standing();
+    }
+
+    Member process() {
+        return new Member(seat, Objects.requireNonNull(beacon).process());
+    }
+
+    Member disk() {
+        return new Member(seat, report().disk().diskId());
+    }
+
+    boolean inOurCluster() {
+        Charter theirs = report().charter();
+        return theirs != null && theirs.clusterId() == context.clusterId();
+    }
+
+    boolean inOurEpoch() {
+        return inOurCluster() && standing().epoch() == context.roster().epoch().number();
+    }
+
+    /** Whether it is up in the epoch of our roster. */
+    boolean up() {
+        return context.roster().names(process()) || (inOurEpoch() && standing().up());
+    }
+}

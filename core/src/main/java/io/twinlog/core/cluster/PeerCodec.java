@@ -1,0 +1,227 @@
+package io.twinlog.core.cluster;
+
+import io.twinlog.core.cluster.PeerMessage.Beacon;
+import io.twinlog.core.cluster.PeerMessage.ChangeSeats;
+import io.twinlog.core.cluster.PeerMessage.CheckpointPart;
+import io.twinlog.core.cluster.PeerMessage.CheckpointPull;
+import io.twinlog.core.cluster.PeerMessage.Consensus;
+import io.twinlog.core.cluster.PeerMessage.DeclareLost;
+import io.twinlog.core.cluster.PeerMessage.Declined;
+import io.twinlog.core.cluster.PeerMessage.EngineNote;
+import io.twinlog.core.cluster.PeerMessage.News;
+import io.twinlog.core.cluster.PeerMessage.OrderReply;
+import io.twinlog.core.cluster.PeerMessage.Place;
+import io.twinlog.core.cluster.PeerMessage.Pull;
+import io.twinlog.core.cluster.PeerMessage.Pulled;
+import io.twinlog.core.cluster.PeerMessage.WarmUp;
+import io.twinlog.protocol.ByteSink;
+import io.twinlog.protocol.ByteSource;
+import io.twinlog.protocol.MalformedException;
+
+/** The wire format between nodes: a version, the cluster's id, the sender's name, a kind, and that kind's fields. */
+final class PeerCodec {
+    /** @param clusterId zero from a node that belongs to none yet */
+    record Envelope(long clusterId, String from, PeerMessage message) {}
+
+    private static final int VERSION = 1;
+
+    private static final int CONSENSUS = 0;
+    private static final int BEACON = 1;
+    private static final int ENGINE_NOTE = 2;
+    private static final int PULL = 3;
+    private static final int PULLED = 4;
+    private static final int DECLINED = 5;
+    private static final int NEWS = 6;
+    private static final int CHECKPOINT_PULL = 7;
+    private static final int CHECKPOINT_PART = 8;
+    private static final int DECLARE_LOST = 9;
+    private static final int CHANGE_SEATS = 10;
+    private static final int ORDER_REPLY = 11;
+    private static final int WARM_UP = 12;
+
+    private PeerCodec() {}
+
+    static byte[][] encode(long clusterId, String from, PeerMessage message) {
+        PartsWriter parts = new PartsWriter();
+        ByteSink out = parts.sink().writeByte(VERSION).writeLong(clusterId).writeString(from);
+        switch (message) {
+            case Consensus m -> {
+                out.writeByte(CONSENSUS)
+                        .writeVarLong(m.epoch())
+                        .writeLong(m.fromId())
+                        .writeLong(m.toId());
+                RaftCodec.write(m.message(), parts);
+            }
+            case Beacon m -> {
+                out.writeByte(BEACON).writeString(m.fromAddress()).writeString(m.toSeat());
+                out.writeLong(m.process())
+                        .writeLong(m.sentAt())
+                        .writeLong(m.echoProcess())
+                        .writeLong(m.echoAt());
+                out.writeLong(m.witnessedBoot()).writeBytes(m.report());
+            }
+            case EngineNote m -> {
+                out.writeByte(ENGINE_NOTE).writeString(m.fromAddress()).writeVarLong(m.epoch());
+                parts.writeOptionalBytes(m.content());
+            }
+            case Pull m -> {
+                out.writeByte(PULL)
+                        .writeString(m.fromAddress())
+                        .writeLong(m.stream())
+                        .writeVarLong(m.taken());
+                out.writeBoolean(m.replica())
+                        .writeLong(m.revision())
+                        .writeVarLong(m.epoch())
+                        .writeVarLong(m.atLeast());
+                writePlace(m.place(), out);
+            }
+            case Pulled m -> writePulled(m, parts);
+            case Declined m -> {
+                out.writeByte(DECLINED).writeLong(m.stream()).writeBoolean(m.gone());
+                Optionals.write(m.askInstead(), PeerCodec::writeString, out);
+            }
+            case News m -> {
+                m.charter().write(out.writeByte(NEWS));
+                m.roster().write(out);
+            }
+            case CheckpointPull m ->
+                out.writeByte(CHECKPOINT_PULL)
+                        .writeLong(m.id())
+                        .writeVarLong(m.atLeast())
+                        .writeVarLong(m.part());
+            case CheckpointPart m -> {
+                out.writeByte(CHECKPOINT_PART)
+                        .writeLong(m.id())
+                        .writeVarLong(m.part())
+                        .writeVarLong(m.term());
+                parts.writeOptionalBytes(m.content());
+            }
+            case DeclareLost m ->
+                out.writeByte(DECLARE_LOST)
+                        .writeLong(m.id())
+                        .writeVarLong(m.epoch())
+                        .writeList(m.seats(), PeerCodec::writeString);
+            case ChangeSeats m ->
+                out.writeByte(CHANGE_SEATS)
+                        .writeLong(m.id())
+                        .writeList(m.from(), PeerCodec::writeString)
+                        .writeList(m.seats(), Seat::write);
+            case OrderReply m -> {
+                out.writeByte(ORDER_REPLY).writeLong(m.id()).writeBoolean(m.finished());
+                out.writeBoolean(m.result().done()).writeString(m.result().message());
+            }
+            case WarmUp _ -> out.writeByte(WARM_UP);
+        }
+        return parts.finish();
+    }
+
+    /** Throws {@link MalformedException} for anything but a whole message of this version. */
+    static Envelope decode(byte[] bytes) {
+        ByteSource in = new ByteSource(bytes);
+        int version = in.readByte();
+        if (version != VERSION) {
+            throw new MalformedException("it is of version " + version + ", and this node speaks " + VERSION);
+        }
+        try {
+            return new Envelope(in.readLong(), Seat.checkedName(in.readString()), readMessage(in));
+        } catch (IllegalArgumentException badSeat) {
+            throw new MalformedException(String.valueOf(badSeat.getMessage()));
+        }
+    }
+
+    private static PeerMessage readMessage(ByteSource in) {
+        int kind = in.readByte();
+        return switch (kind) {
+            case CONSENSUS -> new Consensus(in.readVarLong(), in.readLong(), in.readLong(), RaftCodec.readMessage(in));
+            case BEACON ->
+                new Beacon(
+                        readAddress(in),
+                        in.readString(),
+                        in.readLong(),
+                        in.readLong(),
+                        in.readLong(),
+                        in.readLong(),
+                        in.readLong(),
+                        in.readBytes());
+            case ENGINE_NOTE -> new EngineNote(in.readString(), in.readVarLong(), readContent(in));
+            case PULL ->
+                new Pull(
+                        readAddress(in),
+                        in.readLong(),
+                        in.readVarInt(),
+                        in.readBoolean(),
+                        in.readLong(),
+                        in.readVarLong(),
+                        in.readVarLong(),
+                        readPlace(in));
+            case PULLED -> readPulled(in);
+            case DECLINED -> new Declined(in.readLong(), in.readBoolean(), Optionals.read(in, PeerCodec::readAddress));
+            case NEWS -> new News(Charter.read(in), Roster.read(in));
+            case CHECKPOINT_PULL -> new CheckpointPull(in.readLong(), in.readVarLong(), in.readVarInt());
+            case CHECKPOINT_PART ->
+                new CheckpointPart(in.readLong(), in.readVarInt(), in.readVarLong(), in.readOptionalBytes());
+            case DECLARE_LOST -> new DeclareLost(in.readLong(), in.readVarLong(), in.readList(ByteSource::readString));
+            case CHANGE_SEATS ->
+                new ChangeSeats(
+                        in.readLong(), in.readList(ByteSource::readString), Seat.checkedList(in.readList(Seat::read)));
+            case ORDER_REPLY ->
+                new OrderReply(in.readLong(), in.readBoolean(), new OrderResult(in.readBoolean(), in.readString()));
+            case WARM_UP -> new WarmUp();
+            default -> throw new MalformedException("no peer message " + kind);
+        };
+    }
+
+    private static void writePulled(Pulled pulled, PartsWriter parts) {
+        ByteSink out = parts.sink().writeByte(PULLED).writeVarLong(pulled.epoch());
+        writePlace(pulled.from(), out);
+        out.writeVarLong(pulled.term()).writeVarLong(pulled.applied()).writeString(pulled.lockManager());
+        out.writeList(pulled.upstream(), PeerCodec::writeString);
+        RaftCodec.writeEntries(pulled.entries(), parts);
+        Optionals.write(
+                pulled.part(),
+                (part, sink) -> {
+                    RaftCodec.write(part.position(), sink);
+                    RaftCodec.write(part.configuration(), sink);
+                    parts.writeOptionalBytes(part.content());
+                    sink.writeOptionalBytes(part.next());
+                },
+                out);
+    }
+
+    private static Pulled readPulled(ByteSource in) {
+        return new Pulled(
+                in.readVarLong(),
+                readPlace(in),
+                in.readVarLong(),
+                in.readVarLong(),
+                in.readString(),
+                in.readList(ByteSource::readString),
+                in.readList(RaftCodec::readEntry),
+                Optionals.read(in, PeerCodec::readPart));
+    }
+
+    private static PeerMessage.Part readPart(ByteSource in) {
+        return new PeerMessage.Part(
+                RaftCodec.readPosition(in), RaftCodec.readConfiguration(in), readContent(in), in.readOptionalBytes());
+    }
+
+    private static void writePlace(Place place, ByteSink out) {
+        out.writeLong(place.after()).writeOptionalBytes(place.cursor());
+    }
+
+    private static Place readPlace(ByteSource in) {
+        return new Place(in.readLong(), in.readOptionalBytes());
+    }
+
+    private static byte[] readContent(ByteSource in) {
+        return in.readRaw(in.readVarInt() - 1);
+    }
+
+    private static String readAddress(ByteSource in) {
+        return Seat.checkedAddress(in.readString());
+    }
+
+    private static void writeString(String text, ByteSink out) {
+        out.writeString(text);
+    }
+}

@@ -1,0 +1,45 @@
+package io.twinlog.core.cluster;
+
+import io.twinlog.protocol.ByteSink;
+import io.twinlog.protocol.ByteSource;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that a node tells every other of itself.
+ *
+ * @param roster before there is a cluster, just the seats that the node was started with
+ * @param refusing the seats whose hosts are refusing this node's connections
+ */
+record Report(
+        @Nullable Charter charter,
+        Roster roster,
+        Standing standing,
+        DiskReport disk,
+        long memoryApplied,
+        boolean memoryLed,
+        List<String> refusing) {
+    byte[] encode() {
+        ByteSink out = new ByteSink(2048);
+        Optionals.write(charter, Charter::write, out);
+        roster.write(out);
+        standing.write(out);
+        disk.write(out);
+        out.writeVarLong(memoryApplied)
+                .writeBoolean(memoryLed)
+                .writeList(refusing, (seat, sink) -> sink.writeString(seat));
+        return out.toByteArray();
+    }
+
+    static Report decode(byte[] bytes) {
+        ByteSource in = new ByteSource(bytes);
+        return new Report(
+                Optionals.read(in, Charter::read),
+                Roster.read(in),
+                Standing.read(in),
+                DiskReport.read(in),
+                in.readVarLong(),
+                in.readBoolean(),
+                in.readList(ByteSource::readString));
+    }
+}

@@ -1,0 +1,40 @@
+package io.twinlog.core.cluster;
+
+import io.twinlog.core.port.WriteBatch;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Turns a folder with a {@link RestoreMark} into a blank one that keeps its tables. A crash half way only repeats it. */
+final class Restoration {
+    private static final Logger LOG = LoggerFactory.getLogger(Restoration.class);
+
+    private final Context context;
+    private final DiskMachine machine;
+
+    Restoration(Context context, DiskMachine machine) {
+        this.context = context;
+        this.machine = machine;
+    }
+
+    void prepare(DiskImage image, Runnable reopen) {
+        Charter old = image.identity() == null ? null : image.identity().charter();
+        if (old != null && !image.entries().isEmpty()) {
+            // A survivor cannot know which of its last entries were acknowledged, so it keeps them all.
+            DiskTables tables = new DiskTables(context, machine, image, image.headerFor(old));
+            tables.apply(image.entries(), true, _ -> {
+                tables.close();
+                reopen.run();
+            });
+            return;
+        }
+        LOG.info(
+                "This folder starts a new cluster from its tables, as of entry {}",
+                image.applied().index());
+        WriteBatch blank = new WriteBatch()
+                .deleteRange(new byte[] {0}, LogKeys.ENTRIES_END)
+                .put(
+                        LogKeys.IDENTITY,
+                        Identity.blank(context.newId(), image.fingerprint()).encode());
+        context.ports.logStore().write(blank, true, reopen);
+    }
+}

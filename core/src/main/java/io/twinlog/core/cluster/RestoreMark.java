@@ -1,0 +1,18 @@
+package io.twinlog.core.cluster;
+
+import io.twinlog.core.port.WriteBatch;
+
+/**
+ * Tells a node that its folder is to start a new cluster. Written, with sync, to the log store of a stopped node.
+ *
+ * <p>Beside a table store that came from a backup, it makes a restored folder. In the folder of the one surviving node
+ * of a cluster, it also makes the node apply all of its own log first. Either way the node then founds a cluster, at a
+ * higher epoch, with those seats of its list that hold the very same tables: a survivor must be listed alone.
+ */
+public final class RestoreMark {
+    private RestoreMark() {}
+
+    public static WriteBatch batch() {
+        return new WriteBatch().put(LogKeys.RESTORE_MARK, new byte[] {1});
+    }
+}

@@ -1,0 +1,220 @@
+package io.twinlog.core.cluster;
+
+import io.twinlog.core.cluster.ClusterStatus.Contact;
+import io.twinlog.core.cluster.ClusterStatus.Role;
+import io.twinlog.core.cluster.ClusterStatus.SeatStatus;
+import io.twinlog.raft.Configuration;
+import io.twinlog.raft.Member;
+import io.twinlog.raft.RaftLog;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Puts what a seated node knows into words and tables for an operator. */
+final class StatusView {
+    private final Context context;
+    private final SeatedNode node;
+    private final EpochTables tables;
+
+    StatusView(Context context, SeatedNode node, EpochTables tables) {
+        this.context = context;
+        this.node = node;
+        this.tables = tables;
+    }
+
+    String waitingFor() {
+        Standing own = node.standing();
+        Group disk = node.diskGroup();
+        if (disk == null) {
+            return node.disk.obstacle() + absentees();
+        }
+        if (!context.roster().allSeats().contains(context.name())) {
+            return "this node has no seat in the cluster";
+        }
+        if (node.diskLeader() == null) {
+            return "the disk log has no leader" + absentees();
+        }
+        if (!node.memoryLed()) {
+            return whyNoMemoryLeader(own);
+        }
+        if (!node.led()) {
+            return "the lead of both logs is moving to one node";
+        }
+        if (!node.disk.obstacle().isEmpty()) {
+            return node.disk.obstacle();
+        }
+        if (!own.memoryWhole()) {
+            return "this node is copying the memory tables";
+        }
+        if (!own.up() || !own.memoryCaughtUp()) {
+            return "this node is catching up with the memory log";
+        }
+        if (!own.diskCaughtUp() || !disk.isSettledVoter()) {
+            return "this node is catching up with the disk log";
+        }
+        return own.stopping() ? "this node is stopping" : "";
+    }
+
+    ClusterStatus status() {
+        Roster roster = context.roster();
+        Map<String, Report> reports = new TreeMap<>();
+        reports.put(context.name(), node.report());
+        node.peers.seated().stream().filter(Peer::heard).forEach(peer -> reports.put(peer.seat, peer.report()));
+        List<SeatStatus> seats = roster.allSeats().stream()
+                .map(seat -> seatStatus(seat, reports))
+                .toList();
+        List<String> voting = seats.stream()
+                .filter(seat -> votes(seat.disk()) && votes(seat.memory()))
+                .map(SeatStatus::name)
+                .toList();
+        boolean mayLoseOne = node.led()
+                && voting.stream()
+                        .allMatch(lost -> roster.hasMajority(seat -> voting.contains(seat) && !seat.equals(lost)))
+                && !voting.isEmpty();
+        DiskMember disk = node.disk.member();
+        String waitingFor = waitingFor();
+        return new ClusterStatus(
+                context.name(),
+                context.clusterId(),
+                waitingFor.isEmpty(),
+                roster.epoch().number(),
+                roster.epoch().beganAtMillis(),
+                roster.epoch().cause(),
+                waitingFor,
+                logStatus(node.diskGroup(), disk == null ? 0 : disk.applied()),
+                logStatus(node.memoryGroup(), tables.applied()),
+                seats,
+                Seat.names(roster.outgoing()),
+                mayLoseOne,
+                tables.windowBytes(),
+                null);
+    }
+
+    private String whyNoMemoryLeader(Standing own) {
+        List<String> up = new ArrayList<>();
+        node.peers.present().stream().filter(Peer::up).forEach(peer -> up.add(peer.seat));
+        if (own.up()) {
+            up.add(context.name());
+        }
+        List<String> absent = absent(_ -> true);
+        if (context.roster().epoch().number() == 0 || context.roster().hasMajority(up::contains) || absent.isEmpty()) {
+            return "the memory log has no leader yet";
+        }
+        return "only " + up.size() + " of " + context.roster().allSeats().size()
+                + " seats are known to hold the memory tables"
+                + absentees() + ". Bring them back, or reset the memory tables with: twinlog seats lost "
+                + String.join(" ", absent);
+    }
+
+    private String absentees() {
+        return clause("silent", absent(peer -> !peer.refusing() && !peer.foreign()))
+                + clause("refusing connections", absent(Peer::refusing))
+                + clause("of another cluster", absent(Peer::foreign));
+    }
+
+    private List<String> absent(Predicate<Peer> how) {
+        return node.peers.seated().stream()
+                .filter(peer -> !peer.heard())
+                .filter(how)
+                .map(peer -> peer.seat)
+                .toList();
+    }
+
+    private static String clause(String label, List<String> seats) {
+        return seats.isEmpty() ? "" : "; " + label + ": " + String.join(", ", seats);
+    }
+
+    private SeatStatus seatStatus(String seat, Map<String, Report> reports) {
+        Report report = reports.get(seat);
+        if (report == null) {
+            Contact contact = node.peers.get(seat).refusing() ? Contact.REFUSING : Contact.SILENT;
+            return new SeatStatus(seat, context.addressOf(seat), contact, Role.UNKNOWN, 0, Role.UNKNOWN, 0);
+        }
+        return new SeatStatus(
+                seat,
+                context.addressOf(seat),
+                Contact.HEARD,
+                diskRole(seat, report),
+                lag(
+                        seat,
+                        node.diskGroup(),
+                        report,
+                        reports,
+                        other -> other.disk().applied()),
+                memoryRole(report.standing()),
+                lag(
+                        seat,
+                        node.memoryGroup(),
+                        report,
+                        reports,
+                        other -> inEpoch(other.standing()) ? other.memoryApplied() : 0));
+    }
+
+    /** Reports are of different ages, so a leader, which knows better, uses what has been acknowledged to it. */
+    private long lag(
+            String seat,
+            @Nullable Group group,
+            Report report,
+            Map<String, Report> reports,
+            ToLongFunction<Report> applied) {
+        long behind = reports.values().stream().mapToLong(applied).max().orElse(0) - applied.applyAsLong(report);
+        if (group == null) {
+            return behind;
+        }
+        return group.raft.progress().stream()
+                .filter(progress -> progress.member().seat().equals(seat))
+                .mapToLong(progress -> Math.clamp(group.raft.log().commitIndex() - progress.acknowledged(), 0, behind))
+                .min()
+                .orElse(behind);
+    }
+
+    private static Role diskRole(String seat, Report report) {
+        Standing standing = report.standing();
+        if (standing.diskPhase() != DiskPhase.ACTIVE) {
+            return standing.diskPhase() == DiskPhase.COPYING ? Role.COPYING : Role.STARTING;
+        }
+        if (!standing.diskHealthy()) {
+            return Role.STALLED;
+        }
+        Configuration voters = report.disk().configuration();
+        return role(
+                standing.leadsDisk(),
+                voters.voters().contains(new Member(seat, report.disk().diskId())));
+    }
+
+    private Role memoryRole(Standing standing) {
+        if (!inEpoch(standing)) {
+            return Role.STARTING;
+        }
+        return standing.memoryWhole() ? role(standing.leadsMemory(), standing.up()) : Role.COPYING;
+    }
+
+    private boolean inEpoch(Standing standing) {
+        return standing.epoch() != 0
+                && standing.epoch() == context.roster().epoch().number();
+    }
+
+    private static Role role(boolean leads, boolean votes) {
+        if (leads) {
+            return Role.LEADER;
+        }
+        return votes ? Role.VOTER : Role.LEARNER;
+    }
+
+    private static boolean votes(Role role) {
+        return role == Role.LEADER || role == Role.VOTER;
+    }
+
+    private static ClusterStatus.Log logStatus(@Nullable Group group, long applied) {
+        if (group == null) {
+            return new ClusterStatus.Log(null, 0, 0, 0, 0);
+        }
+        RaftLog log = group.raft.log();
+        return new ClusterStatus.Log(
+                group.leaderSeat(), group.raft.term(), log.lastIndex(), log.commitIndex(), applied);
+    }
+}

@@ -1,0 +1,101 @@
+package io.twinlog.core.cluster;
+
+import io.twinlog.raft.Configuration;
+import io.twinlog.raft.Member;
+import io.twinlog.raft.Raft;
+import io.twinlog.raft.RaftLog;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A leader's care of its group: it feeds strangers as learners, and gives each its seat's vote once it has caught up. */
+final class Voters {
+    private static final Logger LOG = LoggerFactory.getLogger(Voters.class);
+
+    private final Context context;
+    private final Peers peers;
+
+    Voters(Context context, Peers peers) {
+        this.context = context;
+        this.peers = peers;
+    }
+
+    void tendDisk(DiskMember disk) {
+        List<Peer> running = expected(
+                peer -> peer.inOurCluster() && peer.standing().diskPhase().inGroup());
+        disk.group.raft.setLearners(running.stream().map(Peer::disk).toList());
+        if (disk.inCharge()) {
+            List<Member> caughtUp = running.stream()
+                    .filter(peer ->
+                            peer.standing().diskCaughtUp() && peer.standing().diskHealthy())
+                    .map(Peer::disk)
+                    .toList();
+            Roster roster = disk.tables.header().roster();
+            seat(
+                    disk.group,
+                    Seat.names(roster.seats()),
+                    caughtUp,
+                    roster.joiners().stream().map(Roster.Joiner::disk).toList());
+        }
+    }
+
+    void tendMemory(Group group) {
+        List<Peer> running = expected(Peer::inOurEpoch);
+        group.raft.setLearners(running.stream().map(Peer::process).toList());
+        List<Member> caughtUp = running.stream()
+                .filter(peer -> peer.standing().memoryCaughtUp())
+                .map(Peer::process)
+                .toList();
+        // Our roster may be behind the group, so the seats move only in the one direction that it orders.
+        Roster roster = context.roster();
+        List<String> seats = seatsOf(group.raft.log().configuration());
+        boolean ordered = roster.changing() && seats.equals(Seat.names(roster.outgoing()));
+        seat(
+                group,
+                ordered ? Seat.names(roster.seats()) : seats,
+                caughtUp,
+                roster.joiners().stream().map(Roster.Joiner::process).toList());
+    }
+
+    /** Whether the group has settled on one voter for each of the roster's seats. */
+    static boolean seated(Group group, Roster roster) {
+        RaftLog log = group.raft.log();
+        return log.configurationSettled() && seatsOf(log.configuration()).equals(Seat.names(roster.seats()));
+    }
+
+    /** The voter that nobody is, for a seat whose node is absent. */
+    static Member dead(String seat) {
+        return new Member(seat, 0);
+    }
+
+    /** @param joiners the voters for new seats, which get their vote even if they are not answering just now */
+    private void seat(Group group, List<String> seats, List<Member> caughtUp, List<Member> joiners) {
+        Raft raft = group.raft;
+        List<Member> current = raft.log().configuration().voters();
+        Predicate<Member> answering =
+                member -> member.equals(raft.self()) || group.responsive(member).isPresent();
+        List<Member> byPreference = Stream.of(
+                        caughtUp.stream().filter(answering).toList(), current, joiners)
+                .flatMap(List::stream)
+                .toList();
+        Configuration next = Configuration.of(seats.stream()
+                .map(seat -> byPreference.stream()
+                        .filter(member -> member.seat().equals(seat))
+                        .findFirst()
+                        .orElse(dead(seat)))
+                .toList());
+        if (!next.voters().equals(current) && next.hasQuorum(answering) && raft.changeVoters(next.voters())) {
+            LOG.info("The {} log's voters change to {}", group.name(), next.voters());
+        }
+    }
+
+    private List<Peer> expected(Predicate<Peer> running) {
+        return peers.expected().stream().filter(Peer::heard).filter(running).toList();
+    }
+
+    private static List<String> seatsOf(Configuration configuration) {
+        return configuration.voters().stream().map(Member::seat).toList();
+    }
+}

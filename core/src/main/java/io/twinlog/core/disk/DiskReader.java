@@ -1,0 +1,23 @@
+package io.twinlog.core.disk;
+
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Fetches from a table store: this node's, or for a read replica that of the node that feeds it. */
+public interface DiskReader {
+    /** The request that a fetch is for. */
+    interface Asker {
+        boolean isAbandoned();
+
+        /** It holds what it fetched before, so it goes first: else a crowd of long requests all get half way. */
+        default boolean hasBegun() {
+            return false;
+        }
+    }
+
+    /** May answer with only some of what is wanted, or none, or never. It does not call back before it returns. */
+    void fetch(List<Wanted> wanted, Asker asker, Consumer<List<Found>> done);
+
+    /** Whether a new fetch would wait so long that its request is better refused. */
+    boolean isOverloaded();
+}

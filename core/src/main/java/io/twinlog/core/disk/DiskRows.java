@@ -1,0 +1,227 @@
+package io.twinlog.core.disk;
+
+import io.twinlog.core.memory.KeyedHash;
+import io.twinlog.core.memory.MemoryStore;
+import io.twinlog.core.memory.RowKey;
+import io.twinlog.core.state.DiskKeys;
+import io.twinlog.core.state.PublishedRows;
+import io.twinlog.core.state.Writes;
+import io.twinlog.protocol.ByteSink;
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Keys;
+import io.twinlog.protocol.Limits;
+import io.twinlog.protocol.StoredRow;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The disk tables as of the last published commit. The table store lags behind that, so the <i>recent</i> published
+ * writes, those after a <i>floor</i>, are kept here. Whatever the store held at any moment from the floor to the last
+ * published commit gives the exact rows once the recent writes are laid over it.
+ */
+public final class DiskRows implements PublishedRows, AutoCloseable {
+    /** Recent writes are kept this long after they reach the store, for the sake of fetches that began before. */
+    private static final long TRIM_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    private final MemoryStore store;
+    private final RowCache cache;
+    private final RecentWrites recent;
+    private final long cacheBytes;
+    private final long maxRecentBytes;
+    private final ByteSink storeKey = new ByteSink();
+    private long published;
+    private long trimThrough;
+    private long trimNextThrough;
+    private long nextTrimNanos;
+    private long misses;
+    private boolean refusingMisses;
+
+    /** @param cacheBytes shared with the recent writes, which may take up to three quarters of it from the cache */
+    public DiskRows(long hashSeed, long cacheBytes, long maxRecentBytes) {
+        this.store = new MemoryStore(hashSeed);
+        this.cache = new RowCache(store, hashSeed, cacheBytes);
+        this.recent = new RecentWrites(store, maxRecentBytes);
+        this.cacheBytes = cacheBytes;
+        this.maxRecentBytes = maxRecentBytes;
+    }
+
+    /** A key that is given with its hash must have this one's, of the whole key. */
+    public KeyedHash hasher() {
+        return store.hasher();
+    }
+
+    public long cacheBytes() {
+        return cache.usedBytes();
+    }
+
+    public long misses() {
+        return misses;
+    }
+
+    /** True while the table store is so far behind that disk commits should wait for it. */
+    public boolean isBacklogged() {
+        return recent.bytes() > maxRecentBytes / 2;
+    }
+
+    @Override
+    public void restartAt(long diskIndex) {
+        cache.clear();
+        recent.restartAt(diskIndex);
+        published = diskIndex;
+    }
+
+    @Override
+    public void publish(long diskIndex, Writes writes) {
+        published = diskIndex;
+        while (writes.next()) {
+            // A longer key is the delete of an index entry that was too long ever to be stored.
+            if (writes.onDisk() && writes.keyLength() <= Limits.KEY_BYTES) {
+                setStoreKey(writes.tableId(), writes.array(), writes.keyOffset(), writes.keyLength());
+                recent.add(diskIndex, storeKey, writes);
+                cache.update(writes);
+            }
+        }
+        shareBudget();
+    }
+
+    private void shareBudget() {
+        cache.setBudget(Math.max(cacheBytes / 4, cacheBytes - recent.bytes()));
+    }
+
+    /**
+     * Returns the nanoseconds until it has more to do.
+     *
+     * @param writtenThrough the table store that fetches go to holds every commit through this one
+     */
+    public long poll(long nowNanos, long writtenThrough) {
+        if (nowNanos >= nextTrimNanos) {
+            recent.endChunk();
+        }
+        if (nowNanos >= nextTrimNanos || isBacklogged()) {
+            nextTrimNanos = nowNanos + TRIM_PERIOD_NANOS;
+            trimThrough = trimNextThrough;
+            trimNextThrough = writtenThrough;
+        }
+        boolean trimmed = recent.forgetSomeThrough(trimThrough);
+        shareBudget();
+        if (store.maintain() || trimmed) {
+            return 0;
+        }
+        return recent.bytes() == 0 ? Long.MAX_VALUE : nextTrimNanos - nowNanos;
+    }
+
+    /** While this is set, a request that has fetched nothing yet is refused at its first miss. */
+    void refuseMisses(boolean refuse) {
+        refusingMisses = refuse;
+    }
+
+    /** Notes a row for the next {@link #prefetch}. */
+    public void willNeed(int tableId, RowKey key) {
+        cache.willNeed(tableId, key);
+    }
+
+    /** Brings the noted rows, if they are in the row cache, into the processor's. */
+    public void prefetch() {
+        store.prefetch();
+    }
+
+    /** Appends the row and returns its length, or {@link Writes#NONE} if there is none or it has to be fetched. */
+    public int get(int tableId, RowKey key, @Nullable Fetched fetched, List<Wanted> missed, ByteSink out) {
+        int length = cache.get(tableId, key, out);
+        return length != RowCache.UNKNOWN ? length : getUncached(tableId, key, fetched, missed, out);
+    }
+
+    private int getUncached(int tableId, RowKey key, @Nullable Fetched fetched, List<Wanted> missed, ByteSink out) {
+        setStoreKey(tableId, key.array(), key.offset(), key.length());
+        int at = out.size();
+        int length = recent.get(storeKey, out);
+        if (length == RowCache.UNKNOWN) {
+            byte[] wanted = storeKey.toByteArray();
+            Found found = fetched == null ? null : fetched.row(wanted);
+            if (found == null || !isUsable(found)) {
+                miss(new Wanted(wanted, null, 1), fetched, missed);
+                misses++;
+                return Writes.NONE;
+            }
+            List<StoredRow> rows = found.page().rows();
+            length = rows.isEmpty()
+                    ? Writes.NONE
+                    : out.writeRaw(rows.getFirst().value()).size() - at;
+        }
+        cache.offer(tableId, key, out.array(), at, length);
+        return length;
+    }
+
+    private void miss(Wanted wanted, @Nullable Fetched fetched, List<Wanted> missed) {
+        if (refusingMisses && fetched == null) {
+            throw ErrorCode.OVERLOADED.failure("too many reads are waiting for the disk");
+        }
+        missed.add(wanted);
+    }
+
+    private void setStoreKey(int tableId, byte[] key, int offset, int length) {
+        storeKey.truncate(0);
+        DiskKeys.beginRow(storeKey, tableId).writeRaw(key, offset, length);
+    }
+
+    /**
+     * The rows of a range that is not empty. The scan stops short if some have to be fetched.
+     *
+     * @param rows about how many the consumer will take
+     */
+    public RowChanges.Source range(
+            int tableId, byte[] from, byte @Nullable [] to, int rows, @Nullable Fetched fetched, List<Wanted> missed) {
+        byte[] start = DiskKeys.row(tableId, from);
+        byte[] end = to == null ? DiskKeys.tableStart(tableId + 1) : DiskKeys.row(tableId, to);
+        return consumer -> RowChanges.scan(
+                stored -> scanFetched(new Wanted(start, end, rows), end, fetched, missed, stored),
+                recent.between(start, end),
+                row -> consumer.test(new StoredRow(DiskKeys.keyOf(row.key()), row.value())));
+    }
+
+    private boolean scanFetched(
+            Wanted first, byte[] end, @Nullable Fetched fetched, List<Wanted> missed, Predicate<StoredRow> consumer) {
+        for (Wanted wanted = first; ; ) {
+            Found found = fetched == null ? null : fetched.range(wanted.from(), end);
+            if (found == null || !isUsable(found)) {
+                miss(wanted, fetched, missed);
+                return false;
+            }
+            for (StoredRow row : found.page().rows()) {
+                if (!consumer.test(row)) {
+                    return false;
+                }
+            }
+            if (!found.page().more() || found.page().rows().isEmpty()) {
+                return true;
+            }
+            // Recent deletes can hide whole pages, so each further page is larger.
+            int rows = Math.min(Limits.SCAN_ROWS, Math.max(wanted.rows(), 8) * 4);
+            wanted = new Wanted(Keys.successor(found.page().rows().getLast().key()), end, rows);
+        }
+    }
+
+    /** Adds what is usable of a fetch. Returns false if nothing was: the store must first catch up, or be caught up with. */
+    public boolean accept(List<Found> results, Fetched fetched) {
+        boolean any = false;
+        for (Found found : results) {
+            if (isUsable(found)) {
+                fetched.add(found);
+                any = true;
+            }
+        }
+        return any;
+    }
+
+    /** Whether the recent writes, laid over this, give the rows as published. */
+    public boolean isUsable(Found found) {
+        return recent.floor() <= found.oldest() && found.newest() <= published;
+    }
+
+    @Override
+    public void close() {
+        store.close();
+    }
+}

@@ -1,0 +1,48 @@
+package io.twinlog.core.disk;
+
+import io.twinlog.core.port.Clock;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/** Fetches what a run missed, and says when to run it again. */
+public final class Fetcher {
+    private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
+
+    private record Retry(long atNanos, Runnable again) {}
+
+    private final Clock clock;
+    private final DiskReader reader;
+    private final DiskRows rows;
+    private final Deque<Retry> retries = new ArrayDeque<>();
+
+    public Fetcher(Clock clock, DiskReader reader, DiskRows rows) {
+        this.clock = clock;
+        this.reader = reader;
+        this.rows = rows;
+    }
+
+    /** The callback may never come, so the caller keeps its own deadline. */
+    public void fetch(List<Wanted> missed, Fetched fetched, Runnable again) {
+        reader.fetch(List.copyOf(missed), fetched, found -> {
+            if (fetched.isAbandoned()) {
+                return;
+            }
+            if (rows.accept(found, fetched)) {
+                again.run();
+            } else {
+                retries.add(new Retry(clock.nowNanos() + RETRY_NANOS, again));
+            }
+        });
+    }
+
+    /** Returns the nanoseconds until it has more to do. */
+    public long poll(long nowNanos) {
+        rows.refuseMisses(reader.isOverloaded());
+        while (!retries.isEmpty() && retries.getFirst().atNanos <= nowNanos) {
+            retries.removeFirst().again.run();
+        }
+        return retries.isEmpty() ? Long.MAX_VALUE : retries.getFirst().atNanos - nowNanos;
+    }
+}

@@ -1,0 +1,172 @@
+package io.twinlog.core.disk;
+
+import io.twinlog.core.memory.MemoryStore;
+import io.twinlog.core.memory.MemoryTable;
+import io.twinlog.core.memory.RowKey;
+import io.twinlog.core.state.Writes;
+import io.twinlog.protocol.ByteSink;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Disk rows, and the absence of rows, kept off the heap. When full it evicts table by table in hash order, which is
+ * random replacement with no bookkeeping on a hit. A key's hash is that of the whole key.
+ */
+final class RowCache {
+    static final int UNKNOWN = -2;
+
+    private static final int EVICTED_AT_ONCE = 64;
+    private static final int ADMITTED_ONE_IN = 8;
+    /** The cache is not told when a table is dropped, so past this many it lets one go for each new one. */
+    private static final int MAX_TABLES = 4_096;
+
+    private static final byte[] FIRST_KEY = {};
+
+    private final class Table {
+        final int id;
+        /** A row is never empty, so an empty value says that there is no such row. */
+        final MemoryTable rows = store.createHashed();
+
+        long bytes;
+
+        Table(int id) {
+            this.id = id;
+        }
+    }
+
+    private final MemoryStore store;
+    private final ByteSink discarded = new ByteSink();
+    private final SplittableRandom admission;
+    private final Int2ObjectHashMap<Table> tables = new Int2ObjectHashMap<>();
+    private final Deque<Table> toEvictFrom = new ArrayDeque<>();
+    private byte @Nullable [] lastEvicted;
+    private long budgetBytes;
+    private long usedBytes;
+
+    RowCache(MemoryStore store, long seed, long budgetBytes) {
+        this.store = store;
+        this.admission = new SplittableRandom(seed);
+        this.budgetBytes = budgetBytes;
+    }
+
+    void willNeed(int tableId, RowKey key) {
+        Table table = tables.get(tableId);
+        if (table != null) {
+            table.rows.willNeed(key);
+        }
+    }
+
+    long usedBytes() {
+        return usedBytes;
+    }
+
+    /** Evicts at once whatever is over the new budget. */
+    void setBudget(long bytes) {
+        budgetBytes = bytes;
+        evictExcess();
+    }
+
+    /** Appends the row and returns its length, or {@link Writes#NONE}, or {@link #UNKNOWN}. */
+    int get(int tableId, RowKey key, ByteSink out) {
+        Table table = tables.get(tableId);
+        int length = table == null ? MemoryTable.ABSENT : table.rows.get(key, out);
+        return length == MemoryTable.ABSENT ? UNKNOWN : length == 0 ? Writes.NONE : length;
+    }
+
+    /**
+     * For a row that it lacks. A full cache takes only some: one that is read often soon gets in, and one read once
+     * rarely evicts another.
+     */
+    void offer(int tableId, RowKey key, byte[] value, int offset, int length) {
+        if (usedBytes < budgetBytes - budgetBytes / 16 || admission.nextInt(ADMITTED_ONE_IN) == 0) {
+            Table table = tables.get(tableId);
+            put(table != null ? table : addTable(tableId), key, value, offset, length);
+        }
+    }
+
+    /** Follows a write, if it holds the row. */
+    void update(Writes write) {
+        Table table = tables.get(write.tableId());
+        if (table != null) {
+            RowKey key = table.rows.hashed(write.array(), write.keyOffset(), write.keyLength());
+            if (remove(table, key)) {
+                put(table, key, write.array(), write.valueOffset(), write.valueLength());
+            }
+        }
+    }
+
+    void clear() {
+        while (!toEvictFrom.isEmpty()) {
+            dropFirstTable();
+        }
+    }
+
+    private Table addTable(int tableId) {
+        if (tables.size() == MAX_TABLES) {
+            dropFirstTable();
+        }
+        Table table = new Table(tableId);
+        tables.put(tableId, table);
+        toEvictFrom.add(table);
+        return table;
+    }
+
+    private void dropFirstTable() {
+        Table table = toEvictFrom.removeFirst();
+        tables.remove(table.id);
+        store.drop(table.rows);
+        usedBytes -= table.bytes;
+        lastEvicted = null;
+    }
+
+    private void put(Table table, RowKey key, byte[] value, int offset, int length) {
+        table.rows.put(key, value, offset, Math.max(length, 0), discarded);
+        charge(table, weight(key, Math.max(length, 0)));
+        evictExcess();
+    }
+
+    private boolean remove(Table table, RowKey key) {
+        discarded.truncate(0);
+        int length = table.rows.remove(key, discarded);
+        charge(table, length == MemoryTable.ABSENT ? 0 : -weight(key, length));
+        return length != MemoryTable.ABSENT;
+    }
+
+    private void charge(Table table, long bytes) {
+        table.bytes += bytes;
+        usedBytes += bytes;
+    }
+
+    private void evictExcess() {
+        while (usedBytes > budgetBytes) {
+            evictSome();
+        }
+    }
+
+    private void evictSome() {
+        Table table = toEvictFrom.getFirst();
+        List<byte[]> keys = new ArrayList<>();
+        boolean ended = table.rows.scan(FIRST_KEY, null, lastEvicted, (row, keyLength, _) -> {
+            keys.add(Arrays.copyOf(row, keyLength));
+            return keys.size() < EVICTED_AT_ONCE;
+        });
+        lastEvicted = ended ? null : keys.getLast();
+        keys.forEach(key -> remove(table, new RowKey(key)));
+        if (table.bytes == 0) {
+            dropFirstTable();
+        } else if (ended) {
+            toEvictFrom.add(toEvictFrom.removeFirst());
+        }
+    }
+
+    /** With the table's own cost for a row. */
+    private static long weight(RowKey key, int valueLength) {
+        return key.length() + valueLength + 32L;
+    }
+}

@@ -1,0 +1,257 @@
+package io.twinlog.core.disk;
+
+import io.twinlog.core.port.Clock;
+import io.twinlog.core.port.Store;
+import io.twinlog.core.state.DiskState;
+import io.twinlog.protocol.Limits;
+import io.twinlog.protocol.StoredRow;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fetches from this node's table store, a bounded number of reads at a time, with many rows in each. When single rows
+ * have to wait for that, other nodes take some.
+ */
+public final class StoreReader implements DiskReader {
+    private static final int READS_IN_FLIGHT = 32;
+    /** Fetches of more rows than this have a line of their own, so that a single row never waits behind them. */
+    private static final int SHORT_FETCH_ROWS = 512;
+
+    private static final int LONG_READS_IN_FLIGHT = 4;
+    private static final int KEYS_PER_READ = 16;
+    private static final int MAX_QUEUED = 1 << 18;
+    private static final int BYTES_PER_GET = 256 << 10;
+    /** A fetch stops about here. Its request runs again with what has come, and asks for the rest. */
+    private static final int BYTES_PER_FETCH = 8 << 20;
+    /** Past this in all unfinished fetches together, each stops as soon as it has something. */
+    private static final int UNFINISHED_BYTES = 16 << 20;
+
+    /** How long the line must have stood before others help, which costs a round trip. */
+    private static final long RELIEF_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
+
+    private static final int KEYS_PER_HELPER = 64;
+
+    /** Other nodes' table stores. */
+    public interface Relief {
+        /** Null if none can take more now. */
+        @Nullable
+        Helper idlest();
+    }
+
+    public interface Helper {
+        /** Always calls back, soon but not at once, with whichever of the rows it got, by key. */
+        void get(List<Wanted> rows, Consumer<Map<byte[], Found>> done);
+    }
+
+    private static final class Fetch {
+        final List<Found> found = new ArrayList<>();
+        final Asker asker;
+        final Consumer<List<Found>> done;
+        int left;
+        long bytes;
+
+        Fetch(int left, Asker asker, Consumer<List<Found>> done) {
+            this.left = left;
+            this.asker = asker;
+            this.done = done;
+        }
+    }
+
+    private record Item(Fetch fetch, Wanted wanted) {}
+
+    private static final class Line {
+        final Deque<Item> queue = new ArrayDeque<>();
+        final Set<Read> inFlight = new LinkedHashSet<>();
+        final int maxInFlight;
+
+        Line(int maxInFlight) {
+            this.maxInFlight = maxInFlight;
+        }
+    }
+
+    private final Store store;
+    private final DiskState state;
+    private final Clock clock;
+    private final Relief relief;
+    private final Line shortFetches = new Line(READS_IN_FLIGHT);
+    private final Line longFetches = new Line(LONG_READS_IN_FLIGHT);
+    private final LineGauge gauge = new LineGauge();
+    private long loads;
+    private long standingSinceNanos = Long.MAX_VALUE;
+    private long unfinishedBytes;
+
+    public StoreReader(Store store, DiskState state, Clock clock, Relief relief) {
+        this.store = store;
+        this.state = state;
+        this.clock = clock;
+        this.relief = relief;
+    }
+
+    @Override
+    public void fetch(List<Wanted> wanted, Asker asker, Consumer<List<Found>> done) {
+        long rows = 0;
+        for (Wanted one : wanted) {
+            rows += one.rows();
+        }
+        Deque<Item> queue = (rows <= SHORT_FETCH_ROWS ? shortFetches : longFetches).queue;
+        if (queue.size() < MAX_QUEUED) {
+            Fetch fetch = new Fetch(wanted.size(), asker, done);
+            if (asker.hasBegun()) {
+                wanted.reversed().forEach(one -> queue.addFirst(new Item(fetch, one)));
+            } else {
+                wanted.forEach(one -> queue.addLast(new Item(fetch, one)));
+            }
+        }
+    }
+
+    /** Starts the reads that were asked for in this pass. */
+    public void poll() {
+        if (loads != state.loads()) {
+            loads = state.loads();
+            // A store that has failed never calls back.
+            List.copyOf(shortFetches.inFlight).forEach(read -> read.end(List.of()));
+            List.copyOf(longFetches.inFlight).forEach(read -> read.end(List.of()));
+        }
+        int queued = shortFetches.queue.size();
+        startReads(shortFetches);
+        startReads(longFetches);
+        askHelpers();
+        gauge.countStarted(queued - shortFetches.queue.size());
+    }
+
+    private void askHelpers() {
+        Deque<Item> queue = shortFetches.queue;
+        if (!queue.isEmpty()) {
+            standingSinceNanos = Math.min(standingSinceNanos, clock.nowNanos());
+            boolean helped = clock.nowNanos() - standingSinceNanos >= RELIEF_NANOS;
+            while (helped && startsWithRow(queue) && needsMore(queue.getFirst().fetch)) {
+                helped = askHelper(queue);
+            }
+        }
+        standingSinceNanos = queue.isEmpty() ? Long.MAX_VALUE : standingSinceNanos;
+    }
+
+    private boolean askHelper(Deque<Item> queue) {
+        Helper helper = relief.idlest();
+        if (helper == null) {
+            return false;
+        }
+        List<Item> items = takeRows(queue, KEYS_PER_HELPER);
+        helper.get(items.stream().map(Item::wanted).toList(), byKey -> {
+            for (Item item : items) {
+                Found found = byKey.get(item.wanted.from());
+                if (found != null) {
+                    finish(item.fetch, found);
+                } else {
+                    queue.addFirst(item);
+                    gauge.countStarted(-1);
+                }
+            }
+        });
+        return true;
+    }
+
+    private static boolean startsWithRow(Deque<Item> queue) {
+        return !queue.isEmpty() && queue.getFirst().wanted.to() == null;
+    }
+
+    private static List<Item> takeRows(Deque<Item> queue, int most) {
+        List<Item> items = new ArrayList<>();
+        while (items.size() < most && startsWithRow(queue)) {
+            items.add(queue.removeFirst());
+        }
+        return items;
+    }
+
+    @Override
+    public boolean isOverloaded() {
+        return gauge.isTooLong(shortFetches.queue.size(), clock.nowNanos());
+    }
+
+    private void startReads(Line line) {
+        while (!line.queue.isEmpty()) {
+            Wanted first = line.queue.getFirst().wanted;
+            byte[] to = first.to();
+            if (!needsMore(line.queue.getFirst().fetch)) {
+                finish(line.queue.removeFirst().fetch, null);
+            } else if (!state.isLoaded() || line.inFlight.size() >= line.maxInFlight) {
+                return;
+            } else if (to == null) {
+                getRows(line);
+            } else {
+                Read read = new Read(line, List.of(line.queue.removeFirst()));
+                store.scan(first.from(), to, first.rows(), Limits.SCAN_BYTES, page -> read.end(List.of(page)));
+            }
+        }
+    }
+
+    private void getRows(Line line) {
+        List<Item> items = takeRows(line.queue, KEYS_PER_READ);
+        List<byte[]> keys = new ArrayList<>(items.size());
+        items.forEach(item -> keys.add(item.wanted.from()));
+        Read read = new Read(line, items);
+        store.getLeading(keys, BYTES_PER_GET, values -> {
+            List<Store.Page> pages = new ArrayList<>(keys.size());
+            for (int i = 0; i < values.size(); i++) {
+                byte[] value = values.get(i).orElse(null);
+                pages.add(
+                        new Store.Page(value == null ? List.of() : List.of(new StoredRow(keys.get(i), value)), false));
+            }
+            read.end(pages);
+        });
+    }
+
+    private boolean needsMore(Fetch fetch) {
+        return fetch.bytes <= (unfinishedBytes > UNFINISHED_BYTES ? 0 : BYTES_PER_FETCH) && !fetch.asker.isAbandoned();
+    }
+
+    /** Ends one item of the fetch. */
+    private void finish(Fetch fetch, @Nullable Found found) {
+        if (found != null) {
+            long bytes = found.bytes();
+            fetch.found.add(found);
+            fetch.bytes += bytes;
+            unfinishedBytes += bytes;
+        }
+        if (--fetch.left == 0) {
+            unfinishedBytes -= fetch.bytes;
+            fetch.done.accept(fetch.found);
+        }
+    }
+
+    private final class Read {
+        private final Line line;
+        private final List<Item> items;
+        private final long oldest = state.writtenThrough();
+        private final long startedUnder = loads;
+
+        Read(Line line, List<Item> items) {
+            this.line = line;
+            this.items = items;
+            line.inFlight.add(this);
+        }
+
+        /** Items past the last page go back to the head of the line, and all do if the store's content was replaced. */
+        void end(List<Store.Page> pages) {
+            if (!line.inFlight.remove(this)) {
+                return;
+            }
+            int answered = startedUnder == state.loads() ? pages.size() : 0;
+            for (int i = items.size() - 1; i >= answered; i--) {
+                line.queue.addFirst(items.get(i));
+            }
+            for (int i = 0; i < answered; i++) {
+                Item item = items.get(i);
+                finish(item.fetch, new Found(item.wanted, pages.get(i), oldest, state.settledThrough()));
+            }
+        }
+    }
+}

@@ -1,0 +1,83 @@
+package io.twinlog.core.engine;
+
+import io.twinlog.core.cluster.Logs;
+import io.twinlog.core.disk.DiskReader;
+import io.twinlog.core.disk.DiskRows;
+import io.twinlog.core.disk.Found;
+import io.twinlog.core.disk.StoreReader;
+import io.twinlog.core.disk.Wanted;
+import io.twinlog.core.port.Clock;
+import io.twinlog.core.port.Store;
+import io.twinlog.core.state.DiskState;
+import io.twinlog.protocol.ByteSink;
+import io.twinlog.protocol.ByteSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * Where a node's disk rows come from: its table store, helped on the lock manager by the followers'; or on a read
+ * replica the node that feeds it.
+ */
+final class DiskSource implements DiskReader {
+    private final Logs logs;
+    private final Clock clock;
+    private final FollowerReads followers;
+    private final StoreReader store;
+    private final PeerCalls calls;
+
+    DiskSource(Logs logs, Clock clock, Store tables, DiskState disk, DiskRows rows, PeerCalls calls) {
+        this.logs = logs;
+        this.clock = clock;
+        this.followers = new FollowerReads(logs, clock, calls, rows::isUsable);
+        this.store = new StoreReader(tables, disk, clock, followers);
+        this.calls = calls;
+    }
+
+    @Override
+    public void fetch(List<Wanted> wanted, Asker asker, Consumer<List<Found>> done) {
+        String source = logs.replicaSource();
+        if (source == null) {
+            store.fetch(wanted, asker, done);
+        } else {
+            byte[] question = new ByteSink().writeList(wanted, Wanted::write).toByteArray();
+            calls.ask(
+                    source,
+                    PeerCalls.Question.DISK_ROWS,
+                    question,
+                    answer -> done.accept(answer.readList(Found::read)));
+        }
+    }
+
+    @Override
+    public boolean isOverloaded() {
+        return store.isOverloaded();
+    }
+
+    void answerPeer(ByteSource question, Consumer<byte[]> reply) {
+        // A peer does not say when it gives up, but none waits longer than this.
+        long deadline = clock.nowNanos() + TimeUnit.MILLISECONDS.toNanos(LocalReads.PATIENCE_MS);
+        List<Wanted> wanted = question.readList(Wanted::read);
+        long maxBytes = question.hasRemaining() ? question.readVarLong() : Long.MAX_VALUE;
+        fetch(wanted, () -> clock.nowNanos() > deadline, found -> reply.accept(encode(found, maxBytes)));
+    }
+
+    private static byte[] encode(List<Found> found, long maxBytes) {
+        List<Found> sent = new ArrayList<>();
+        long room = maxBytes;
+        for (Found one : found) {
+            if (one.bytes() <= room) {
+                room -= one.bytes();
+                sent.add(one);
+            }
+        }
+        return new ByteSink().writeList(sent, Found::write).toByteArray();
+    }
+
+    /** Starts the reads that wait for the table store. */
+    void poll() {
+        followers.giveUpOnLateAnswers();
+        store.poll();
+    }
+}

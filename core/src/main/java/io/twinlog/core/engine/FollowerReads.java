@@ -1,0 +1,136 @@
+package io.twinlog.core.engine;
+
+import io.twinlog.core.cluster.Logs;
+import io.twinlog.core.disk.Found;
+import io.twinlog.core.disk.StoreReader;
+import io.twinlog.core.disk.Wanted;
+import io.twinlog.core.port.Clock;
+import io.twinlog.protocol.ByteSink;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lets the lock manager read disk rows from its followers, which hold the same rows and have little to do. Their
+ * answers are judged as its own store's are, so one that lags can waste time but not mislead.
+ */
+final class FollowerReads implements StoreReader.Relief {
+    private static final int ROWS_IN_FLIGHT_EACH = 512;
+    /** Larger rows are read here. */
+    private static final int ANSWER_BYTES = 256 << 10;
+
+    private static final long PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    /** A follower that left any row out is not asked for this long. */
+    private static final long REST_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    private static final class Follower {
+        final String address;
+        int rowsInFlight;
+        long restsUntilNanos = Long.MIN_VALUE;
+        boolean answeredLast;
+
+        Follower(String address) {
+            this.address = address;
+        }
+
+        /** One that may be down or slow gets one errand, so few rows wait for it. */
+        boolean hasRoom(long nowNanos) {
+            return nowNanos >= restsUntilNanos && rowsInFlight < (answeredLast ? ROWS_IN_FLIGHT_EACH : 1);
+        }
+    }
+
+    private final Logs logs;
+    private final Clock clock;
+    private final PeerCalls calls;
+    private final Predicate<Found> usable;
+    private final Map<String, Follower> followers = new LinkedHashMap<>();
+    private final SequencedSet<Errand> unanswered = new LinkedHashSet<>();
+
+    FollowerReads(Logs logs, Clock clock, PeerCalls calls, Predicate<Found> usable) {
+        this.logs = logs;
+        this.clock = clock;
+        this.calls = calls;
+        this.usable = usable;
+    }
+
+    @Override
+    public StoreReader.@Nullable Helper idlest() {
+        if (logs.leadership() == 0) {
+            return null;
+        }
+        List<String> seats = logs.seatAddresses();
+        followers.keySet().retainAll(seats);
+        long now = clock.nowNanos();
+        Follower idlest = null;
+        for (String address : seats) {
+            Follower follower = followers.computeIfAbsent(address, Follower::new);
+            if (!address.equals(logs.leaderAddress())
+                    && follower.hasRoom(now)
+                    && (idlest == null || follower.rowsInFlight < idlest.rowsInFlight)) {
+                idlest = follower;
+            }
+        }
+        Follower chosen = idlest;
+        return chosen == null ? null : (rows, done) -> ask(chosen, rows, done);
+    }
+
+    private void ask(Follower follower, List<Wanted> rows, Consumer<Map<byte[], Found>> done) {
+        Errand errand = new Errand(follower, rows, done);
+        unanswered.add(errand);
+        follower.rowsInFlight += rows.size();
+        calls.ask(
+                follower.address,
+                PeerCalls.Question.DISK_ROWS,
+                new ByteSink()
+                        .writeList(rows, Wanted::write)
+                        .writeVarLong(ANSWER_BYTES)
+                        .toByteArray(),
+                answer -> errand.end(answer.readList(Found::read)));
+    }
+
+    void giveUpOnLateAnswers() {
+        while (!unanswered.isEmpty() && clock.nowNanos() - unanswered.getFirst().askedNanos > PATIENCE_NANOS) {
+            unanswered.getFirst().end(List.of());
+        }
+    }
+
+    private final class Errand {
+        final long askedNanos = clock.nowNanos();
+        private final Follower follower;
+        private final int rows;
+        /** Null once it has ended. */
+        private @Nullable Consumer<Map<byte[], Found>> done;
+
+        Errand(Follower follower, List<Wanted> rows, Consumer<Map<byte[], Found>> done) {
+            this.follower = follower;
+            this.rows = rows.size();
+            this.done = done;
+        }
+
+        void end(List<Found> answer) {
+            Consumer<Map<byte[], Found>> asker = done;
+            if (asker == null) {
+                return;
+            }
+            done = null;
+            unanswered.remove(this);
+            List<Found> good = answer.stream().filter(usable).toList();
+            follower.rowsInFlight -= rows;
+            follower.answeredLast = good.size() == rows;
+            if (!follower.answeredLast) {
+                follower.restsUntilNanos = clock.nowNanos() + REST_NANOS;
+            }
+            Map<byte[], Found> byKey = new TreeMap<>(Arrays::compareUnsigned);
+            good.forEach(found -> byKey.put(found.wanted().from(), found));
+            asker.accept(byKey);
+        }
+    }
+}

@@ -1,0 +1,85 @@
+package io.twinlog.core.engine;
+
+import io.twinlog.core.cluster.Logs;
+import io.twinlog.core.port.Clock;
+import io.twinlog.core.port.Lane;
+import io.twinlog.protocol.ByteSink;
+import io.twinlog.protocol.ByteSource;
+import java.util.LinkedHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** Questions from one node's engine to another's. An answer may never come. */
+final class PeerCalls {
+    private static final int ANSWER = 0;
+    private static final long FORGET_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    enum Question {
+        /** To the lock manager: one more than a position that is committed and covers all that is acknowledged, or 0. */
+        CONFIRMED_POSITION(Lane.CONTROL),
+        /** From a read replica or the lock manager: rows of the table store. A limit on their bytes may follow. */
+        DISK_ROWS(Lane.BULK);
+
+        private final Lane lane;
+
+        Question(Lane lane) {
+            this.lane = lane;
+        }
+    }
+
+    interface Answerer {
+        void answer(Question question, ByteSource argument, Consumer<byte[]> reply);
+    }
+
+    private record Asked(long atNanos, Consumer<ByteSource> onAnswer) {}
+
+    private final Logs logs;
+    private final Clock clock;
+    private final Answerer answerer;
+    private final LinkedHashMap<Long, Asked> asked = new LinkedHashMap<>();
+    private long nextId;
+
+    /** @param firstId random, so that an answer meant for an earlier process on this seat is not taken */
+    PeerCalls(Logs logs, Clock clock, long firstId, Answerer answerer) {
+        this.logs = logs;
+        this.clock = clock;
+        this.nextId = firstId;
+        this.answerer = answerer;
+    }
+
+    void ask(String address, Question question, byte[] argument, Consumer<ByteSource> onAnswer) {
+        long now = clock.nowNanos();
+        while (!asked.isEmpty() && now - asked.firstEntry().getValue().atNanos > FORGET_NANOS) {
+            asked.pollFirstEntry();
+        }
+        asked.put(++nextId, new Asked(now, onAnswer));
+        logs.send(address, question.lane, message(1 + question.ordinal(), nextId, argument));
+    }
+
+    void forgetAll() {
+        asked.clear();
+    }
+
+    void onMessage(String from, byte[] message) {
+        ByteSource in = new ByteSource(message);
+        int kind = in.readByte();
+        long id = in.readLong();
+        if (kind != ANSWER) {
+            Question question = Question.values()[kind - 1];
+            answerer.answer(question, in, answer -> logs.send(from, question.lane, message(ANSWER, id, answer)));
+            return;
+        }
+        Asked question = asked.remove(id);
+        if (question != null) {
+            question.onAnswer.accept(in);
+        }
+    }
+
+    private static byte[] message(int kind, long id, byte[] body) {
+        return new ByteSink(1 + Long.BYTES + body.length)
+                .writeByte(kind)
+                .writeLong(id)
+                .writeRaw(body)
+                .array();
+    }
+}

@@ -1,0 +1,175 @@
+package io.twinlog.core.locks;
+
+import io.twinlog.protocol.Keys;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The locks on the keys that start with some columns; at the root, on a table. A lock sits at the longest prefix that
+ * all its keys share, so those that overlap it are above it, beside it or below it, and a row's are found with one hash
+ * lookup for each key column. Shared locks are kept apart, because a reader of a hot row need not look at the others.
+ */
+final class LockTree {
+    /** One column of a key. It is comparable, so that keys chosen to collide cost a logarithm at worst. */
+    private record Column(byte[] key, int start, int end, int hash) implements Comparable<Column> {
+        static Column at(byte[] key, int start) {
+            int end = Keys.columnEnd(key, start);
+            return new Column(
+                    key, start, end, ByteBuffer.wrap(key, start, end - start).hashCode());
+        }
+
+        @Override
+        public int hashCode() {
+            return hash;
+        }
+
+        @Override
+        public boolean equals(@Nullable Object other) {
+            return other instanceof Column column && compareTo(column) == 0;
+        }
+
+        @Override
+        public int compareTo(Column other) {
+            return Arrays.compareUnsigned(key, start, end, other.key, other.start, other.end);
+        }
+    }
+
+    private final @Nullable LockTree parent;
+    private final @Nullable Column column;
+    private @Nullable Map<Column, LockTree> children;
+    private @Nullable Lock firstExclusive;
+    private @Nullable Lock firstShared;
+
+    LockTree() {
+        this(null, null);
+    }
+
+    private LockTree(@Nullable LockTree parent, @Nullable Column column) {
+        this.parent = parent;
+        this.column = column;
+    }
+
+    private boolean isEmpty() {
+        return !hasLocks() && (children == null || children.isEmpty());
+    }
+
+    private boolean hasLocks() {
+        return firstExclusive != null || firstShared != null;
+    }
+
+    /** From the root: where a lock on the span sits. It must be given one at once, or be pruned. */
+    LockTree nodeFor(Span span) {
+        LockTree node = this;
+        for (int at = 0, end = span.sharedPrefixLength(); at < end; ) {
+            Column next = Column.at(span.from(), at);
+            LockTree above = node;
+            above.children = above.children != null ? above.children : new LinkedHashMap<>(4);
+            node = above.children.computeIfAbsent(next, _ -> new LockTree(above, next));
+            at = next.end;
+        }
+        return node;
+    }
+
+    void add(Lock lock) {
+        lock.next = lock.exclusive() ? firstExclusive : firstShared;
+        if (lock.next != null) {
+            lock.next.previous = lock;
+        }
+        setFirst(lock.exclusive(), lock);
+    }
+
+    void remove(Lock lock) {
+        if (lock.next != null) {
+            lock.next.previous = lock.previous;
+        }
+        if (lock.previous != null) {
+            lock.previous.next = lock.next;
+        } else {
+            setFirst(lock.exclusive(), lock.next);
+        }
+        // Else one dead lock in the old generation would keep every later lock on its row alive.
+        lock.previous = null;
+        lock.next = null;
+    }
+
+    /** Takes this node and those above it out of the tree, as far as they are empty. Returns whether the root is. */
+    boolean prune() {
+        LockTree node = this;
+        for (; node.parent != null && node.isEmpty(); node = node.parent) {
+            Objects.requireNonNull(node.parent.children).remove(node.column);
+        }
+        return node.isEmpty();
+    }
+
+    private void setFirst(boolean exclusive, @Nullable Lock lock) {
+        if (exclusive) {
+            firstExclusive = lock;
+        } else {
+            firstShared = lock;
+        }
+    }
+
+    /** From the span's own node: adds the locks that overlap it, and returns how many locks and nodes it looked at. */
+    int findAround(Span span, boolean sharedToo, List<Lock> found) {
+        int looked = 0;
+        for (LockTree above = parent; above != null; above = above.parent) {
+            looked += above.findHere(span, sharedToo, found);
+        }
+        return looked + findHereAndBelow(span, sharedToo, found);
+    }
+
+    /** The same from the root, for a row that has no node unless it is locked. */
+    int findOnRow(byte[] key, int keyLength, List<Lock> found) {
+        LockTree node = this;
+        boolean anyLocks = hasLocks();
+        for (int at = 0; at < keyLength && node.children != null; ) {
+            Column next = Column.at(key, at);
+            LockTree child = node.children.get(next);
+            if (child == null) {
+                break;
+            }
+            node = child;
+            anyLocks |= node.hasLocks();
+            at = next.end;
+        }
+        if (!anyLocks) {
+            return 0;
+        }
+        Span row = Span.prefix(Arrays.copyOf(key, keyLength));
+        int looked = 0;
+        for (; node != null; node = node.parent) {
+            looked += node.findHere(row, true, found);
+        }
+        return looked;
+    }
+
+    private int findHereAndBelow(Span span, boolean sharedToo, List<Lock> found) {
+        int looked = findHere(span, sharedToo, found);
+        if (children != null) {
+            for (LockTree child : children.values()) {
+                looked += 1 + child.findHereAndBelow(span, sharedToo, found);
+            }
+        }
+        return looked;
+    }
+
+    private int findHere(Span span, boolean sharedToo, List<Lock> found) {
+        return findAmong(firstExclusive, span, found) + (sharedToo ? findAmong(firstShared, span, found) : 0);
+    }
+
+    private static int findAmong(@Nullable Lock first, Span span, List<Lock> found) {
+        int looked = 0;
+        for (Lock lock = first; lock != null; lock = lock.next) {
+            looked++;
+            if ((span.isPrefix() && lock.span().isPrefix()) || lock.span().overlaps(span)) {
+                found.add(lock);
+            }
+        }
+        return looked;
+    }
+}

@@ -1,0 +1,234 @@
+package io.twinlog.core.manager;
+
+import io.twinlog.core.locks.LockTable;
+import io.twinlog.core.offheap.Touches;
+import io.twinlog.core.port.Arrival;
+import io.twinlog.core.state.CallId;
+import io.twinlog.core.state.Session;
+import io.twinlog.core.transactions.Frame;
+import io.twinlog.core.transactions.Lease;
+import io.twinlog.core.transactions.LeaseOperations;
+import io.twinlog.core.transactions.Lookahead;
+import io.twinlog.core.transactions.Operation;
+import io.twinlog.core.transactions.SchemaChanges;
+import io.twinlog.protocol.Command;
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Failure;
+import io.twinlog.protocol.Limits;
+import io.twinlog.protocol.Reply;
+import io.twinlog.protocol.Request;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** The lock manager, from the moment that both logs have committed its registration until it loses either. */
+public final class LockManager {
+    private static final long EXPIRY_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    /** Told of a committed entry before its answers go. */
+    public interface CommitListener {
+        void onCommitted(long index, byte[] entry, byte[] undo, int undoLength);
+    }
+
+    private final EngineContext context;
+    private final long registration;
+    private final LockTable locks = new LockTable();
+    private final Frame frame = new Frame();
+    private final Lookahead lookahead;
+    private final Sequencer sequencer;
+    private final DiskCommits diskCommits;
+    private final Settler settler;
+    private final Scheduler scheduler;
+    private final SessionKeeper sessions;
+    private final Resends resends;
+    private final LeaseKeeper leases;
+    private final IndexBuilder indexes;
+    private final List<Supplier<Runnable>> tailReaders = new ArrayList<>();
+    private long nextExpiryNanos;
+
+    /** Publishes what earlier registrations committed on disk and left unpublished, before it grants any lock. */
+    public LockManager(EngineContext context, long registration) {
+        this.context = context;
+        this.registration = registration;
+        lookahead = new Lookahead(context.memory(), context.diskRows());
+        sequencer = new Sequencer(context, registration);
+        diskCommits = new DiskCommits(context, registration, sequencer, locks);
+        diskCommits.publish();
+        settler = new Settler(context, registration);
+        scheduler = new Scheduler(context, sequencer, locks, diskCommits);
+        sessions = new SessionKeeper(context, registration, sequencer, scheduler);
+        resends = new Resends(context, sequencer, diskCommits);
+        leases = new LeaseKeeper(context, sequencer, scheduler);
+        indexes = new IndexBuilder(context, scheduler);
+    }
+
+    public long registration() {
+        return registration;
+    }
+
+    public void attach(Link link, Request.Attach attach) {
+        sessions.attach(link, attach);
+    }
+
+    public void detach(Link link) {
+        sessions.unbind(link);
+    }
+
+    public void confirm(Link link, Request.Confirm confirm) {
+        Client client = link.client;
+        if (client != null && client.session != null) {
+            sessions.confirm(client, confirm);
+        }
+    }
+
+    /** Warms the processor's cache for these requests and their connections, which are about to be run. */
+    public void lookAhead(List<Link> links, List<Arrival> arrivals) {
+        int sum = 0;
+        for (int i = 0; i < links.size(); i++) {
+            sum += links.get(i).touch();
+        }
+        Touches.keep(sum);
+        lookahead.warm(arrivals);
+    }
+
+    public void call(Link link, Request.Call request, Arrival arrival, long nowNanos) {
+        Client client = link.client;
+        Session session = client == null ? null : client.session;
+        long sequence = request.sequence();
+        if (client == null || session == null || sequence <= link.lastSequence || session.isConfirmed(sequence)) {
+            return;
+        }
+        link.lastSequence = sequence;
+        Command command = request.command();
+        try {
+            Request.FirstSent firstSent = request.firstSent();
+            if (firstSent != null
+                    && resends.answer(link, session, new CallId(client.id, sequence), firstSent, command)) {
+                return;
+            }
+            checkEpoch(request, context.memory().epoch());
+            if ((sequencer.isFull() || !sessions.hasRoomForOutcome(session))
+                    && !(command instanceof Command.RenewLease)) {
+                throw ErrorCode.OVERLOADED.failure(
+                        "too many results wait for the memory log, or for their clients to confirm them");
+            }
+            start(link, client, request, arrival, nowNanos);
+        } catch (Failure failure) {
+            if (command instanceof Command.Part part) {
+                scheduler.abandon(client, part.transactionId());
+            }
+            scheduler.refuse(link, sequence, failure);
+        }
+    }
+
+    public static void checkEpoch(Request.Call request, long epoch) {
+        if (request.epoch() != 0 && request.epoch() != epoch) {
+            throw ErrorCode.WRONG_EPOCH.failure(
+                    "the request is for epoch " + request.epoch() + ", but the epoch is " + epoch);
+        }
+    }
+
+    private void start(Link link, Client client, Request.Call request, Arrival arrival, long nowNanos) {
+        String principal = link.connection().principal();
+        Consumer<Reply> caller = link;
+        Operation operation = switch (request.command()) {
+            case Command.Local _ -> throw new IllegalArgumentException("any node serves " + request.command());
+            case Command.WithProgram command -> link.operation(command, arrival, frame);
+            case Command.CreateTable create -> SchemaChanges.createTable(create.definition());
+            case Command.DropTable drop -> SchemaChanges.dropTable(drop.table());
+            case Command.CreateIndex create -> SchemaChanges.createIndex(create.table(), create.definition());
+            case Command.DropIndex drop -> SchemaChanges.dropIndex(drop.table(), drop.index());
+            case Command.ReadSchema _ ->
+                (workspace, result) -> workspace.schema().write(result);
+            case Command.GrantLease grant -> {
+                caller = leases.onGrant(grant.ttlMs(), link);
+                yield LeaseOperations.grant(grant.ttlMs(), principal);
+            }
+            case Command.RenewLease renew -> LeaseOperations.renew(renew.lease(), principal, leases::renewed);
+            case Command.EndLease end -> {
+                caller = leases.onClose(end.lease().granted().position(), link);
+                yield LeaseOperations.close(end.lease(), link.connection().isAdmin() ? null : principal);
+            }
+        };
+        long deadline = nowNanos + TimeUnit.MILLISECONDS.toNanos(Math.min(request.timeoutMs(), Limits.CALL_TIMEOUT_MS));
+        if (request.command() instanceof Command.Part part) {
+            scheduler.runPart(
+                    client, part, new Call(caller, client, request.sequence(), deadline, operation, part.ending()));
+        } else if (request.command() instanceof Command.RenewLease) {
+            scheduler.runAtOnce(
+                    new Call(caller, client, request.sequence(), deadline, operation, Command.Ending.COMMIT));
+        } else {
+            scheduler.runOneShot(
+                    new Call(caller, client, request.sequence(), deadline, operation, Command.Ending.COMMIT));
+        }
+    }
+
+    /** Runs the action once all that is in the tables now is committed and this lock manager is confirmed, or never. */
+    public void afterCommit(Runnable action) {
+        sequencer.afterCommit(action);
+    }
+
+    /** In the next pass, runs the reader at the tail, and what it returns when exactly that tail is committed. */
+    public void atTail(Supplier<Runnable> reader) {
+        tailReaders.add(reader);
+    }
+
+    public void onCommitted(long index, CommitListener listener) {
+        Sequencer.Proposed committed = sequencer.commitOldest(index);
+        listener.onCommitted(index, committed.entry(), committed.undo(), committed.undo().length);
+        sequencer.release(committed);
+    }
+
+    /** Does what has become possible, and proposes it. Returns the nanoseconds until a timer wants the next pass. */
+    public long poll(long nowNanos) {
+        diskCommits.publish();
+        if (scheduler.waiters().count() > 0 && nowNanos >= nextExpiryNanos) {
+            nextExpiryNanos = nowNanos + EXPIRY_PERIOD_NANOS;
+            scheduler.expire(nowNanos);
+        }
+        long wait = Math.min(sessions.poll(nowNanos), leases.poll(nowNanos));
+        indexes.poll(nowNanos);
+        scheduler.queue().runSome();
+        diskCommits.propose();
+        wait = Math.min(wait, settler.poll(nowNanos));
+        if (sequencer.waitNanos(nowNanos) == 0 || !tailReaders.isEmpty()) {
+            tailReaders.forEach(reader -> sequencer.afterCommit(reader.get()));
+            tailReaders.clear();
+            sequencer.propose();
+        }
+        return Math.min(wait, scheduler.waiters().count() > 0 ? EXPIRY_PERIOD_NANOS : Long.MAX_VALUE);
+    }
+
+    /** The nanoseconds until work that commits have made possible since the last {@link #poll} can be done. */
+    public long waitNanos(long nowNanos) {
+        boolean now = diskCommits.hasWork() || leases.hasWork() || !tailReaders.isEmpty();
+        long queued = Math.min(scheduler.queue().waitNanos(), indexes.waitNanos(nowNanos));
+        return now ? 0 : Math.min(queued, sequencer.waitNanos(nowNanos));
+    }
+
+    /** Undoes all that is not committed and answers nobody: clients ask the next lock manager. */
+    public void stop() {
+        sequencer.rollBack();
+        sessions.dropAll();
+        scheduler.waiters().abandonFetches();
+    }
+
+    /** Whether transactions that a lock or the disk has woken are still to run. */
+    public boolean hasWoken() {
+        return scheduler.queue().hasWoken();
+    }
+
+    public int waitingCount() {
+        return scheduler.waiters().count();
+    }
+
+    public LockTable locks() {
+        return locks;
+    }
+
+    public long remainingMs(Lease lease) {
+        return leases.remainingMs(lease.number());
+    }
+}

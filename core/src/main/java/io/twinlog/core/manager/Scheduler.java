@@ -1,0 +1,386 @@
+package io.twinlog.core.manager;
+
+import io.twinlog.core.disk.Fetched;
+import io.twinlog.core.disk.Wanted;
+import io.twinlog.core.locks.LockOwner;
+import io.twinlog.core.locks.LockTable;
+import io.twinlog.core.port.ClientConnection;
+import io.twinlog.core.port.HeapGauge;
+import io.twinlog.core.transactions.DirectWorkspace;
+import io.twinlog.core.transactions.LockingWorkspace;
+import io.twinlog.core.transactions.Operation;
+import io.twinlog.core.transactions.WritingWorkspace;
+import io.twinlog.protocol.ByteSink;
+import io.twinlog.protocol.Command;
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Failure;
+import io.twinlog.protocol.Limits;
+import io.twinlog.protocol.Reply;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs transactions. A run goes from start to end without a break; one that meets a lock or misses a disk row is
+ * discarded, waits on its own, and is run again from the start.
+ */
+final class Scheduler {
+    private static final Logger LOG = LoggerFactory.getLogger(Scheduler.class);
+    private static final byte[] NO_RESULT = {};
+    /** A transaction without locks that is passed over this often takes locks, and with them a place in line. */
+    private static final int BLOCKS_BEFORE_LOCKING = 8;
+
+    /** About the least that a lock takes of the heap. */
+    private static final int LOCK_BYTES = 256;
+
+    private static final long OWN_WORK_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+    private final EngineContext context;
+    private final Sequencer sequencer;
+    private final LockTable locks;
+    private final DiskCommits diskCommits;
+    private final DirectWorkspace direct;
+    private final ByteSink result = new ByteSink(1024);
+    private final Waiters waiters;
+    private final RunQueue queue;
+    private final ExpressLane lane;
+    private long serial;
+
+    Scheduler(EngineContext context, Sequencer sequencer, LockTable locks, DiskCommits diskCommits) {
+        this.context = context;
+        this.sequencer = sequencer;
+        this.locks = locks;
+        this.diskCommits = diskCommits;
+        this.direct = sequencer.newDirectWorkspace(locks);
+        this.waiters = new Waiters(context.settings());
+        this.queue = new RunQueue(context.effort(), () -> !sequencer.isBacklogged());
+        this.lane = new ExpressLane(queue, context.clock());
+    }
+
+    Waiters waiters() {
+        return waiters;
+    }
+
+    RunQueue queue() {
+        return queue;
+    }
+
+    void runOneShot(Call call) {
+        Transaction transaction = new Transaction();
+        transaction.call = call;
+        start(transaction, call);
+    }
+
+    /** For a call that is always short, and must not wait behind its client's others. */
+    void runAtOnce(Call call) {
+        Transaction transaction = new Transaction();
+        transaction.call = call;
+        run(transaction, call);
+    }
+
+    /** The store's own work. The callback gets the failure, or nothing, and must not run transactions itself. */
+    void runOwn(Operation operation, Consumer<Optional<Reply.Failed>> done) {
+        Consumer<Reply> caller =
+                reply -> done.accept(reply instanceof Reply.Failed failed ? Optional.of(failed) : Optional.empty());
+        long deadline = context.clock().nowNanos() + OWN_WORK_TIMEOUT_NANOS;
+        runAtOnce(new Call(caller, null, 0, deadline, operation, Command.Ending.COMMIT));
+    }
+
+    void runPart(Client client, Command.Part part, Call call) {
+        Transaction transaction = client.transactions.get(part.transactionId());
+        if (transaction == null && part.first()) {
+            transaction = new Transaction();
+            transaction.owner = client;
+            transaction.id = part.transactionId();
+            transaction.age = client.ageHere(part.age(), nowMicros());
+            transaction.lifetimeEndNanos = context.clock().nowNanos() + millis(Limits.TRANSACTION_LIFETIME_MS);
+            client.transactions.put(transaction.id, transaction);
+            takeLocks(transaction);
+        } else if (transaction == null) {
+            refuse(
+                    call,
+                    ErrorCode.CONFLICT.failure(
+                            "the transaction lost its locks to an older one, a time limit or a failover"));
+            return;
+        } else if (transaction.call != null || part.first()) {
+            Failure overlap = ErrorCode.BAD_REQUEST.failure("a transaction runs one part at a time, and begins once");
+            fail(transaction, overlap);
+            refuse(call, overlap);
+            return;
+        }
+        transaction.call = call;
+        start(transaction, call);
+    }
+
+    private void start(Transaction transaction, Call call) {
+        // A run would copy its arguments several times, only to be refused at its end.
+        if (isTooLargeForHeap(call.operation().heapBytes())) {
+            fail(transaction, heapFull());
+        } else {
+            runOrDefer(transaction, call, context.effort().isTurnOver() ? call.connection() : null);
+        }
+    }
+
+    /** @param deferOn the connection whose turn it must wait for, or null to run it now */
+    private void runOrDefer(Transaction transaction, Call call, @Nullable ClientConnection deferOn) {
+        if (deferOn == null) {
+            run(transaction, call);
+        } else if (park(transaction, "its turn")) {
+            lane.defer(deferOn, ifStillWaiting(transaction, this::run));
+        }
+    }
+
+    /** One that holds locks goes on whatever its client does, since others may wait for it. */
+    private void resume(Transaction transaction, Call call) {
+        ClientConnection connection = transaction.locking == null ? call.connection() : null;
+        runOrDefer(
+                transaction,
+                call,
+                connection != null && (connection.congested() || sequencer.isBacklogged()) ? connection : null);
+    }
+
+    private void run(Transaction transaction, Call call) {
+        WritingWorkspace workspace = transaction.locking != null ? transaction.locking : direct;
+        Failure failure;
+        try {
+            failure = workspace.run(call.operation(), transaction.fetched, result);
+        } catch (RuntimeException bug) {
+            LOG.error("A transaction failed unexpectedly", bug);
+            failure = ErrorCode.INTERNAL.failure("the request failed unexpectedly and was undone: " + bug);
+        }
+        context.effort().countRun(workspace);
+        ClientConnection busy = ExpressLane.isLong(workspace) ? call.connection() : null;
+        if (busy != null) {
+            lane.bar(busy);
+        }
+        LockOwner blocker = workspace.blocker();
+        if (!workspace.missed().isEmpty()) {
+            workspace.discard();
+            waitForDisk(transaction, workspace.missed());
+        } else if (workspace.isSuspended()) {
+            workspace.discard();
+            if (blocker == null
+                    || (transaction.locking == null && ++transaction.timesBlocked > BLOCKS_BEFORE_LOCKING)) {
+                takeLocks(transaction);
+                run(transaction, call);
+            } else if (park(transaction, "a lock")) {
+                transaction.cancelWakeUp = blocker.whenReleased(wakeUp(transaction), transaction.locking != null);
+            }
+        } else {
+            transaction.dropFetched();
+            failure = failure != null ? failure : refusalToCommit(call, workspace);
+            if (failure != null) {
+                workspace.discard();
+                fail(transaction, failure);
+            } else {
+                finish(transaction, call, result.size() == 0 ? NO_RESULT : result.toByteArray());
+            }
+        }
+    }
+
+    private @Nullable Failure refusalToCommit(Call call, WritingWorkspace workspace) {
+        long bytes = result.size() + workspace.writtenBytes();
+        if (bytes > HeapGauge.SMALL_BYTES && sequencer.isBacklogged()) {
+            return ErrorCode.OVERLOADED.failure("too many large transactions wait for the memory log");
+        }
+        if (isTooLargeForHeap(workspace instanceof LockingWorkspace ? bytes + workspace.work() * LOCK_BYTES : bytes)) {
+            return heapFull();
+        }
+        if (call.ending() != Command.Ending.COMMIT) {
+            return null;
+        }
+        long growth = workspace.growthBytes();
+        long budget = context.settings().tableBytes();
+        // A direct run has written its rows already.
+        long toCome = diskCommits.reservedBytes() + (workspace instanceof LockingWorkspace ? growth : 0);
+        if (growth > 0 && context.memory().tables().store().usedBytes() + toCome > budget) {
+            return ErrorCode.MEMORY_FULL.failure(
+                    "the memory tables are at their limit of " + budget + " bytes; deletes still work");
+        }
+        if (workspace instanceof LockingWorkspace locking
+                && locking.commitsOnDisk()
+                && !diskCommits.hasRoomFor(workspace.writtenBytes(), result.size())) {
+            return ErrorCode.OVERLOADED.failure("too many disk commits are waiting for the disks");
+        }
+        if (call.client() != null
+                && workspace.hasWritten()
+                && !SessionKeeper.hasRoomForResult(context, result.size())) {
+            return ErrorCode.OVERLOADED.failure("too many results wait for their clients to confirm them");
+        }
+        return null;
+    }
+
+    /** Small calls have met the gauge on arrival. */
+    private boolean isTooLargeForHeap(long bytes) {
+        return bytes > HeapGauge.SMALL_BYTES && !context.settings().heap().hasRoomFor(bytes);
+    }
+
+    private static Failure heapFull() {
+        return ErrorCode.OVERLOADED.failure("the lock manager's heap has no room for another large transaction");
+    }
+
+    private void finish(Transaction transaction, Call call, byte[] results) {
+        LockingWorkspace locking = transaction.locking;
+        long before = context.memory().position();
+        long position = before;
+        if (locking == null) {
+            position = direct.commit(call.clientId(), call.sequence(), results);
+            forget(transaction);
+        } else if (call.ending() == Command.Ending.CONTINUE) {
+            if (!park(transaction, "its client")) {
+                return;
+            }
+            transaction.call = null;
+            transaction.idleEndNanos = context.clock().nowNanos() + millis(Limits.TRANSACTION_IDLE_MS);
+            waiters.noteDeadline(transaction);
+        } else if (call.ending() == Command.Ending.COMMIT && locking.commitsOnDisk()) {
+            forget(transaction);
+            diskCommits.submit(call, locking, results);
+            return;
+        } else {
+            if (call.ending() == Command.Ending.COMMIT && locking.hasWritten()) {
+                position = sequencer.commit(locking.writes(), call.clientId(), call.sequence(), results);
+            }
+            end(transaction);
+        }
+        if (position == before) {
+            context.counters().reads++;
+        } else {
+            context.counters().memoryCommits++;
+        }
+        sequencer.hold(
+                call.caller(), new Reply.Done(call.sequence(), context.memory().epoch(), position, results));
+        sequencer.proposeIfLarge();
+    }
+
+    private void takeLocks(Transaction transaction) {
+        if (transaction.age == 0) {
+            transaction.age = nowMicros();
+        }
+        LockOwner owner = new LockOwner(transaction.age, ++serial, () -> wounded(transaction));
+        transaction.locking = new LockingWorkspace(context.memory(), context.diskRows(), locks, owner);
+    }
+
+    /** An interactive transaction is run again by its client, which has seen its reads; a one-shot one, here. */
+    private void wounded(Transaction transaction) {
+        context.counters().wounds++;
+        if (transaction.owner != null) {
+            fail(
+                    transaction,
+                    ErrorCode.CONFLICT.failure("an older transaction needed one of this transaction's locks"));
+        } else {
+            transaction.endWait();
+            wakeUp(transaction).run();
+        }
+    }
+
+    private void waitForDisk(Transaction transaction, List<Wanted> missed) {
+        Fetched fetched = transaction.fetched != null ? transaction.fetched : new Fetched();
+        transaction.fetched = fetched;
+        if (park(transaction, "a disk read")) {
+            context.fetcher().fetch(missed, fetched, wakeUp(transaction));
+        }
+    }
+
+    /** Returns false, having failed the transaction, if there is no room for another that waits. */
+    private boolean park(Transaction transaction, String waitingFor) {
+        if (!waiters.add(transaction, waitingFor)) {
+            fail(transaction, ErrorCode.OVERLOADED.failure("too many transactions are waiting"));
+            return false;
+        }
+        if (isTooLargeForHeap(transaction.chargedBytes)) {
+            fail(transaction, heapFull());
+            return false;
+        }
+        return true;
+    }
+
+    private Runnable wakeUp(Transaction transaction) {
+        Runnable resume = ifStillWaiting(transaction, this::resume);
+        return () -> queue.wake(resume);
+    }
+
+    private static Runnable ifStillWaiting(Transaction transaction, BiConsumer<Transaction, Call> action) {
+        int waitNumber = transaction.waitNumber;
+        return () -> {
+            if (transaction.waitNumber == waitNumber && transaction.call != null) {
+                action.accept(transaction, transaction.call);
+            }
+        };
+    }
+
+    void expire(long nowNanos) {
+        for (Transaction transaction : waiters.overdue(nowNanos)) {
+            Call call = transaction.call;
+            fail(
+                    transaction,
+                    call != null && nowNanos >= call.deadlineNanos()
+                            ? ErrorCode.TIMED_OUT.failure(
+                                    "the request's time ran out while it waited for " + transaction.waitingFor)
+                            : ErrorCode.CONFLICT.failure("the transaction held its locks past its time limit"));
+        }
+    }
+
+    /** Ends, unanswered, all of a client's transactions that could still be refused. It will send them again. */
+    void abandon(Client client) {
+        List.copyOf(client.waiting).forEach(this::end);
+    }
+
+    /** Ends an interactive transaction, if it is still open, whose next part was refused. */
+    void abandon(Client client, long transactionId) {
+        Transaction transaction = client.transactions.get(transactionId);
+        if (transaction != null) {
+            fail(transaction, ErrorCode.CONFLICT.failure("another part of the transaction was refused"));
+        }
+    }
+
+    private void fail(Transaction transaction, Failure failure) {
+        Call call = transaction.call;
+        end(transaction);
+        if (call != null) {
+            refuse(call, failure);
+        }
+    }
+
+    void refuse(Call call, Failure failure) {
+        refuse(call.caller(), call.sequence(), failure);
+    }
+
+    /** A failure that says something about the data is a read, and is held like one. Others go at once. */
+    void refuse(Consumer<Reply> caller, long sequence, Failure failure) {
+        context.counters().countFailure(failure.code());
+        Reply reply = new Reply.Failed(sequence, context.memory().epoch(), failure.code(), failure.getMessage());
+        switch (failure.code()) {
+            case OVERLOADED, TIMED_OUT, CONFLICT -> caller.accept(reply);
+            default -> sequencer.hold(caller, reply);
+        }
+    }
+
+    private void end(Transaction transaction) {
+        forget(transaction);
+        if (transaction.locking != null) {
+            locks.release(transaction.locking.owner());
+        }
+    }
+
+    private void forget(Transaction transaction) {
+        waiters.remove(transaction);
+        transaction.call = null;
+        if (transaction.owner != null) {
+            transaction.owner.transactions.remove(transaction.id);
+        }
+    }
+
+    private long nowMicros() {
+        return TimeUnit.NANOSECONDS.toMicros(context.clock().nowNanos());
+    }
+
+    private static long millis(int millis) {
+        return TimeUnit.MILLISECONDS.toNanos(millis);
+    }
+}

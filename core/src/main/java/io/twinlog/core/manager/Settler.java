@@ -1,0 +1,76 @@
+package io.twinlog.core.manager;
+
+import io.twinlog.core.state.CallId;
+import io.twinlog.core.state.DiskCommand;
+import io.twinlog.core.state.DiskState;
+import io.twinlog.core.state.Outcomes;
+import io.twinlog.core.state.Session;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/** Tells the disk log, now and then, which publishes the memory log has committed and which outcomes can go. */
+final class Settler {
+    private static final long BUSY_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+    private static final long IDLE_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** More than this is soon in the way of the next large commit. */
+    private static final long FEW_OUTCOME_BYTES = 1 << 20;
+
+    private final EngineContext context;
+    private final long registration;
+    /** Outcomes whose client has no session, and since when. It may yet come back: a reset ends every session. */
+    private Map<CallId, Long> orphans = new HashMap<>();
+
+    private long lastIndex;
+    private long lastNanos;
+
+    Settler(EngineContext context, long registration) {
+        this.context = context;
+        this.registration = registration;
+    }
+
+    /** Returns the nanoseconds until it has more to do. */
+    long poll(long nowNanos) {
+        DiskState disk = context.disk();
+        // One at a time, since each counts from the start of the outbox.
+        if (disk.applied() < lastIndex
+                || (disk.outbox().isEmpty() && disk.outcomes().isEmpty())) {
+            return Long.MAX_VALUE;
+        }
+        long period = disk.outbox().isEmpty() && disk.outcomeBytes() < FEW_OUTCOME_BYTES
+                ? IDLE_PERIOD_NANOS
+                : BUSY_PERIOD_NANOS;
+        if (nowNanos - lastNanos < period) {
+            return lastNanos + period - nowNanos;
+        }
+        lastNanos = nowNanos;
+        Outcomes outcomes = context.memory().outcomes();
+        List<Long> positions = List.copyOf(outcomes.publishedPositions()
+                .tailMap(disk.settledThrough(), false)
+                .values());
+        List<CallId> confirmed = new ArrayList<>();
+        List<CallId> abandoned = new ArrayList<>();
+        Map<CallId, Long> stillOrphans = new HashMap<>();
+        for (CallId call : disk.outcomes().keySet()) {
+            Session session = outcomes.session(call.clientId());
+            if (session == null) {
+                long since = orphans.getOrDefault(call, nowNanos);
+                stillOrphans.put(call, since);
+                if (nowNanos - since > context.settings().sessionTimeout().toNanos()) {
+                    abandoned.add(call);
+                }
+            } else if (session.isConfirmed(call.sequence())) {
+                confirmed.add(call);
+            }
+        }
+        orphans = stillOrphans;
+        if (positions.size() + confirmed.size() + abandoned.size() > 0) {
+            lastIndex = context.logs()
+                    .proposeDisk(new DiskCommand.Settle(registration, positions, confirmed, abandoned).encode());
+        }
+        return period;
+    }
+}

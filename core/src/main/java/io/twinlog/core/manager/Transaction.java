@@ -1,0 +1,72 @@
+package io.twinlog.core.manager;
+
+import io.twinlog.core.disk.Fetched;
+import io.twinlog.core.transactions.LockingWorkspace;
+import org.jspecify.annotations.Nullable;
+
+/** A transaction that has not yet reached its commit point. Most begin and end within one step. */
+final class Transaction {
+    /** Zero for a one-shot transaction until it first takes locks. */
+    long age;
+
+    /** Null while an interactive transaction waits for its client. */
+    @Nullable
+    Call call;
+
+    /** Null while it runs without locks. */
+    @Nullable
+    LockingWorkspace locking;
+
+    @Nullable
+    Fetched fetched;
+
+    /** For an interactive transaction: whose it is, its id there, and when it loses its locks. */
+    @Nullable
+    Client owner;
+
+    long id;
+    long lifetimeEndNanos;
+    long idleEndNanos;
+
+    /** Whose it is, once it has waited; null for the store's own work. */
+    @Nullable
+    Client client;
+
+    /** Takes its wake-up back from the holder of the lock that it last waited for. */
+    @Nullable
+    Runnable cancelWakeUp;
+
+    int timesBlocked;
+    /** Changes whenever it stops waiting, so that a late wake-up is known for what it is. */
+    int waitNumber;
+
+    long chargedBytes;
+    String waitingFor = "";
+
+    /** No wake-up that was arranged until now has any effect. */
+    void endWait() {
+        waitNumber++;
+        if (cancelWakeUp != null) {
+            cancelWakeUp.run();
+            cancelWakeUp = null;
+        }
+    }
+
+    void dropFetched() {
+        if (fetched != null) {
+            fetched.abandon();
+            fetched = null;
+        }
+    }
+
+    long deadlineNanos() {
+        long deadline = call == null ? idleEndNanos : call.deadlineNanos();
+        return owner == null ? deadline : Math.min(deadline, lifetimeEndNanos);
+    }
+
+    long heapBytes() {
+        return (call == null ? 0 : call.operation().heapBytes())
+                + (locking == null ? 0 : locking.writtenBytes())
+                + (fetched == null ? 0 : fetched.bytes());
+    }
+}

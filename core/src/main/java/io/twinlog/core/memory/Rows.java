@@ -1,0 +1,130 @@
+package io.twinlog.core.memory;
+
+import io.twinlog.core.offheap.Memory;
+
+/**
+ * The layout of a row: header, key, value. A large value lies instead in a chain of pieces, so that no
+ * block is too large to move quickly or to fit the end of a chunk. Each piece knows the cell that points
+ * to it.
+ */
+final class Rows {
+    private static final int MAX_INLINE_BYTES = 16 * 1024;
+    private static final int PIECE_REFERRER = Block.HEADER_BYTES;
+    private static final int PIECE_NEXT = PIECE_REFERRER + Long.BYTES;
+    private static final int PIECE_DATA = PIECE_NEXT + Long.BYTES;
+    private static final int PIECE_CAPACITY = MAX_INLINE_BYTES - PIECE_DATA;
+
+    private final Heap heap;
+    private final int owner;
+
+    Rows(Heap heap, int owner) {
+        this.heap = heap;
+        this.owner = owner;
+    }
+
+    long create(byte[] key, int keyOffset, int keyLength, byte[] value, int valueOffset, int valueLength) {
+        boolean inline = isInline(keyLength, valueLength);
+        long row =
+                heap.allocate(Block.ROW, owner, Block.HEADER_BYTES + keyLength + (inline ? valueLength : Long.BYTES));
+        Block.setLengths(row, keyLength, valueLength);
+        Memory.write(Block.keyAddress(row), key, keyOffset, keyLength);
+        if (inline) {
+            Memory.write(valueAddress(row), value, valueOffset, valueLength);
+        } else {
+            writePieces(valueAddress(row), value, valueOffset, valueLength);
+        }
+        return row;
+    }
+
+    void free(long row) {
+        for (long piece = firstPiece(row); piece != 0; ) {
+            long next = Memory.getLong(piece + PIECE_NEXT);
+            heap.free(piece);
+            piece = next;
+        }
+        heap.free(row);
+    }
+
+    /** Replaces the value in place, if the row would get a block of the same size anyway. */
+    static boolean overwrite(long row, byte[] value, int valueOffset, int valueLength) {
+        int keyLength = Block.keyLength(row);
+        if (!isInline(row)
+                || !isInline(keyLength, valueLength)
+                || SizeClass.of(Block.HEADER_BYTES + keyLength + valueLength) != Block.sizeClass(row)) {
+            return false;
+        }
+        Block.setLengths(row, keyLength, valueLength);
+        Memory.write(valueAddress(row), value, valueOffset, valueLength);
+        return true;
+    }
+
+    static void readValue(long row, byte[] target, int offset) {
+        int length = Block.valueLength(row);
+        if (isInline(row)) {
+            Memory.read(valueAddress(row), target, offset, length);
+            return;
+        }
+        long piece = firstPiece(row);
+        for (int done = 0; done < length; done += PIECE_CAPACITY) {
+            Memory.read(piece + PIECE_DATA, target, offset + done, Math.min(PIECE_CAPACITY, length - done));
+            piece = Memory.getLong(piece + PIECE_NEXT);
+        }
+    }
+
+    /** Copies the key, and the value after it, to the start of the array. */
+    static void readRow(long row, byte[] target) {
+        int keyLength = Block.keyLength(row);
+        if (isInline(row)) {
+            Memory.read(Block.keyAddress(row), target, 0, keyLength + Block.valueLength(row));
+        } else {
+            Memory.read(Block.keyAddress(row), target, 0, keyLength);
+            readValue(row, target, keyLength);
+        }
+    }
+
+    /** Mends the chain, given the new address of a row. */
+    static void rowMoved(long row) {
+        link(valueAddress(row), firstPiece(row));
+    }
+
+    /** Mends the chain, given the new address of a piece. */
+    static void pieceMoved(long piece) {
+        link(Memory.getLong(piece + PIECE_REFERRER), piece);
+        link(piece + PIECE_NEXT, Memory.getLong(piece + PIECE_NEXT));
+    }
+
+    private void writePieces(long firstCell, byte[] value, int offset, int length) {
+        long cell = firstCell;
+        for (int done = 0; done < length; done += PIECE_CAPACITY) {
+            int part = Math.min(PIECE_CAPACITY, length - done);
+            long piece = heap.allocate(Block.PIECE, owner, PIECE_DATA + part);
+            Memory.write(piece + PIECE_DATA, value, offset + done, part);
+            link(cell, piece);
+            cell = piece + PIECE_NEXT;
+        }
+        Memory.putLong(cell, 0);
+    }
+
+    private static void link(long cell, long piece) {
+        if (piece != 0) {
+            Memory.putLong(cell, piece);
+            Memory.putLong(piece + PIECE_REFERRER, cell);
+        }
+    }
+
+    private static long firstPiece(long row) {
+        return isInline(row) ? 0 : Memory.getLong(valueAddress(row));
+    }
+
+    private static long valueAddress(long row) {
+        return Block.keyAddress(row) + Block.keyLength(row);
+    }
+
+    private static boolean isInline(long row) {
+        return isInline(Block.keyLength(row), Block.valueLength(row));
+    }
+
+    private static boolean isInline(int keyLength, int valueLength) {
+        return keyLength + valueLength <= MAX_INLINE_BYTES;
+    }
+}

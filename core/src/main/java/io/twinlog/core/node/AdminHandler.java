@@ -1,0 +1,13 @@
+package io.twinlog.core.node;
+
+import io.twinlog.core.port.ClientConnection;
+import io.twinlog.protocol.Command;
+
+/** Answers an operator's {@link Command.Admin}. It is called on the loop thread and must answer there, now or later. */
+public interface AdminHandler {
+    /** Sends one {@link Reply.Done} or {@link Reply.Failed} with this sequence number, or throws a {@link Failure}. */
+    void handle(ClientConnection connection, long sequence, Command.Admin command);
+
+    /** Frees whatever it holds for a connection. */
+    default void onClosed(ClientConnection connection) {}
+}

@@ -1,0 +1,174 @@
+package io.twinlog.core.offheap;
+
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+
+import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The newest of a series of numbered byte strings, off the heap and within a fixed size. Memory is taken only as it
+ * fills. Indexes rise, but may skip.
+ */
+public final class ByteRing implements AutoCloseable {
+
+    /** Bounds the heap that tiny records take for their index, to about a tenth of the capacity. */
+    private static final int BYTES_PER_SLOT = 256;
+
+    private static final int FIRST_SLOTS = 16;
+    private static final byte[] NOTHING = {};
+
+    private final long capacity;
+    private final int chunkBytes;
+    private final long maxCount;
+    private final @Nullable MemorySegment[] chunks;
+    private final Chunks supply = new Chunks();
+    private long[] indexes = new long[FIRST_SLOTS];
+    /** Where each record starts, counted over all bytes ever appended. */
+    private long[] starts = new long[FIRST_SLOTS];
+
+    private int head;
+    private int count;
+    private long end;
+    private long evictedUpTo;
+
+    public ByteRing(long capacityBytes) {
+        chunkBytes = Math.clamp(capacityBytes, 1, Chunks.BYTES);
+        chunks = new MemorySegment[Math.toIntExact(Math.max(1, capacityBytes / chunkBytes))];
+        capacity = (long) chunks.length * chunkBytes;
+        maxCount = Math.max(FIRST_SLOTS, capacity / BYTES_PER_SLOT);
+    }
+
+    /** Adds a record and evicts the oldest to make room. One that is larger than the ring evicts all, itself too. */
+    public void append(long index, byte[] bytes) {
+        append(index, NOTHING, bytes, bytes.length);
+    }
+
+    /** The same for a record in two parts. */
+    public void append(long index, byte[] header, byte[] body, int bodyLength) {
+        long length = (long) header.length + bodyLength;
+        if (index <= Math.max(lastIndex(), evictedUpTo)) {
+            throw new IllegalArgumentException("index " + index + " is not above the last");
+        }
+        while (count > 0 && (count == maxCount || sizeInBytes() + length > capacity)) {
+            evictedUpTo = indexes[head];
+            head = slot(1);
+            count--;
+        }
+        if (length > capacity) {
+            evictedUpTo = index;
+            return;
+        }
+        if (count == indexes.length) {
+            indexes = doubled(indexes);
+            starts = doubled(starts);
+            head = 0;
+        }
+        indexes[slot(count)] = index;
+        starts[slot(count)] = end;
+        count++;
+        transfer(header, header.length, end, true);
+        transfer(body, bodyLength, end + header.length, true);
+        end += length;
+    }
+
+    /** A copy of the record, or null if it was evicted or never there. */
+    public byte @Nullable [] get(long index) {
+        int low = countBelow(index);
+        if (low == count || indexes[slot(low)] != index) {
+            return null;
+        }
+        long start = starts[slot(low)];
+        byte[] bytes = new byte[(int) ((low + 1 == count ? end : starts[slot(low + 1)]) - start)];
+        transfer(bytes, bytes.length, start, false);
+        return bytes;
+    }
+
+    /** Zero when empty. */
+    public long firstIndex() {
+        return count == 0 ? 0 : indexes[head];
+    }
+
+    /** Zero when empty. */
+    public long lastIndex() {
+        return count == 0 ? 0 : indexes[slot(count - 1)];
+    }
+
+    /** The highest index evicted since the last {@link #clear}, or zero. Every record above it is still here. */
+    public long evictedUpTo() {
+        return evictedUpTo;
+    }
+
+    public long sizeInBytes() {
+        return count == 0 ? 0 : end - starts[head];
+    }
+
+    /** The size of the records above an index. */
+    public long bytesAfter(long index) {
+        int skipped = countBelow(index + 1);
+        return skipped == count ? 0 : end - starts[slot(skipped)];
+    }
+
+    /** Forgets every record and keeps the memory. Indexes may start again. */
+    public void clear() {
+        count = 0;
+        end = 0;
+        evictedUpTo = 0;
+    }
+
+    @Override
+    public void close() {
+        clear();
+        Arrays.fill(chunks, null);
+        supply.close();
+    }
+
+    private int countBelow(long index) {
+        int low = 0;
+        int high = count;
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            if (indexes[slot(middle)] < index) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
+    }
+
+    private void transfer(byte[] bytes, int total, long start, boolean intoRing) {
+        for (int done = 0; done < total; ) {
+            long at = (start + done) % capacity;
+            MemorySegment chunk = chunk((int) (at / chunkBytes));
+            int offset = (int) (at % chunkBytes);
+            int length = Math.min(total - done, chunkBytes - offset);
+            if (intoRing) {
+                MemorySegment.copy(bytes, done, chunk, JAVA_BYTE, offset, length);
+            } else {
+                MemorySegment.copy(chunk, JAVA_BYTE, offset, bytes, done, length);
+            }
+            done += length;
+        }
+    }
+
+    private MemorySegment chunk(int number) {
+        MemorySegment chunk = chunks[number];
+        if (chunk == null) {
+            chunk = supply.take();
+            chunks[number] = chunk;
+        }
+        return chunk;
+    }
+
+    private long[] doubled(long[] slots) {
+        long[] larger = new long[slots.length * 2];
+        System.arraycopy(slots, head, larger, 0, slots.length - head);
+        System.arraycopy(slots, 0, larger, slots.length - head, head);
+        return larger;
+    }
+
+    private int slot(int offset) {
+        return (head + offset) & (indexes.length - 1);
+    }
+}

@@ -1,0 +1,92 @@
+package io.twinlog.core.offheap;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+
+/**
+ * Hands out zeroed chunks to every store of the process. The first touch of a huge page, and giving
+ * one back, can each take milliseconds, so a thread of its own does both. No answer of a table
+ * depends on that thread, and nobody waits for it.
+ */
+public final class ChunkSupply {
+    public static final ChunkSupply SHARED = new ChunkSupply();
+
+    private static final int CHUNK_LIMIT = AddressSpace.chunkOf(AddressSpace.BYTES);
+    private static final int STOCK_CHUNKS = 8;
+    private static final int SMALL_PAGE_BYTES = 4096;
+
+    /** Many stores opening and closing on many threads can outrun the pager, and would use up the addresses. */
+    private static final int MOST_RETURNED = CHUNK_LIMIT / 16;
+
+    private final BlockingQueue<Integer> returned = new LinkedBlockingQueue<>();
+    private final BitSet taken = new BitSet();
+    private final BlockingQueue<Integer> stock = new ArrayBlockingQueue<>(STOCK_CHUNKS);
+    private final Executor pager = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("memory-pager").daemon().factory());
+
+    private ChunkSupply() {}
+
+    /** Returns a chunk of small pages, which take memory only as they are touched. */
+    public int takeUntouched() {
+        if (returned.size() > MOST_RETURNED) {
+            releaseOne();
+        }
+        int chunk = claimNumber();
+        AddressSpace.commit(chunk);
+        return chunk;
+    }
+
+    /** Returns a huge page that is ready for use. If none is, small pages spread the cost of the faults. */
+    public int takeHuge() {
+        Integer ready = stock.poll();
+        pager.execute(this::restock);
+        return ready != null ? ready : takeUntouched();
+    }
+
+    public void giveBack(int... chunks) {
+        Arrays.stream(chunks).forEach(returned::add);
+        pager.execute(() -> {
+            while (!returned.isEmpty()) {
+                releaseOne();
+            }
+        });
+    }
+
+    private void releaseOne() {
+        Integer chunk = returned.poll();
+        if (chunk != null) {
+            AddressSpace.release(chunk);
+            freeNumber(chunk);
+        }
+    }
+
+    private void restock() {
+        while (stock.remainingCapacity() > 0) {
+            int chunk = takeUntouched();
+            AddressSpace.askForHugePage(chunk);
+            for (int offset = 0; offset < AddressSpace.CHUNK_BYTES; offset += SMALL_PAGE_BYTES) {
+                Memory.putLong(AddressSpace.startOf(chunk) + offset, 0);
+            }
+            stock.add(chunk);
+        }
+    }
+
+    private synchronized int claimNumber() {
+        int chunk = taken.nextClearBit(1); // Chunk 0 stays unmapped, so that address 0 can mean "none".
+        if (chunk >= CHUNK_LIMIT) {
+            throw new OutOfMemoryError(
+                    "the open memory stores of this process have reached " + (AddressSpace.BYTES >> 30) + " GiB");
+        }
+        taken.set(chunk);
+        return chunk;
+    }
+
+    private synchronized void freeNumber(int chunk) {
+        taken.clear(chunk);
+    }
+}

@@ -1,0 +1,85 @@
+package io.twinlog.core.port;
+
+import io.twinlog.protocol.StoredRow;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+
+/**
+ * An ordered, checksummed key-value store on disk. A node has two, which cannot hold each other up: one for the disk
+ * log and the node's identity, one for the disk tables. A crash keeps a prefix of the batches written, which includes
+ * all that were synced. After a failure ({@link Listener}) the callbacks of pending and later calls are never run,
+ * until the store is reopened or set aside.
+ */
+public interface Store {
+    /** Writes finish in order; several may share a flush. With {@code sync}, this and all before it are durable. */
+    void write(WriteBatch batch, boolean sync, Runnable done);
+
+    /** Reads see every write that had finished when they were asked for. They may finish in any order. */
+    void get(List<byte[]> keys, Consumer<List<Optional<byte[]>>> done);
+
+    /** Like {@link #get}, for values of unknown size: it may leave out the keys after the one that reaches the maximum. */
+    default void getLeading(List<byte[]> keys, int maxBytes, Consumer<List<Optional<byte[]>>> done) {
+        get(keys, done);
+    }
+
+    /** Rows from {@code from} up to but not including {@code to}. Ends after the row that reaches either maximum. */
+    void scan(byte[] from, byte[] to, int maxRows, int maxBytes, Consumer<Page> done);
+
+    /** A frozen image of the store with every write before this call, to stream to another node or a backup. */
+    void checkpoint(Consumer<Checkpoint> done);
+
+    /** Starts to receive a checkpoint, beside the present content. Ends any earlier unfinished one. */
+    Installation install();
+
+    /** Makes a store that is damaged or out of date usable and empty. Its files are kept aside until an install. */
+    void setAside(Runnable done);
+
+    /** Deletes the files that were set aside, once the node has caught up without them. */
+    void discardSetAside();
+
+    /**
+     * Tries a synced write beside the store's own files, and gives the bytes that are free there, or zero if it failed.
+     * It is answered after a failure too.
+     */
+    void probe(LongConsumer room);
+
+    /**
+     * Closes the files and recovers from them as after a crash, which ends a failure. Earlier calls may never finish,
+     * and earlier checkpoints and installations are void.
+     */
+    void reopen(Runnable done);
+
+    record Page(List<StoredRow> rows, boolean more) {}
+
+    interface Checkpoint {
+        long totalBytes();
+
+        /** Part number {@code part}, from zero, of about a MiB; empty past the end. The same part may be read again. */
+        void read(int part, Consumer<byte[]> done);
+
+        void release();
+    }
+
+    interface Installation {
+        /** Takes the parts of one checkpoint, in order. */
+        void write(byte[] part, Runnable done);
+
+        /** Durably replaces the store's content. A crash leaves the old content or the new. */
+        void finish(Runnable done);
+
+        void abandon();
+    }
+
+    enum Fault {
+        /** A checksum failed, at start-up or later. */
+        CORRUPT,
+        /** A write failed, as on a full disk. What was synced is intact. */
+        WRITE_FAILED
+    }
+
+    interface Listener {
+        void onStoreFault(Store store, Fault fault, String detail);
+    }
+}

@@ -1,0 +1,13 @@
+package io.twinlog.core.port;
+
+/** The first byte of a key in the table store says whose it is. */
+public final class StoreKeys {
+    /** The cluster layer's part of the disk log's state: the applied position, the configuration, the epoch. */
+    public static final byte CLUSTER = 0;
+    /** The transaction engine's part: the registration, the schema, the outbox, outcomes. */
+    public static final byte ENGINE = 1;
+    /** Rows and index entries: this byte, the table's id in four bytes, the key. */
+    public static final byte ROWS = 2;
+
+    private StoreKeys() {}
+}

@@ -1,0 +1,18 @@
+package io.twinlog.core.state;
+
+import io.twinlog.protocol.ByteSink;
+import io.twinlog.protocol.ByteSource;
+import io.twinlog.protocol.Schema;
+
+/** How far the memory log has come: the last position, the last disk commit published, and the schema there. */
+public record Cut(long position, long publishedDiskIndex, Schema schema) {
+    static final Cut START = new Cut(0, 0, Schema.EMPTY);
+
+    void write(ByteSink out) {
+        schema.write(out.writeVarLong(position).writeVarLong(publishedDiskIndex));
+    }
+
+    static Cut read(ByteSource in) {
+        return new Cut(in.readVarLong(), in.readVarLong(), Schema.read(in));
+    }
+}

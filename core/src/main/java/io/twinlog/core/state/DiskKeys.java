@@ -1,0 +1,40 @@
+package io.twinlog.core.state;
+
+import io.twinlog.core.port.StoreKeys;
+import io.twinlog.protocol.ByteSink;
+import java.util.Arrays;
+
+/** The engine's keys in the table store. */
+public final class DiskKeys {
+    static final byte HEAD = 'h';
+    static final byte SCHEMA = 's';
+    static final byte OUTBOX = 'b';
+    static final byte OUTCOME = 'o';
+
+    private static final int ROW_PREFIX = 1 + Integer.BYTES;
+
+    private DiskKeys() {}
+
+    static ByteSink state(byte kind) {
+        return new ByteSink(18).writeByte(StoreKeys.ENGINE).writeByte(kind);
+    }
+
+    public static byte[] row(int tableId, byte[] key) {
+        return beginRow(new ByteSink(ROW_PREFIX + key.length), tableId)
+                .writeRaw(key)
+                .array();
+    }
+
+    public static ByteSink beginRow(ByteSink out, int tableId) {
+        return out.writeByte(StoreKeys.ROWS).writeInt(tableId);
+    }
+
+    public static byte[] tableStart(int tableId) {
+        return row(tableId, new byte[0]);
+    }
+
+    /** The row's own key, without its table. */
+    public static byte[] keyOf(byte[] rowKey) {
+        return Arrays.copyOfRange(rowKey, ROW_PREFIX, rowKey.length);
+    }
+}

@@ -1,0 +1,313 @@
+package io.twinlog.core.state;
+
+import io.twinlog.core.cluster.DiskMachine;
+import io.twinlog.core.port.WriteBatch;
+import io.twinlog.protocol.ByteSink;
+import io.twinlog.protocol.ByteSource;
+import io.twinlog.protocol.MalformedException;
+import io.twinlog.protocol.Schema;
+import io.twinlog.protocol.StoredRow;
+import io.twinlog.protocol.Version;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/**
+ * All that the disk log has built. A commit waits in the outbox until a later entry <i>settles</i> it, by noting that
+ * the memory log has committed its publish, or by a reset. Only then do its rows and its schema reach the table store,
+ * which is therefore never ahead of what is published.
+ */
+public final class DiskState implements DiskMachine {
+    private static final int FORMAT = 1;
+
+    /** @param position zero until it is settled */
+    public record Committed(long diskIndex, long epoch, long position, byte[] result) {}
+
+    private record Settling(long entryIndex, long settledThrough) {}
+
+    private final NavigableMap<Long, DiskCommand.Commit> outbox = new TreeMap<>();
+    private final Map<CallId, Committed> outcomes = new LinkedHashMap<>();
+    private final Deque<Settling> unwritten = new ArrayDeque<>();
+    private boolean loaded;
+    private long loads;
+    private long applied;
+    private long epoch;
+    private long registration;
+    private long registeredAt;
+    private long settledThrough;
+    private long writtenThrough;
+    private long abandonedThrough;
+    private long memoryTableDroppedAt;
+    private long outcomeBytes;
+    private long outboxBytes;
+    private Schema schema = Schema.EMPTY;
+
+    public boolean isLoaded() {
+        return loaded;
+    }
+
+    /** Changes whenever the table store's content is replaced. */
+    public long loads() {
+        return loads;
+    }
+
+    /** No later commit can have this index or a lower one. */
+    public long applied() {
+        return applied;
+    }
+
+    public long epoch() {
+        return epoch;
+    }
+
+    /** The highest so far. */
+    public long registration() {
+        return registration;
+    }
+
+    /** The index of the entry that began the current registration, or zero if a reset has ended it. */
+    public long registeredAt() {
+        return registeredAt;
+    }
+
+    /** The index of the last commit that has left the outbox. The table store holds no later rows. */
+    public long settledThrough() {
+        return settledThrough;
+    }
+
+    /** The table store holds the rows of every commit up to this one. */
+    public long writtenThrough() {
+        return writtenThrough;
+    }
+
+    /** The outcome of a commit up to this index may have been dropped before its client had it. */
+    public long abandonedThrough() {
+        return abandonedThrough;
+    }
+
+    /** Whether a commit after this index has dropped a memory table, up to the one that left this schema. */
+    public boolean droppedMemoryTableAfter(long index, Schema published) {
+        return memoryTableDroppedAt > index || lacksMemoryTable(published);
+    }
+
+    private boolean lacksMemoryTable(Schema later) {
+        Set<TableRef> kept = later.tables().stream().map(TableRef::of).collect(Collectors.toSet());
+        return schema.tables().stream().map(TableRef::of).anyMatch(table -> !table.onDisk() && !kept.contains(table));
+    }
+
+    /** As of {@link #settledThrough}. */
+    public Schema schema() {
+        return schema;
+    }
+
+    public NavigableMap<Long, DiskCommand.Commit> outbox() {
+        return Collections.unmodifiableNavigableMap(outbox);
+    }
+
+    public Map<CallId, Committed> outcomes() {
+        return Collections.unmodifiableMap(outcomes);
+    }
+
+    public long outboxBytes() {
+        return outboxBytes;
+    }
+
+    public long outcomeBytes() {
+        return outcomeBytes;
+    }
+
+    @Override
+    public void unload() {
+        loaded = false;
+        loads++;
+        outbox.clear();
+        outcomes.clear();
+        unwritten.clear();
+        applied = epoch = registration = registeredAt = 0;
+        settledThrough = writtenThrough = abandonedThrough = memoryTableDroppedAt = outcomeBytes = outboxBytes = 0;
+        schema = Schema.EMPTY;
+    }
+
+    @Override
+    public void load(List<StoredRow> state) {
+        unload();
+        for (StoredRow row : state) {
+            ByteSource key = new ByteSource(row.key(), 1, row.key().length - 1);
+            ByteSource value = new ByteSource(row.value());
+            switch (key.readByte()) {
+                case DiskKeys.HEAD -> readHead(value);
+                case DiskKeys.SCHEMA -> schema = Schema.read(value);
+                case DiskKeys.OUTBOX -> enqueue(key.readLong(), (DiskCommand.Commit) DiskCommand.decode(row.value()));
+                case DiskKeys.OUTCOME ->
+                    remember(
+                            CallId.read(key),
+                            new Committed(
+                                    value.readVarLong(), value.readVarLong(), value.readVarLong(), value.readBytes()));
+                default -> throw new MalformedException("the table store has a key of a later format");
+            }
+        }
+        writtenThrough = settledThrough;
+        loaded = true;
+    }
+
+    @Override
+    public void apply(long index, byte[] encoded, WriteBatch effects) {
+        applied = index;
+        DiskCommand command = DiskCommand.decode(encoded);
+        boolean current = registeredAt != 0 && command.registration() == registration;
+        switch (command) {
+            case DiskCommand.Register register
+            when register.registration() > registration -> {
+                registration = register.registration();
+                registeredAt = index;
+                writeHead(effects);
+            }
+            case DiskCommand.Commit commit
+            when current -> {
+                enqueue(index, commit);
+                effects.put(outboxKey(index), encoded);
+                if (commit.call().clientId() != 0) {
+                    putOutcome(commit.call(), new Committed(index, epoch, 0, commit.result()), effects);
+                }
+            }
+            case DiskCommand.Settle settle
+            when current -> {
+                settle.confirmed().forEach(call -> forget(call, effects));
+                settle.abandoned()
+                        .forEach(call -> abandonedThrough = Math.max(abandonedThrough, forget(call, effects)));
+                settle.positions().forEach(position -> settleOldest(position, effects));
+                writeHead(effects);
+            }
+            default -> {}
+        }
+    }
+
+    @Override
+    public void reset(long index, long newEpoch, WriteBatch effects) {
+        applied = index;
+        while (!outbox.isEmpty()) {
+            settleOldest(Version.END_OF_EPOCH + outbox.firstKey(), effects);
+        }
+        epoch = newEpoch;
+        registeredAt = 0;
+        writeHead(effects);
+    }
+
+    @Override
+    public void written(long index) {
+        while (!unwritten.isEmpty() && unwritten.getFirst().entryIndex <= index) {
+            writtenThrough = unwritten.removeFirst().settledThrough;
+        }
+    }
+
+    private void enqueue(long index, DiskCommand.Commit commit) {
+        outbox.put(index, commit);
+        outboxBytes += commit.writes().length;
+    }
+
+    private void settleOldest(long position, WriteBatch effects) {
+        Map.Entry<Long, DiskCommand.Commit> oldest = Objects.requireNonNull(outbox.pollFirstEntry());
+        DiskCommand.Commit commit = oldest.getValue();
+        settledThrough = oldest.getKey();
+        outboxBytes -= commit.writes().length;
+        effects.delete(outboxKey(settledThrough));
+        for (Writes writes = new Writes(new ByteSource(commit.writes())); writes.next(); ) {
+            if (writes.onDisk()) {
+                byte[] key = DiskKeys.row(writes.tableId(), writes.key());
+                byte[] value = writes.value();
+                if (value == null) {
+                    effects.delete(key);
+                } else {
+                    effects.put(key, value);
+                }
+            }
+        }
+        if (commit.schemaChange() != null) {
+            changeSchema(commit.schemaChange().schema(), effects);
+        }
+        Committed outcome = outcomes.get(commit.call());
+        if (outcome != null) {
+            putOutcome(commit.call(), new Committed(settledThrough, outcome.epoch, position, outcome.result), effects);
+        }
+    }
+
+    private void changeSchema(Schema changed, WriteBatch effects) {
+        Set<TableRef> kept = new HashSet<>(TableRef.allOf(changed));
+        for (TableRef table : TableRef.allOf(schema)) {
+            if (table.onDisk() && !kept.contains(table)) {
+                effects.deleteRange(DiskKeys.tableStart(table.id()), DiskKeys.tableStart(table.id() + 1));
+            }
+        }
+        if (lacksMemoryTable(changed)) {
+            memoryTableDroppedAt = settledThrough;
+        }
+        schema = changed;
+        effects.put(DiskKeys.state(DiskKeys.SCHEMA).toByteArray(), schema.encode());
+    }
+
+    private void putOutcome(CallId call, Committed outcome, WriteBatch effects) {
+        remember(call, outcome);
+        ByteSink value = new ByteSink().writeVarLong(outcome.diskIndex).writeVarLong(outcome.epoch);
+        effects.put(
+                outcomeKey(call),
+                value.writeVarLong(outcome.position).writeBytes(outcome.result).toByteArray());
+    }
+
+    private void remember(CallId call, Committed outcome) {
+        if (outcomes.put(call, outcome) == null) {
+            outcomeBytes += outcome.result.length;
+        }
+    }
+
+    /** Returns the index of the commit, or zero if it was forgotten already. */
+    private long forget(CallId call, WriteBatch effects) {
+        Committed outcome = outcomes.remove(call);
+        if (outcome == null) {
+            return 0;
+        }
+        outcomeBytes -= outcome.result.length;
+        effects.delete(outcomeKey(call));
+        return outcome.diskIndex;
+    }
+
+    private void writeHead(WriteBatch effects) {
+        unwritten.add(new Settling(applied, settledThrough));
+        ByteSink head = new ByteSink().writeByte(FORMAT).writeVarLong(epoch);
+        head.writeVarLong(registration).writeVarLong(registeredAt);
+        head.writeVarLong(settledThrough).writeVarLong(abandonedThrough).writeVarLong(memoryTableDroppedAt);
+        effects.put(DiskKeys.state(DiskKeys.HEAD).toByteArray(), head.toByteArray());
+    }
+
+    private void readHead(ByteSource head) {
+        int format = head.readByte();
+        if (format != FORMAT) {
+            throw new MalformedException("the table store has format " + format);
+        }
+        epoch = head.readVarLong();
+        registration = head.readVarLong();
+        registeredAt = head.readVarLong();
+        settledThrough = head.readVarLong();
+        abandonedThrough = head.readVarLong();
+        // 0.1.0 neither writes this nor reads it.
+        memoryTableDroppedAt = head.hasRemaining() ? head.readVarLong() : 0;
+    }
+
+    private static byte[] outboxKey(long index) {
+        return DiskKeys.state(DiskKeys.OUTBOX).writeLong(index).toByteArray();
+    }
+
+    private static byte[] outcomeKey(CallId call) {
+        ByteSink key = DiskKeys.state(DiskKeys.OUTCOME);
+        call.write(key);
+        return key.toByteArray();
+    }
+}

@@ -1,0 +1,192 @@
+package io.twinlog.core.state;
+
+import io.twinlog.protocol.ByteSink;
+import io.twinlog.protocol.ByteSource;
+import io.twinlog.protocol.Schema;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that one epoch's memory log has built. On the lock manager the tables run ahead, to the <i>tail</i>: they hold
+ * entries that are not yet committed, which {@link #rollBack} takes out again. Elsewhere the tail is what is committed.
+ */
+public final class MemoryState {
+
+    private final long epoch;
+    private final MemoryTables tables;
+    private final RowImages images;
+    private final PublishedRows diskRows;
+    private final Outcomes outcomes = new Outcomes();
+    private long registration;
+    private String registeredNode = "";
+    private Cut committed = Cut.START;
+    private long position;
+    private long publishedDiskIndex;
+    private Schema schema = Schema.EMPTY;
+
+    public MemoryState(long epoch, long hashSeed, PublishedRows diskRows) {
+        this.epoch = epoch;
+        this.tables = new MemoryTables(hashSeed);
+        this.images = new RowImages(tables);
+        this.diskRows = diskRows;
+        diskRows.restartAt(0);
+    }
+
+    public long epoch() {
+        return epoch;
+    }
+
+    /** Zero until the epoch's first lock manager has registered; until then there is not even a schema. */
+    public long registration() {
+        return registration;
+    }
+
+    /** The node that holds, or last held, the {@link #registration}. */
+    public String registeredNode() {
+        return registeredNode;
+    }
+
+    public MemoryTables tables() {
+        return tables;
+    }
+
+    public Outcomes outcomes() {
+        return outcomes;
+    }
+
+    public Cut committed() {
+        return committed;
+    }
+
+    public Cut tail() {
+        return new Cut(position, publishedDiskIndex, schema);
+    }
+
+    /** At the tail. */
+    public long position() {
+        return position;
+    }
+
+    /** At the tail. */
+    public Schema schema() {
+        return schema;
+    }
+
+    /** Applies a committed entry and leaves its old rows in the sink. Returns false if its registration is over. */
+    public boolean apply(byte[] entry, ByteSink undo) {
+        MemoryEntry record = new MemoryEntry(entry);
+        if (record.registration() != registration) {
+            return record.registration() > registration && record.next() && register(record);
+        }
+        if (record.position() != position) {
+            throw new IllegalStateException("an entry follows position " + record.position() + ", not " + position);
+        }
+        while (record.next()) {
+            if (record.kind() == MemoryEntry.Kind.PUBLISH) {
+                if (record.schemaChange() != null) {
+                    images.write(undo);
+                }
+                publish(record.diskIndex(), record.schemaChange(), record.writes());
+            }
+            if (record.hasWrites()) {
+                images.add(record.writes(), undo);
+            }
+            outcomes.apply(record);
+        }
+        images.write(undo);
+
+        position = record.position();
+        commitThrough(tail());
+        return true;
+    }
+
+    private boolean register(MemoryEntry record) {
+        SchemaChange start = record.schemaChange();
+        if (record.kind() != MemoryEntry.Kind.REGISTER || start == null) {
+            return false;
+        }
+        if (registration == 0) {
+            startAt(new Cut(0, record.diskIndex(), start.schema()));
+        }
+        register(record.registration(), new String(record.payload(), StandardCharsets.UTF_8));
+        return true;
+    }
+
+    void register(long number, String node) {
+        registration = number;
+        registeredNode = node;
+    }
+
+    void startAt(Cut start) {
+        committed = start;
+        moveTailToCommitted();
+        tables.createMissing(schema);
+        diskRows.restartAt(publishedDiskIndex);
+    }
+
+    /** Gives the next position to a record that the lock manager has just put at the tail. */
+    public long takePosition() {
+        return ++position;
+    }
+
+    /** The part of a publish that is not memory rows. */
+    public void publish(long diskIndex, @Nullable SchemaChange change, Writes writes) {
+        if (diskIndex <= publishedDiskIndex) {
+            throw new IllegalStateException("disk entry " + diskIndex + " is published after " + publishedDiskIndex);
+        }
+        publishedDiskIndex = diskIndex;
+        if (change != null) {
+            schema = change.schema();
+            tables.createMissing(schema);
+        }
+        diskRows.publish(diskIndex, writes);
+    }
+
+    /** Writes the memory rows among these. */
+    public void write(Writes writes, ByteSink undo) {
+        images.add(writes, undo);
+        images.write(undo);
+    }
+
+    /** An entry whose rows the lock manager has already written is now committed. */
+    public void commitOwn(byte[] entry, Cut after) {
+        for (MemoryEntry record = new MemoryEntry(entry); record.next(); ) {
+            outcomes.apply(record);
+        }
+        commitThrough(after);
+    }
+
+    /** A dropped table keeps its rows until the drop is committed, because nothing could bring them back. */
+    private void commitThrough(Cut cut) {
+        if (cut.schema().revision() != committed.schema().revision()) {
+            tables.dropOthers(cut.schema(), cut.schema().nextId());
+        }
+        committed = cut;
+    }
+
+    /** Takes out the rows of an entry that was never committed here. The last such entry goes first. */
+    public void undo(byte[] entry, byte[] undo) {
+        List<Writes> transactions = new ArrayList<>();
+        for (MemoryEntry record = new MemoryEntry(entry); record.next(); ) {
+            transactions.add(record.writes());
+        }
+        tables.undo(transactions, new ByteSource(undo));
+    }
+
+    /** Moves the tail back to what is committed, once every later entry has been {@link #undo undone}. */
+    public void rollBack() {
+        if (publishedDiskIndex != committed.publishedDiskIndex()) {
+            diskRows.restartAt(committed.publishedDiskIndex());
+        }
+        moveTailToCommitted();
+        tables.dropOthers(schema, Integer.MAX_VALUE);
+    }
+
+    private void moveTailToCommitted() {
+        position = committed.position();
+        publishedDiskIndex = committed.publishedDiskIndex();
+        schema = committed.schema();
+    }
+}

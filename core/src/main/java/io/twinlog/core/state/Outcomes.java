@@ -1,0 +1,99 @@
+package io.twinlog.core.state;
+
+import io.twinlog.protocol.ByteSink;
+import io.twinlog.protocol.ByteSource;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.Collections;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the memory log remembers so that a request runs at most once: the sessions, and the positions at which disk
+ * commits were published. Unlike the tables, it takes only committed entries, even on the lock manager.
+ */
+public final class Outcomes {
+    private final Long2ObjectHashMap<Session> sessions = new Long2ObjectHashMap<>();
+    private final NavigableMap<Long, Long> publishedPositions = new TreeMap<>();
+    private long unconfirmedBytes;
+
+    public @Nullable Session session(long clientId) {
+        return sessions.get(clientId);
+    }
+
+    public int sessionCount() {
+        return sessions.size();
+    }
+
+    public List<Long> clientIds() {
+        return List.copyOf(sessions.keySet());
+    }
+
+    public long unconfirmedBytes() {
+        return unconfirmedBytes;
+    }
+
+    /** From disk index to position, for at least every committed publish that the disk log has not settled. */
+    public NavigableMap<Long, Long> publishedPositions() {
+        return Collections.unmodifiableNavigableMap(publishedPositions);
+    }
+
+    void apply(MemoryEntry record) {
+        switch (record.kind()) {
+            case REGISTER -> {}
+            case OPEN_SESSION ->
+                sessions.putIfAbsent(
+                        record.clientId(),
+                        new Session(record.position(), new String(record.payload(), StandardCharsets.UTF_8)));
+            case PUBLISH -> {
+                publishedPositions.headMap(record.settledThrough(), true).clear();
+                publishedPositions.put(record.diskIndex(), record.position());
+            }
+            case COMMIT, CONFIRM, CLOSE_SESSION -> applyToSession(record);
+        }
+    }
+
+    private void applyToSession(MemoryEntry record) {
+        Session session = sessions.get(record.clientId());
+        if (session == null) {
+            return;
+        }
+        unconfirmedBytes -= session.unconfirmedBytes();
+        if (record.kind() == MemoryEntry.Kind.CLOSE_SESSION) {
+            sessions.remove(record.clientId());
+            return;
+        }
+        if (record.kind() == MemoryEntry.Kind.COMMIT) {
+            record.addOutcomeTo(session);
+        } else {
+            byte[] payload = record.payload();
+            long[] except = new long[payload.length / Long.BYTES];
+            ByteBuffer.wrap(payload).asLongBuffer().get(except);
+            session.confirm(record.sequence(), except);
+        }
+        unconfirmedBytes += session.unconfirmedBytes();
+    }
+
+    void write(ByteSink out) {
+        out.writeVarLong(sessions.size());
+        sessions.forEachLong((clientId, session) -> session.write(out.writeLong(clientId)));
+        out.writeVarLong(publishedPositions.size());
+        publishedPositions.forEach(
+                (diskIndex, position) -> out.writeVarLong(diskIndex).writeVarLong(position));
+    }
+
+    void read(ByteSource in) {
+        for (int left = in.readVarInt(); left > 0; left--) {
+            long clientId = in.readLong();
+            Session session = Session.read(in);
+            sessions.put(clientId, session);
+            unconfirmedBytes += session.unconfirmedBytes();
+        }
+        for (int left = in.readVarInt(); left > 0; left--) {
+            publishedPositions.put(in.readVarLong(), in.readVarLong());
+        }
+    }
+}

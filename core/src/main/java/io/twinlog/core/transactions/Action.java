@@ -1,0 +1,22 @@
+package io.twinlog.core.transactions;
+
+import io.twinlog.protocol.ByteSink;
+import io.twinlog.protocol.Failure;
+import io.twinlog.protocol.Limits;
+
+/** A compiled {@link Step}. */
+interface Action {
+    void run(Frame frame, Workspace workspace, ByteSink result);
+
+    static void runAll(Action[] actions, Frame frame, Workspace workspace, ByteSink result) {
+        for (Action action : actions) {
+            // Most are row steps, and this spares them a call that the compiler cannot see through.
+            if (action instanceof RowAction row) {
+                row.run(frame, workspace, result);
+            } else {
+                action.run(frame, workspace, result);
+            }
+            Failure.checkLimit(result.size(), Limits.RESULT_BYTES, "bytes of results");
+        }
+    }
+}

@@ -1,0 +1,58 @@
+package io.twinlog.core.transactions;
+
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Values;
+import io.twinlog.protocol.program.Condition;
+import java.util.Arrays;
+
+/** A compiled {@link Condition}. */
+interface Check {
+    boolean holds(Frame frame);
+
+    static Check compare(Operand left, Condition.Relation relation, Operand right) {
+        return frame -> {
+            int order = order(frame, left.evaluate(frame), right.evaluate(frame));
+            return switch (relation) {
+                case EQ -> order == 0;
+                case NE -> order != 0;
+                case LT -> order < 0;
+                case LE -> order <= 0;
+                case GT -> order > 0;
+                case GE -> order >= 0;
+            };
+        };
+    }
+
+    /** The order of two values in the frame's memory, which is their order as keys. */
+    static int order(Frame frame, int a, int b) {
+        byte[] array = frame.memory.array();
+        int aTag = array[a];
+        int bTag = array[b];
+        if (aTag == Values.NULL || bTag == Values.NULL) {
+            return Integer.compare(aTag, bTag);
+        }
+        if (aTag == Values.INT64 && bTag == Values.INT64) {
+            return Long.compare(Values.bits(array, a), Values.bits(array, b));
+        }
+        if (isNumber(aTag) && isNumber(bTag)) {
+            return Double.compare(Operand.Sum.toDouble(frame, a) + 0.0, Operand.Sum.toDouble(frame, b) + 0.0);
+        }
+        if (aTag != bTag) {
+            throw ErrorCode.WRONG_TYPE.failure(
+                    "cannot compare " + Values.typeName(aTag) + " with " + Values.typeName(bTag));
+        }
+        if (aTag == Values.BOOL) {
+            return Boolean.compare(array[a + 1] != 0, array[b + 1] != 0);
+        }
+        int aStart = Values.contentStart(array, a);
+        int bStart = Values.contentStart(array, b);
+        int aEnd = Values.end(array, a);
+        int bEnd = Values.end(array, b);
+        frame.examine(Math.min(aEnd - aStart, bEnd - bStart));
+        return Arrays.compareUnsigned(array, aStart, aEnd, array, bStart, bEnd);
+    }
+
+    private static boolean isNumber(int tag) {
+        return tag == Values.INT64 || tag == Values.DOUBLE;
+    }
+}

@@ -1,0 +1,292 @@
+package io.twinlog.core.transactions;
+
+import io.twinlog.core.memory.KeyedHash;
+import io.twinlog.core.state.TableRef;
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Failure;
+import io.twinlog.protocol.Index;
+import io.twinlog.protocol.Limits;
+import io.twinlog.protocol.Schema;
+import io.twinlog.protocol.Table;
+import io.twinlog.protocol.Value;
+import io.twinlog.protocol.Values;
+import io.twinlog.protocol.program.Condition;
+import io.twinlog.protocol.program.Expression;
+import io.twinlog.protocol.program.Program;
+import io.twinlog.protocol.program.Step;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Turns a program's names into tables and slots, and reports all that is wrong with it whatever its arguments. */
+final class Compiler {
+    private static final Key NO_COLUMNS = new Key(new ColumnValue[0], null, false, Frame.NO_MEMO);
+
+    private final Schema schema;
+    private final KeyedHash memoryHasher;
+    private final KeyedHash diskHasher;
+    /** By step number, the table of each row step so far; null for other steps. */
+    private final List<@Nullable Table> rowTables = new ArrayList<>();
+
+    private final List<KeyHints.Hint> hints = new ArrayList<>();
+    private final List<Key> memoized = new ArrayList<>();
+    private final List<NewRow> earlyRows = new ArrayList<>();
+    /** Steps from this number on cannot be referred to by what is being compiled. */
+    private int visibleSteps;
+
+    private Compiler(Schema schema, KeyedHash memoryHasher, KeyedHash diskHasher) {
+        this.schema = schema;
+        this.memoryHasher = memoryHasher;
+        this.diskHasher = diskHasher;
+    }
+
+    static Plan compile(Program program, Schema schema, KeyedHash memoryHasher, KeyedHash diskHasher) {
+        Compiler compiler = new Compiler(schema, memoryHasher, diskHasher);
+        Action[] actions = compiler.actions(program.steps());
+        return new Plan(
+                schema, actions, compiler.rowTables.size(), compiler.memoized, compiler.earlyRows, compiler.hints);
+    }
+
+    private Action[] actions(List<Step> steps) {
+        Action[] actions = new Action[steps.size()];
+        for (int i = 0; i < actions.length; i++) {
+            actions[i] = action(steps.get(i));
+        }
+        return actions;
+    }
+
+    private Action action(Step step) {
+        int number = rowTables.size();
+        rowTables.add(null);
+        visibleSteps = number;
+        return switch (step) {
+            case Step.Row row -> row(number, row);
+            case Step.Scan scan -> scan(number, scan);
+            case Step.DeletePrefix delete -> deletePrefix(number, delete);
+            case Step.LockTable lock -> {
+                TableRef table = TableRef.of(schema.table(lock.table()));
+                yield (_, workspace, _) -> workspace.lockTable(table, lock.exclusive());
+            }
+            case Step.If branch -> {
+                Check check = check(branch.condition());
+                Action[] then = actions(branch.then());
+                Action[] otherwise = actions(branch.otherwise());
+                yield (frame, workspace, result) ->
+                        Action.runAll(check.holds(frame) ? then : otherwise, frame, workspace, result);
+            }
+            case Step.Abort abort -> {
+                Operand reason = operand(abort.reason());
+                yield (frame, _, _) -> {
+                    Value value = frame.decode(reason.evaluate(frame));
+                    String text = value instanceof Value.Text given ? given.value() : ValueText.of(value);
+                    Failure.checkLimit(text.length(), Limits.REASON_LENGTH, "characters in the reason for an abort");
+                    throw ErrorCode.ABORTED.failure(text);
+                };
+            }
+        };
+    }
+
+    private Action row(int number, Step.Row step) {
+        Table table = schema.table(step.table());
+        TableRef rows = TableRef.of(table);
+        rowTables.set(number, table);
+        step.values().keySet().forEach(table::slotOf);
+        ColumnValue[] keyColumns = new ColumnValue[table.keyColumns()];
+        Arrays.setAll(keyColumns, slot -> required(table, table.columnAt(slot).name(), step.values(), "the key"));
+        Key key = key(table, keyColumns);
+        hints.add(new KeyHints.Hint(number, rows, key));
+        Step.RowOperation operation = step.operation();
+        boolean setsColumns = step.writes() && operation != Step.RowOperation.DELETE;
+        if (step.lease() != null && (!setsColumns || rows.onDisk())) {
+            throw bad(number, "only a write of a row to a memory table can name a lease");
+        }
+        Operand lease = step.lease() == null ? null : operand(step.lease());
+        ColumnValue[] expect = step.expect() == null ? null : columnValues(table, step.expect());
+        visibleSteps += operation == Step.RowOperation.UPDATE || operation == Step.RowOperation.UPSERT ? 1 : 0;
+        @Nullable ColumnValue[] columns = new ColumnValue[table.slotCount() - key.length()];
+        step.values().forEach((name, expression) -> {
+            int slot = table.slotOf(name);
+            if (slot >= key.length() && !setsColumns) {
+                throw bad(number, "column " + name + " is not part of the key of table " + table.name());
+            } else if (slot >= key.length()) {
+                columns[slot - key.length()] = new ColumnValue(table, slot, operand(expression));
+            }
+        });
+        NewRow newRow = setsColumns ? newRow(number, operation, columns, lease) : null;
+        return new RowAction(number, operation, table, rows, key, newRow, expect, step.quiet());
+    }
+
+    private NewRow newRow(
+            int number, Step.RowOperation operation, @Nullable ColumnValue[] columns, @Nullable Operand lease) {
+        boolean early =
+                earlyRows.size() < Frame.MEMOS && RowAction.replaces(operation) && NewRow.canBuildEarly(columns, lease);
+        NewRow row = new NewRow(number, columns, lease, early ? earlyRows.size() : Frame.NO_MEMO);
+        if (early) {
+            earlyRows.add(row);
+        }
+        return row;
+    }
+
+    private Action scan(int number, Step.Scan step) {
+        Table table = schema.table(step.table());
+        if (step.limit() < 1) {
+            throw bad(number, "the limit of a scan must be at least 1");
+        }
+        Index index = step.index() == null ? null : SchemaChanges.index(table, step.index());
+        List<String> order = new ArrayList<>(table.definition().key());
+        if (index != null) {
+            checkReady(table, index);
+            order.addAll(0, index.definition().columns());
+        }
+        Key after = leading(table, order, step.after(), Map.of());
+        if (after.length() > 0 && after.length() < order.size()) {
+            throw bad(number, "to continue a scan, give all of the columns " + String.join(", ", order));
+        }
+        Bounds bounds = new Bounds(
+                table,
+                index != null || table.definition().ordered(),
+                leading(table, order, step.prefix(), Map.of()),
+                leading(table, order, step.from(), step.prefix()),
+                leading(table, order, step.to(), step.prefix()),
+                after);
+        Key start = bounds.after().length() > 0 ? after : bounds.from().length() > 0 ? bounds.from() : bounds.prefix();
+        TableRef scanned = index == null ? TableRef.of(table) : TableRef.of(table, index);
+        if (start.length() > 0 && !scanned.onDisk()) {
+            hints.add(new KeyHints.Hint(number, scanned, start));
+        }
+        return new ScanAction(number, table, index, bounds, Math.min(step.limit(), Limits.SCAN_ROWS), step.quiet());
+    }
+
+    private static void checkReady(Table table, Index index) {
+        String name = "index " + index.definition().name() + " of table " + table.name();
+        if (index.state() == Index.State.BUILDING) {
+            throw ErrorCode.INDEX_NOT_READY.failure(name + " is still being built");
+        } else if (index.state() == Index.State.FAILED) {
+            throw ErrorCode.NO_SUCH_INDEX.failure(name + " could not be built: " + index.problem());
+        }
+    }
+
+    private Action deletePrefix(int number, Step.DeletePrefix step) {
+        Table table = schema.table(step.table());
+        Key prefix = leading(table, table.definition().key(), step.prefix(), Map.of());
+        if (prefix.length() > 0) {
+            hints.add(new KeyHints.Hint(number, TableRef.of(table), prefix));
+        }
+        Bounds bounds = new Bounds(table, table.definition().ordered(), prefix, NO_COLUMNS, NO_COLUMNS, NO_COLUMNS);
+        return new DeletePrefixAction(number, table, TableRef.of(table), bounds, step.quiet());
+    }
+
+    /** The given columns, which with those of the prefix must be the first of this order. */
+    private Key leading(
+            Table table, List<String> order, Map<String, Expression> given, Map<String, Expression> prefix) {
+        if (given.isEmpty()) {
+            return NO_COLUMNS;
+        }
+        Map<String, Expression> all = new HashMap<>(prefix);
+        all.putAll(given);
+        List<String> used = order.stream().takeWhile(all::containsKey).toList();
+        for (String name : given.keySet()) {
+            table.slotOf(name);
+            if (!used.contains(name)) {
+                throw ErrorCode.BAD_REQUEST.failure("column " + name + " of table " + table.name()
+                        + " cannot bound this scan: give leading columns of " + String.join(", ", order)
+                        + ", with none left out");
+            }
+        }
+        return key(
+                table,
+                used.stream().map(name -> required(table, name, all, "a bound")).toArray(ColumnValue[]::new));
+    }
+
+    /** No step runs twice, so a key that is made from an earlier step's row stays the same for the rest of the run too. */
+    private Key key(Table table, ColumnValue[] columns) {
+        boolean onDisk = TableRef.of(table).onDisk();
+        KeyedHash hasher = onDisk ? diskHasher : table.definition().ordered() ? null : memoryHasher;
+        boolean memoize = memoized.size() < Frame.MEMOS;
+        Key key = new Key(columns, hasher, onDisk, memoize ? memoized.size() : Frame.NO_MEMO);
+        for (Key earlier : memoized) {
+            if (earlier.isSameAs(key)) {
+                return new Key(columns, hasher, onDisk, earlier.memo());
+            }
+        }
+        if (memoize) {
+            memoized.add(key);
+        }
+        return key;
+    }
+
+    private ColumnValue required(Table table, String name, Map<String, Expression> values, String what) {
+        Expression expression = values.get(name);
+        if (expression == null) {
+            throw ErrorCode.BAD_REQUEST.failure(what + " of table " + table.name() + " needs column " + name);
+        }
+        return new ColumnValue(table, table.slotOf(name), operand(expression));
+    }
+
+    private ColumnValue[] columnValues(Table table, Map<String, Expression> values) {
+        return values.entrySet().stream()
+                .map(value -> new ColumnValue(table, table.slotOf(value.getKey()), operand(value.getValue())))
+                .toArray(ColumnValue[]::new);
+    }
+
+    private Operand operand(Expression expression) {
+        return switch (expression) {
+            case Expression.Literal literal -> new Operand.Literal(Values.encode(List.of(literal.value())));
+            case Expression.Argument argument when argument.index() >= 0 -> new Operand.Argument(argument.index());
+            case Expression.Argument _ -> throw ErrorCode.BAD_REQUEST.failure("an argument's number is negative");
+            case Expression.ColumnOf column -> {
+                Table table = rowTables.get(earlier(column.step()));
+                if (table == null) {
+                    throw bad(column.step(), "it returns no single row, so its columns cannot be used");
+                }
+                yield new Operand.ColumnOf(column.step(), table.slotOf(column.column()), table.keyColumns());
+            }
+            case Expression.Sum sum -> new Operand.Sum(operand(sum.left()), operand(sum.right()));
+            case Expression.Concat concat -> new Operand.Concat(operand(concat.left()), operand(concat.right()));
+        };
+    }
+
+    private Check check(Condition condition) {
+        return switch (condition) {
+            case Condition.Found found -> {
+                int step = earlier(found.step());
+                yield frame -> frame.hasFound(step);
+            }
+            case Condition.Compare compare ->
+                Check.compare(operand(compare.left()), compare.relation(), operand(compare.right()));
+            case Condition.Not not -> {
+                Check inner = check(not.condition());
+                yield frame -> !inner.holds(frame);
+            }
+            case Condition.All all -> shortCircuit(all.conditions(), false);
+            case Condition.Any any -> shortCircuit(any.conditions(), true);
+        };
+    }
+
+    /** The first condition with the deciding value decides. */
+    private Check shortCircuit(List<Condition> conditions, boolean deciding) {
+        Check[] checks = conditions.stream().map(this::check).toArray(Check[]::new);
+        return frame -> {
+            for (Check check : checks) {
+                if (check.holds(frame) == deciding) {
+                    return deciding;
+                }
+            }
+            return !deciding;
+        };
+    }
+
+    private int earlier(int step) {
+        if (step < 0 || step >= visibleSteps) {
+            throw bad(step, "its result is used before it has run");
+        }
+        return step;
+    }
+
+    private static Failure bad(int step, String problem) {
+        return ErrorCode.BAD_REQUEST.failure("step " + step + ": " + problem);
+    }
+}

@@ -1,0 +1,75 @@
+package io.twinlog.core.transactions;
+
+import io.twinlog.core.memory.KeyedHash;
+import io.twinlog.core.memory.RowKey;
+import io.twinlog.protocol.ByteSink;
+import io.twinlog.protocol.Failure;
+import io.twinlog.protocol.Keys;
+import io.twinlog.protocol.Limits;
+import io.twinlog.protocol.Values;
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A compiled key, or the start of one.
+ *
+ * @param hasher null unless it is for a hashed table or a disk table
+ * @param hashedWhole false if the hash is of the first column
+ * @param memo its place in the frame, so that it is built once however many steps use it; or {@link Frame#NO_MEMO}
+ */
+record Key(ColumnValue[] columns, @Nullable KeyedHash hasher, boolean hashedWhole, int memo) {
+    int length() {
+        return columns.length;
+    }
+
+    boolean isKnownEarly() {
+        return Arrays.stream(columns).allMatch(column -> column.operand.isKnownEarly());
+    }
+
+    /** The key fills its array. */
+    RowKey build(Frame frame) {
+        RowKey known = frame.recallKey(memo);
+        return known != null ? known : frame.rememberKey(memo, encode(frame));
+    }
+
+    private RowKey encode(Frame frame) {
+        ByteSink key = frame.key;
+        key.truncate(0);
+        int firstLength = 0;
+        for (ColumnValue column : columns) {
+            int offset = column.evaluate(frame);
+            byte[] memory = frame.memory.array();
+            // Before it is copied: one argument can fill every column.
+            checkBytes(key.size() + Values.end(memory, offset) - offset);
+            Keys.append(memory, offset, key);
+            firstLength = firstLength == 0 ? key.size() : firstLength;
+        }
+        checkBytes(key.size());
+        byte[] bytes = key.toByteArray();
+        int hash = hasher == null ? RowKey.UNHASHED : hasher.tag(bytes, 0, hashedWhole ? bytes.length : firstLength);
+        return new RowKey(bytes, 0, bytes.length, hash);
+    }
+
+    private static void checkBytes(int bytes) {
+        Failure.checkLimit(bytes, Limits.KEY_BYTES, "bytes in a key");
+    }
+
+    byte[] bytes(Frame frame) {
+        return build(frame).array();
+    }
+
+    /** Whether the two always come out the same, their hashes too. */
+    boolean isSameAs(Key key) {
+        ColumnValue[] other = key.columns;
+        if (other.length != columns.length || !Objects.equals(key.hasher, hasher) || key.hashedWhole != hashedWhole) {
+            return false;
+        }
+        for (int i = 0; i < other.length; i++) {
+            if (!columns[i].isSameAs(other[i])) {
+                return false;
+            }
+        }
+        return true;
+    }
+}

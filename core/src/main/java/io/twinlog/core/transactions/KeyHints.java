@@ -1,0 +1,65 @@
+package io.twinlog.core.transactions;
+
+import io.twinlog.core.state.TableRef;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * The keys that a program will probably look up, for {@link Lookahead}.
+ *
+ * @param early those that follow from the arguments alone
+ * @param sources the early ones whose rows hold further keys
+ * @param dependent those further keys
+ */
+record KeyHints(Hint[] early, Hint[] sources, Hint[] dependent) {
+    /** A long program overlaps no misses with its neighbours anyway. */
+    private static final int MAX_HINTS = 16;
+
+    /** The key of a row step, or the prefix of a step on many rows. */
+    record Hint(int step, TableRef table, Key key) {
+        List<Operand> operands() {
+            return Arrays.stream(key.columns()).map(column -> column.operand).toList();
+        }
+    }
+
+    static KeyHints of(List<Hint> all) {
+        Map<Integer, Hint> earlySteps = new HashMap<>();
+        List<Hint> early = new ArrayList<>();
+        Set<Hint> sources = new LinkedHashSet<>();
+        List<Hint> dependent = new ArrayList<>();
+        for (Hint hint : all.subList(0, Math.min(all.size(), MAX_HINTS))) {
+            List<Operand> late = hint.operands().stream()
+                    .filter(operand -> !operand.isKnownEarly())
+                    .toList();
+            if (hint.key.memo() == Frame.NO_MEMO) {
+                continue;
+            } else if (late.isEmpty()) {
+                earlySteps.put(hint.step, hint);
+                addIfNew(early, hint);
+                continue;
+            }
+            List<Hint> needed = late.stream()
+                    .map(operand -> operand instanceof Operand.ColumnOf column ? earlySteps.get(column.step()) : null)
+                    .filter(source -> source != null && !source.table.onDisk())
+                    .toList();
+            if (needed.size() == late.size()) {
+                sources.addAll(needed);
+                addIfNew(dependent, hint);
+            }
+        }
+        return new KeyHints(early.toArray(Hint[]::new), sources.toArray(Hint[]::new), dependent.toArray(Hint[]::new));
+    }
+
+    private static void addIfNew(List<Hint> hints, Hint hint) {
+        if (hints.stream()
+                .noneMatch(other ->
+                        other.table.equals(hint.table) && other.operands().equals(hint.operands()))) {
+            hints.add(hint);
+        }
+    }
+}

@@ -1,0 +1,75 @@
+package io.twinlog.core.transactions;
+
+import io.twinlog.core.state.TableRef;
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Failure;
+import io.twinlog.protocol.LeaseId;
+import io.twinlog.protocol.Limits;
+import io.twinlog.protocol.StoredRow;
+import io.twinlog.protocol.Table;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** The life of a lease: granted, checked at each renewal, closed, emptied of its rows, removed. */
+public final class LeaseOperations {
+    private LeaseOperations() {}
+
+    public static Operation grant(int ttlMs, String principal) {
+        return (workspace, _) -> {
+            if (ttlMs < Limits.LEASE_MIN_TTL_MS || ttlMs > Limits.LEASE_MAX_TTL_MS) {
+                throw ErrorCode.BAD_REQUEST.failure("ttlMs is " + ttlMs + "; it must be from " + Limits.LEASE_MIN_TTL_MS
+                        + " to " + Limits.LEASE_MAX_TTL_MS);
+            }
+            long leases = workspace.state.tables().table(TableRef.LEASES.id()).rowCount();
+            Failure.checkLimit(leases + 1, Limits.LEASES, "leases");
+            // A memory commit takes its position in the same step as its last run.
+            put(workspace, new Lease(workspace.state.position() + 1, false, ttlMs, principal));
+        };
+    }
+
+    public static Operation renew(LeaseId id, String principal, Consumer<Lease> renewed) {
+        return (workspace, result) -> {
+            Lease lease = Lease.open(workspace, id.granted(), false).ownedBy(principal);
+            renewed.accept(lease);
+            result.writeVarLong(lease.ttlMs());
+        };
+    }
+
+    /** @param principal null if the caller may end any lease */
+    public static Operation close(LeaseId id, @Nullable String principal) {
+        return (workspace, _) -> {
+            Lease lease = Lease.open(workspace, id.granted(), true);
+            lease.ownedBy(principal == null ? lease.principal() : principal);
+            put(workspace, new Lease(lease.number(), true, lease.ttlMs(), lease.principal()));
+        };
+    }
+
+    /** Deletes those of these rows that still belong to a closed lease: a reconnect may have taken some over. */
+    public static Operation deleteRows(Table found, List<byte[]> keys, LongPredicate isClosed) {
+        return (workspace, _) -> {
+            Table table = workspace.schema().find(found.name()).orElse(null);
+            if (table == null || table.id() != found.id()) {
+                return;
+            }
+            TableRef rows = TableRef.of(table);
+            for (byte[] key : keys) {
+                byte[] value = workspace.get(rows, key, true);
+                if (value != null && isClosed.test(new StoredRow(key, value).leaseNumber())) {
+                    workspace.overwrite(rows, key, null, value);
+                    Indexes.update(workspace, table, key, value, null);
+                }
+            }
+        };
+    }
+
+    public static Operation remove(List<Long> numbers) {
+        return (workspace, _) ->
+                numbers.forEach(number -> workspace.overwrite(TableRef.LEASES, Lease.key(number), null));
+    }
+
+    private static void put(Workspace workspace, Lease lease) {
+        workspace.overwrite(TableRef.LEASES, Lease.key(lease.number()), lease.value());
+    }
+}

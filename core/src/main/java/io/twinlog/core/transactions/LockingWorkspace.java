@@ -1,0 +1,221 @@
+package io.twinlog.core.transactions;
+
+import io.twinlog.core.disk.DiskRows;
+import io.twinlog.core.disk.RowChanges;
+import io.twinlog.core.locks.LockOwner;
+import io.twinlog.core.locks.LockTable;
+import io.twinlog.core.locks.Span;
+import io.twinlog.core.memory.RowKey;
+import io.twinlog.core.state.MemoryState;
+import io.twinlog.core.state.SchemaChange;
+import io.twinlog.core.state.TableRef;
+import io.twinlog.core.state.Writes;
+import io.twinlog.protocol.ByteSink;
+import io.twinlog.protocol.Keys;
+import io.twinlog.protocol.StoredRow;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Strict two-phase locking, for interactive, disk and mixed transactions. Writes stay private until the commit. */
+public final class LockingWorkspace extends WritingWorkspace {
+    /** @param original the row before the transaction; an empty stand-in if it was overwritten unread */
+    private record Pending(byte @Nullable [] value, byte @Nullable [] original) {}
+
+    private record Overwritten(
+            NavigableMap<byte[], Pending> rows,
+            byte[] key,
+            @Nullable Pending earlier) {}
+
+    private final LockOwner owner;
+    private final Map<TableRef, NavigableMap<byte[], Pending>> pending = new LinkedHashMap<>();
+    private final List<Overwritten> undoOfRun = new ArrayList<>();
+    private @Nullable SchemaChange schemaChange;
+    // The totals before the last run.
+    private boolean earlierRanWriteStep;
+    private int earlierWriteCount;
+    private long earlierWriteBytes;
+    private long earlierGrowthBytes;
+
+    public LockingWorkspace(MemoryState state, DiskRows diskRows, LockTable locks, LockOwner owner) {
+        super(state, diskRows, locks);
+        this.owner = owner;
+    }
+
+    public LockOwner owner() {
+        return owner;
+    }
+
+    @Override
+    void begin() {
+        super.begin();
+        locks.stopWaiting(owner);
+        undoOfRun.clear();
+        earlierRanWriteStep = ranWriteStep;
+        earlierWriteCount = writeCount;
+        earlierWriteBytes = writeBytes;
+        earlierGrowthBytes = growthBytes;
+    }
+
+    /** The locks stay, and so do the writes of an interactive transaction's earlier parts. */
+    @Override
+    public void discard() {
+        while (!undoOfRun.isEmpty()) {
+            Overwritten last = undoOfRun.removeLast();
+            last.rows.compute(last.key, (_, _) -> last.earlier);
+        }
+        ranWriteStep = earlierRanWriteStep;
+        writeCount = earlierWriteCount;
+        writeBytes = earlierWriteBytes;
+        growthBytes = earlierGrowthBytes;
+        schemaChange = null;
+    }
+
+    private void lock(TableRef table, Span span, boolean exclusive) {
+        checkLockSearch();
+        LockOwner blocker = locks.acquire(owner, table.id(), span, exclusive);
+        if (blocker != null) {
+            throw suspend(blocker);
+        }
+    }
+
+    @Override
+    void lockTable(TableRef table, boolean exclusive) {
+        lock(table, Span.TABLE, exclusive);
+    }
+
+    @Override
+    int get(TableRef table, RowKey key, boolean forWrite, ByteSink out) {
+        byte[] exactKey = key.array();
+        lock(table, Span.prefix(exactKey), forWrite);
+        NavigableMap<byte[], Pending> written = pending.get(table);
+        Pending own = written == null ? null : written.get(exactKey);
+        if (own == null) {
+            return super.get(table, key, forWrite, out);
+        }
+        if (own.value != null) {
+            out.writeRaw(own.value);
+        }
+        countRead(lengthOf(own.value));
+        return lengthOf(own.value);
+    }
+
+    /** The lock follows the scan, in the same step, so that it covers only what was seen. */
+    @Override
+    void scan(TableRef table, KeyRange range, int rows, boolean forWrite, Predicate<StoredRow> consumer) {
+        if (range.isEmpty()) {
+            return;
+        }
+        List<StoredRow> refused = new ArrayList<>(1);
+        Predicate<StoredRow> notingEnd = row -> consumer.test(row) || !refused.add(row);
+        byte[] to = range.to();
+        NavigableMap<byte[], Pending> own = pendingIn(table);
+        own = to == null ? own.tailMap(range.from(), true) : own.subMap(range.from(), true, to, false);
+        boolean complete = range.inHashOrder()
+                ? scanInHashOrder(table, own, source(table, range, rows), notingEnd)
+                : RowChanges.scan(source(table, range, rows), changesIn(own), notingEnd);
+        if (complete || range.inHashOrder()) {
+            lock(table, Span.range(range.from(), to), forWrite);
+        } else if (!refused.isEmpty()) {
+            lock(
+                    table,
+                    Span.range(range.from(), Keys.successor(refused.getFirst().key())),
+                    forWrite);
+        }
+    }
+
+    private RowChanges.Cursor changesIn(NavigableMap<byte[], Pending> own) {
+        return after -> {
+            Map.Entry<byte[], Pending> next = after == null ? own.firstEntry() : own.higherEntry(after);
+            return next == null ? null : new RowChanges.Change(next.getKey(), read(next.getValue()));
+        };
+    }
+
+    private byte @Nullable [] read(Pending own) {
+        countRead(lengthOf(own.value));
+        return own.value;
+    }
+
+    /** Only the table knows where a key falls in hash order, so the private rows are put in for the length of the scan. */
+    private boolean scanInHashOrder(
+            TableRef table, Map<byte[], Pending> own, RowChanges.Source source, Predicate<StoredRow> consumer) {
+        own.values().forEach(this::read);
+        own.forEach((key, write) -> state.tables().overwrite(table.id(), key, write.value));
+        try {
+            return source.scan(consumer);
+        } finally {
+            own.forEach((key, write) -> state.tables().overwrite(table.id(), key, write.original));
+        }
+    }
+
+    @Override
+    int write(TableRef table, RowKey key, byte @Nullable [] value, ByteSink old) {
+        int oldAt = old.size();
+        int oldLength = get(table, key, true, old);
+        keep(table, key.array(), value, oldLength == Writes.NONE ? null : old.copy(oldAt, oldLength));
+        return oldLength;
+    }
+
+    @Override
+    void overwrite(TableRef table, byte[] key, byte @Nullable [] value, byte[] old) {
+        if (table.onDisk()) {
+            lock(table, Span.prefix(key), true);
+            keep(table, key, value, old);
+        } else {
+            super.overwrite(table, key, value, old);
+        }
+    }
+
+    private void keep(TableRef table, byte[] key, byte @Nullable [] value, byte @Nullable [] old) {
+        NavigableMap<byte[], Pending> own = pendingIn(table);
+        Pending earlier = own.get(key);
+        byte[] original = earlier == null ? old : earlier.original;
+        if (value == null && original == null) {
+            own.remove(key);
+        } else {
+            own.put(key, new Pending(value, original));
+        }
+        undoOfRun.add(new Overwritten(own, key, earlier));
+        countWrite(table, key.length, lengthOf(value), lengthOf(old));
+    }
+
+    private NavigableMap<byte[], Pending> pendingIn(TableRef table) {
+        return pending.computeIfAbsent(table, _ -> new TreeMap<>(Arrays::compareUnsigned));
+    }
+
+    @Override
+    LockingWorkspace withLocks() {
+        return this;
+    }
+
+    void changeSchema(SchemaChange change) {
+        schemaChange = change;
+    }
+
+    public @Nullable SchemaChange schemaChange() {
+        return schemaChange;
+    }
+
+    public boolean commitsOnDisk() {
+        for (Map.Entry<TableRef, NavigableMap<byte[], Pending>> own : pending.entrySet()) {
+            if (own.getKey().onDisk() && !own.getValue().isEmpty()) {
+                return true;
+            }
+        }
+        return schemaChange != null;
+    }
+
+    /** The private rows, as {@link Writes}. */
+    public byte[] writes() {
+        ByteSink out = new ByteSink(Math.toIntExact(Math.max(writeBytes, 0) + 16L * writeCount + 16));
+        pending.forEach((table, own) ->
+                own.forEach((key, write) -> Writes.append(out, table, key, write.value, write.original)));
+        return out.toByteArray();
+    }
+}

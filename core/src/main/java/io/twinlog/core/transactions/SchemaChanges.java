@@ -1,0 +1,116 @@
+package io.twinlog.core.transactions;
+
+import io.twinlog.core.state.SchemaChange;
+import io.twinlog.core.state.TableRef;
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Failure;
+import io.twinlog.protocol.Index;
+import io.twinlog.protocol.IndexDefinition;
+import io.twinlog.protocol.Limits;
+import io.twinlog.protocol.Schema;
+import io.twinlog.protocol.Table;
+import io.twinlog.protocol.TableDefinition;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The operations that change the schema. Each locks the catalog, and any table whose writers must all be finished
+ * first, and commits the whole new schema in the disk log.
+ */
+public final class SchemaChanges {
+    private SchemaChanges() {}
+
+    public static Operation createTable(TableDefinition definition) {
+        return (workspace, _) -> {
+            definition.validate();
+            Schema schema = workspace.schema();
+            Table existing = schema.find(definition.name()).orElse(null);
+            if (existing == null) {
+                Failure.checkLimit(schema.tables().size() + 1L, Limits.TABLES, "tables");
+                replace(workspace, null, new Table(schema.nextId(), definition, List.of()));
+            } else if (!existing.definition().equals(definition)) {
+                throw ErrorCode.ALREADY_DEFINED.failure(
+                        "table " + definition.name() + " exists with another definition");
+            }
+        };
+    }
+
+    public static Operation dropTable(String name) {
+        return (workspace, _) -> replace(workspace, workspace.schema().table(name), null);
+    }
+
+    public static Operation createIndex(String tableName, IndexDefinition definition) {
+        return (workspace, _) -> {
+            Table table = workspace.schema().table(tableName);
+            definition.validate(table.definition());
+            Index existing = table.index(definition.name()).orElse(null);
+            if (existing == null || existing.state() == Index.State.FAILED) {
+                Index index = new Index(workspace.schema().nextId(), definition, Index.State.BUILDING, "");
+                replaceIndex(workspace, table, existing, index);
+            } else if (!existing.definition().equals(definition)) {
+                throw ErrorCode.ALREADY_DEFINED.failure(
+                        "index " + definition.name() + " of table " + tableName + " exists with another definition");
+            }
+        };
+    }
+
+    public static Operation dropIndex(String tableName, String indexName) {
+        return (workspace, _) -> {
+            Table table = workspace.schema().table(tableName);
+            replaceIndex(workspace, table, index(table, indexName), null);
+        };
+    }
+
+    /** Ends a build. The problem is empty if it succeeded. */
+    public static Operation finishIndex(String tableName, int indexId, String problem) {
+        return (workspace, _) -> {
+            Table table = workspace.schema().table(tableName);
+            Index index = building(table, indexId);
+            Index.State state = problem.isEmpty() ? Index.State.READY : Index.State.FAILED;
+            replaceIndex(workspace, table, index, new Index(indexId, index.definition(), state, problem));
+        };
+    }
+
+    static Index index(Table table, String name) {
+        return table.index(name)
+                .orElseThrow(() -> ErrorCode.NO_SUCH_INDEX.failure(
+                        "table " + table.name() + " has no index " + Failure.quote(name)));
+    }
+
+    static Index building(Table table, int indexId) {
+        return table.indexes().stream()
+                .filter(index -> index.id() == indexId && index.state() == Index.State.BUILDING)
+                .findFirst()
+                .orElseThrow(() -> ErrorCode.NO_SUCH_INDEX.failure("the index is no longer being built"));
+    }
+
+    private static void replaceIndex(Workspace workspace, Table table, @Nullable Index old, @Nullable Index index) {
+        List<Index> indexes = replaced(table.indexes(), old, index);
+        Failure.checkLimit(indexes.size(), Limits.INDEXES_PER_TABLE, "indexes on a table");
+        replace(workspace, table, new Table(table.id(), table.definition(), indexes));
+    }
+
+    private static void replace(Workspace workspace, @Nullable Table old, @Nullable Table table) {
+        LockingWorkspace locking = workspace.withLocks();
+        locking.lockTable(TableRef.CATALOG, true);
+        if (old != null) {
+            locking.lockTable(TableRef.of(old), true);
+            old.indexes().forEach(index -> locking.lockTable(TableRef.of(old, index), true));
+        }
+        Schema schema = workspace.schema();
+        Schema changed = new Schema(schema.revision() + 1, schema.nextId() + 1, replaced(schema.tables(), old, table));
+        Failure.checkLimit(changed.encode().length, Limits.SCHEMA_BYTES, "bytes in all table definitions together");
+        locking.changeSchema(new SchemaChange(changed, old != null && table == null ? old.name() : ""));
+    }
+
+    private static <T> List<T> replaced(List<T> items, @Nullable T old, @Nullable T item) {
+        List<T> result = new ArrayList<>(items);
+        int at = old == null ? items.size() : items.indexOf(old);
+        result.remove(old);
+        if (item != null) {
+            result.add(at, item);
+        }
+        return result;
+    }
+}

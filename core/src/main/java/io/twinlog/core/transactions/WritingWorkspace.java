@@ -1,0 +1,108 @@
+package io.twinlog.core.transactions;
+
+import io.twinlog.core.disk.DiskRows;
+import io.twinlog.core.locks.LockOwner;
+import io.twinlog.core.locks.LockTable;
+import io.twinlog.core.state.MemoryState;
+import io.twinlog.core.state.TableRef;
+import io.twinlog.core.state.Writes;
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Failure;
+import io.twinlog.protocol.Limits;
+import org.jspecify.annotations.Nullable;
+
+/** A workspace on the lock manager, where a run may write and may have to wait. */
+public abstract sealed class WritingWorkspace extends Workspace permits DirectWorkspace, LockingWorkspace {
+    /** What a memory table spends on a row beside its key and value. */
+    private static final int ROW_OVERHEAD = 16;
+
+    private static final int MAX_LOCKS_SEARCHED = 10_000_000;
+    private static final int LOCKS_PER_ROW_OF_WORK = 16;
+
+    final LockTable locks;
+    private long searchedBefore;
+    private boolean suspended;
+    private @Nullable LockOwner blocker;
+    boolean ranWriteStep;
+    int writeCount;
+    long writeBytes;
+    long growthBytes;
+
+    WritingWorkspace(MemoryState state, DiskRows diskRows, LockTable locks) {
+        super(state, diskRows);
+        this.locks = locks;
+    }
+
+    @Override
+    void begin() {
+        suspended = false;
+        blocker = null;
+        searchedBefore = locks.searched();
+    }
+
+    @Override
+    public long work() {
+        return super.work()
+                + 4L * writeCount
+                + writeBytes / BYTES_PER_ROW_OF_WORK
+                + (locks.searched() - searchedBefore) / LOCKS_PER_ROW_OF_WORK;
+    }
+
+    /** Each row of a long run may have to be checked against thousands of ranges, or of holders of one lock. */
+    final void checkLockSearch() {
+        if (locks.searched() - searchedBefore > MAX_LOCKS_SEARCHED) {
+            throw ErrorCode.OVERLOADED.failure(
+                    "too many locks are held on this request's tables for a request this long");
+        }
+    }
+
+    /** Takes back what the last run wrote. */
+    public abstract void discard();
+
+    /** Old and new rows together. */
+    public final long writtenBytes() {
+        return writeBytes;
+    }
+
+    public final boolean hasWritten() {
+        return writeCount > 0 || ranWriteStep;
+    }
+
+    @Override
+    final void noteWriteStep() {
+        ranWriteStep = true;
+    }
+
+    public final boolean isSuspended() {
+        return suspended;
+    }
+
+    /** Whom a suspended run waits for; null if it only has to be run again with locks. */
+    public final @Nullable LockOwner blocker() {
+        return blocker;
+    }
+
+    /** By how much the writes would make the memory tables grow. */
+    public final long growthBytes() {
+        return growthBytes;
+    }
+
+    final Suspended suspend(@Nullable LockOwner waitFor) {
+        suspended = true;
+        blocker = waitFor;
+        return new Suspended();
+    }
+
+    final void countWrite(TableRef table, int keyLength, int valueLength, int oldLength) {
+        if (!table.onDisk()) {
+            growthBytes += footprint(keyLength, valueLength) - footprint(keyLength, oldLength);
+        }
+        writeBytes += (long) keyLength + valueLength + oldLength;
+        Failure.checkLimit(++writeCount, Limits.WRITES, "rows and index entries written by a transaction");
+        Failure.checkLimit(writeBytes, Limits.WRITE_BYTES, "bytes of old and new rows written by a transaction");
+    }
+
+    private static long footprint(int keyLength, int valueLength) {
+        return valueLength == Writes.NONE ? 0 : (long) keyLength + valueLength + ROW_OVERHEAD;
+    }
+}

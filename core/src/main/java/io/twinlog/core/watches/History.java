@@ -1,0 +1,73 @@
+package io.twinlog.core.watches;
+
+import io.twinlog.core.cluster.Logs;
+import io.twinlog.core.offheap.ByteRing;
+import io.twinlog.protocol.ByteSink;
+import io.twinlog.protocol.ByteSource;
+import org.jspecify.annotations.Nullable;
+
+/** The latest applied entries of the memory log, with the rows that they replaced. Records are numbered from one. */
+final class History implements AutoCloseable {
+    record Applied(byte[] entry, long lastPosition, ByteSource undo) {}
+
+    private final Logs logs;
+    /** The entry itself stays in the log's window; a record holds its index there, its last position and its undo. */
+    private final ByteRing ring;
+
+    private long next = 1;
+
+    History(Logs logs, long capacityBytes) {
+        this.logs = logs;
+        this.ring = new ByteRing(capacityBytes);
+    }
+
+    /** The number that the next record will have. */
+    long next() {
+        return next;
+    }
+
+    void add(long logIndex, long lastPosition, byte[] undo, int undoLength) {
+        byte[] header = new ByteSink(2 * Long.BYTES)
+                .writeLong(logIndex)
+                .writeLong(lastPosition)
+                .array();
+        ring.append(next++, header, undo, undoLength);
+    }
+
+    /** Null if the record, or its entry, is no longer kept. */
+    @Nullable
+    Applied get(long number) {
+        byte[] record = ring.get(number);
+        if (record == null) {
+            return null;
+        }
+        ByteSource in = new ByteSource(record);
+        byte[] entry = logs.memoryEntry(in.readLong());
+        return entry == null ? null : new Applied(entry, in.readLong(), in);
+    }
+
+    /** The first record kept that reaches past this position, or {@link #next} if there is none. */
+    long firstAfter(long position) {
+        long low = 1;
+        long high = next;
+        while (low < high) {
+            long middle = (low + high) >>> 1;
+            byte[] record = ring.get(middle);
+            if (record == null || new ByteSource(record, Long.BYTES, Long.BYTES).readLong() <= position) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
+    }
+
+    void clear() {
+        ring.clear();
+    }
+
+    @Override
+    public void close() {
+        ring.close();
+    }
+}

@@ -1,0 +1,53 @@
+package io.twinlog.core.watches;
+
+import io.twinlog.core.port.ClientConnection;
+import io.twinlog.protocol.Reply;
+import io.twinlog.protocol.Table;
+import io.twinlog.protocol.Version;
+import java.util.List;
+
+/** One client's stream of one table's changes. */
+final class Watch {
+    final ClientConnection connection;
+    final long sequence;
+    final Table table;
+    final byte[] prefix;
+    private final long epoch;
+
+    private long sentThrough;
+    /** Every change up to this position has been taken. */
+    long position;
+    /** While it is catching up, the next record of the history. */
+    long nextRecord;
+
+    Watch(ClientConnection connection, long sequence, Table table, byte[] prefix, Version after) {
+        this.connection = connection;
+        this.sequence = sequence;
+        this.table = table;
+        this.prefix = prefix;
+        this.epoch = after.epoch();
+        this.position = after.position();
+        this.sentThrough = position;
+    }
+
+    /** Sends the changes of the next entry that has any. A watch that resumed inside it has some of them already. */
+    void send(List<Reply.Change> changes, long through) {
+        List<Reply.Change> fresh = changes.getFirst().position() > position
+                ? changes
+                : changes.stream()
+                        .filter(change -> change.position() > position)
+                        .toList();
+        position = through;
+        sentThrough = through;
+        connection.send(new Reply.Changes(sequence, table.id(), fresh, new Version(epoch, through)));
+    }
+
+    /** Notes that there are no more changes up to here, and says so if the client is listening. */
+    void advance(long through) {
+        position = through;
+        if (through > sentThrough && !connection.congested()) {
+            sentThrough = through;
+            connection.send(new Reply.Changes(sequence, table.id(), List.of(), new Version(epoch, through)));
+        }
+    }
+}

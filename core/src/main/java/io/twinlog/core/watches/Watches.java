@@ -1,0 +1,222 @@
+package io.twinlog.core.watches;
+
+import io.twinlog.core.cluster.Logs;
+import io.twinlog.core.port.ClientConnection;
+import io.twinlog.core.state.MemoryEntry;
+import io.twinlog.protocol.ByteSource;
+import io.twinlog.protocol.Command;
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Failure;
+import io.twinlog.protocol.Keys;
+import io.twinlog.protocol.Limits;
+import io.twinlog.protocol.Reply;
+import io.twinlog.protocol.Schema;
+import io.twinlog.protocol.Table;
+import io.twinlog.protocol.Value;
+import io.twinlog.protocol.Values;
+import io.twinlog.protocol.Version;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Every watch on this node. A live watch is fed as entries are applied. One that starts in the past, or whose client
+ * is slow, holds only its place in the history and reads from there; if that place is dropped, it is told of the gap.
+ */
+public final class Watches implements AutoCloseable {
+    private static final long PROGRESS_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long CONGESTED_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+    private static final long LOST_LOG_NANOS = TimeUnit.SECONDS.toNanos(2);
+    private static final int CATCH_UP_BYTES_PER_PASS = 512 << 10;
+
+    private final Logs logs;
+    private final History history;
+    private final Audience live = new Audience();
+    private final SequencedSet<Watch> behind = new LinkedHashSet<>();
+    private final Map<ClientConnection, Map<Long, Watch>> byConnection = new LinkedHashMap<>();
+
+    private Version applied = Version.ZERO;
+    private long nextProgressNanos;
+    private long nextCatchUpNanos;
+    private long followingNanos;
+
+    public Watches(Logs logs, long historyBytes) {
+        this.logs = logs;
+        this.history = new History(logs, historyBytes);
+    }
+
+    public int count() {
+        return live.all().size() + behind.size();
+    }
+
+    /** Answers the call, or throws a {@link Failure}. This node must have applied all that was acknowledged before it. */
+    public void start(ClientConnection connection, long sequence, Command.Watch command, Schema schema) {
+        Table table = schema.table(command.table());
+        byte[] prefix = encodePrefix(table, command.prefix());
+        Version after = command.after() == null ? applied : command.after();
+        if (after.compareTo(applied) > 0) {
+            throw ErrorCode.BAD_REQUEST.failure("version " + after + " is in the future; the latest is " + applied);
+        }
+        if (count() >= Limits.WATCHES_PER_NODE) {
+            throw ErrorCode.OVERLOADED.failure("this node serves its limit of " + Limits.WATCHES_PER_NODE + " watches");
+        }
+        Map<Long, Watch> siblings = byConnection.computeIfAbsent(connection, _ -> new LinkedHashMap<>());
+        Failure.checkLimit(siblings.size() + 1L, Limits.WATCHES_PER_CONNECTION, "watches on a connection");
+        cancel(connection, sequence);
+        Watch watch = new Watch(connection, sequence, table, prefix, after);
+        siblings.put(sequence, watch);
+        connection.send(new Reply.Done(sequence, after.epoch(), after.position(), new byte[0]));
+        if (after.epoch() < applied.epoch()) {
+            end(watch, Reply.WatchEnd.RESET);
+        } else if (after.equals(applied)) {
+            connection.send(new Reply.Changes(sequence, table.id(), List.of(), applied));
+            live.add(watch);
+        } else {
+            watch.nextRecord = history.firstAfter(after.position());
+            behind.add(watch);
+        }
+    }
+
+    private static byte[] encodePrefix(Table table, List<Value> prefix) {
+        if (prefix.size() > table.keyColumns()) {
+            throw ErrorCode.BAD_REQUEST.failure("the prefix has more columns than the key of table " + table.name());
+        }
+        for (int slot = 0; slot < prefix.size(); slot++) {
+            int tag = Values.encode(List.of(prefix.get(slot)))[0];
+            if (tag != table.columnAt(slot).type().tag()) {
+                throw table.wrongType(slot, tag);
+            }
+        }
+        byte[] encoded = Keys.encode(prefix);
+        Failure.checkLimit(encoded.length, Limits.KEY_BYTES, "bytes in a key");
+        return encoded;
+    }
+
+    public void cancel(ClientConnection connection, long sequence) {
+        Map<Long, Watch> siblings = byConnection.get(connection);
+        Watch watch = siblings == null ? null : siblings.remove(sequence);
+        if (watch != null) {
+            live.remove(watch);
+            behind.remove(watch);
+        }
+    }
+
+    public void cancelAll(ClientConnection connection) {
+        List.copyOf(byConnection.getOrDefault(connection, Map.of()).keySet())
+                .forEach(sequence -> cancel(connection, sequence));
+        byConnection.remove(connection);
+    }
+
+    /** The tables now stand at this version with no known past: a new epoch, or a copy. */
+    public void restartAt(Version version) {
+        Reply.WatchEnd why = version.epoch() > applied.epoch() ? Reply.WatchEnd.RESET : Reply.WatchEnd.UNAVAILABLE;
+        applied = version;
+        history.clear();
+        endAll(why);
+    }
+
+    /** Takes a committed entry, and the rows that it replaced. */
+    public void onApplied(long logIndex, byte[] entry, byte[] undo, int undoLength, long lastPosition) {
+        if (lastPosition == applied.position()) {
+            return;
+        }
+        long before = applied.position();
+        applied = new Version(applied.epoch(), lastPosition);
+        history.add(logIndex, lastPosition, undo, undoLength);
+        if (live.all().isEmpty()) {
+            return;
+        }
+        for (Audience.News news : live.read(entry, new ByteSource(undo, 0, undoLength))) {
+            Watch watch = news.watch();
+            if (watch.connection.congested()) {
+                live.remove(watch);
+                watch.position = before;
+                watch.nextRecord = history.next() - 1;
+                behind.add(watch);
+            } else {
+                deliver(news, lastPosition);
+            }
+        }
+    }
+
+    private void deliver(Audience.News news, long through) {
+        if (news.tableDropped()) {
+            end(news.watch(), Reply.WatchEnd.TABLE_DROPPED);
+        } else {
+            news.watch().send(news.changes(), through);
+        }
+    }
+
+    /** Returns the nanoseconds until it has more to do. */
+    public long poll(long nowNanos) {
+        if (count() == 0 || logs.following()) {
+            followingNanos = nowNanos;
+        } else if (nowNanos - followingNanos > LOST_LOG_NANOS) {
+            endAll(Reply.WatchEnd.UNAVAILABLE);
+        }
+        if (count() == 0) {
+            return Long.MAX_VALUE;
+        }
+        if (nowNanos >= nextProgressNanos) {
+            nextProgressNanos = nowNanos + PROGRESS_PERIOD_NANOS;
+            live.all().forEach(watch -> watch.advance(applied.position()));
+        }
+        if (!behind.isEmpty() && nowNanos >= nextCatchUpNanos) {
+            long bytes = 0;
+            for (int turns = behind.size(); turns > 0 && bytes < CATCH_UP_BYTES_PER_PASS; turns--) {
+                bytes += catchUp(behind.removeFirst());
+            }
+            nextCatchUpNanos = bytes > 0 ? nowNanos : nowNanos + CONGESTED_RETRY_NANOS;
+        }
+        return (behind.isEmpty() ? nextProgressNanos : nextCatchUpNanos) - nowNanos;
+    }
+
+    /** Returns the bytes of log that it read. */
+    private long catchUp(Watch watch) {
+        Audience alone = new Audience();
+        alone.add(watch);
+        long bytes = 0;
+        while (watch.position < applied.position()) {
+            if (bytes >= CATCH_UP_BYTES_PER_PASS || watch.connection.congested()) {
+                behind.add(watch);
+                return bytes;
+            }
+            History.Applied record = history.get(watch.nextRecord++);
+            if (record == null || new MemoryEntry(record.entry()).position() > watch.position) {
+                end(watch, Reply.WatchEnd.GAP);
+                return bytes;
+            }
+            bytes += record.entry().length + 64L;
+            for (Audience.News news : alone.read(record.entry(), record.undo())) {
+                deliver(news, record.lastPosition());
+                if (news.tableDropped()) {
+                    return bytes;
+                }
+            }
+            watch.position = record.lastPosition();
+        }
+        watch.advance(applied.position());
+        live.add(watch);
+        return bytes;
+    }
+
+    private void endAll(Reply.WatchEnd why) {
+        byConnection.values().stream()
+                .flatMap(watches -> watches.values().stream())
+                .toList()
+                .forEach(watch -> end(watch, why));
+    }
+
+    private void end(Watch watch, Reply.WatchEnd why) {
+        cancel(watch.connection, watch.sequence);
+        watch.connection.send(new Reply.WatchEnded(watch.sequence, why, applied));
+    }
+
+    @Override
+    public void close() {
+        history.close();
+    }
+}

@@ -1,0 +1,132 @@
+package io.twinlog.core.disk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinlog.core.memory.RowKey;
+import io.twinlog.core.port.Store;
+import io.twinlog.core.state.DiskKeys;
+import io.twinlog.core.state.TableRef;
+import io.twinlog.core.state.Writes;
+import io.twinlog.protocol.ByteSink;
+import io.twinlog.protocol.ByteSource;
+import io.twinlog.protocol.Keys;
+import io.twinlog.protocol.StoredRow;
+import io.twinlog.protocol.Value;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Random;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Publishes, settles, trims and fetches in random order, and compares every read with a plain map. */
+class DiskRowsTest {
+    private static final TableRef TABLE = new TableRef(9, true);
+
+    private final NavigableMap<Long, Integer> published = new TreeMap<>();
+    private final NavigableMap<byte[], byte[]> store = new TreeMap<>(Arrays::compareUnsigned);
+    private final Deque<Runnable> unsettled = new ArrayDeque<>();
+    private long settled;
+
+    @Test
+    void readsShowWhatIsPublishedHoweverFarTheStoreLags() {
+        Random random = new Random(7);
+        int answered = 0;
+        try (DiskRows rows = new DiskRows(1, 300, 3_000)) {
+            Fetched fetched = new Fetched();
+            for (long step = 1; step <= 50_000; step++) {
+                long key = random.nextInt(30);
+                switch (random.nextInt(6)) {
+                    case 0 -> publish(rows, step, key, random.nextInt(3) == 0 ? null : random.nextInt(100));
+                    case 1 -> Optional.ofNullable(unsettled.poll()).ifPresent(Runnable::run);
+                    case 2 -> rows.poll(step * 10_000_000, settled);
+                    case 3 -> fetched = random.nextInt(20) == 0 ? new Fetched() : fetched;
+                    default -> {
+                        List<Wanted> missed = new ArrayList<>();
+                        answered += read(rows, key, random.nextBoolean(), fetched, missed);
+                        rows.accept(missed.stream().map(this::fetch).toList(), fetched);
+                    }
+                }
+            }
+        }
+        assertThat(answered).isGreaterThan(2_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2_000, 10_000_000})
+    void theCacheKeepsThousandsOfTablesApartWithinItsBudget(int budget) {
+        Random random = new Random(7);
+        try (DiskRows rows = new DiskRows(1, budget, 3_000)) {
+            for (int step = 0; step < 50_000; step++) {
+                int table = random.nextBoolean() ? random.nextInt(3) : random.nextInt(6_000);
+                byte[] key = key(random.nextInt(20));
+                byte[] value = DiskKeys.row(table, key);
+                store.put(value, value);
+                RowKey hashed = new RowKey(key, 0, key.length, rows.hasher().tag(key, 0, key.length));
+                Fetched fetched = new Fetched();
+                List<Wanted> missed = new ArrayList<>();
+                ByteSink out = new ByteSink();
+                if (rows.get(table, hashed, fetched, missed, out) == Writes.NONE) {
+                    rows.accept(List.of(fetch(missed.getFirst())), fetched);
+                    rows.get(table, new RowKey(key), fetched, missed, out);
+                }
+                rows.poll(step, 0);
+
+                assertThat(out.toByteArray()).isEqualTo(value);
+                assertThat(rows.cacheBytes()).isBetween(0L, (long) budget);
+            }
+            assertThat(rows.misses()).isLessThan(49_000);
+        }
+    }
+
+    private int read(DiskRows rows, long key, boolean scan, Fetched fetched, List<Wanted> missed) {
+        Map<Long, Integer> seen = new LinkedHashMap<>();
+        ByteSink out = new ByteSink();
+        if (scan) {
+            rows.range(TABLE.id(), key(key), null, 4, fetched, missed)
+                    .scan(row ->
+                            seen.put(((Value.Int64) Keys.decode(row.key()).getFirst()).value(), (int) row.value()[0])
+                                    == null);
+        } else if (rows.get(TABLE.id(), new RowKey(key(key)), fetched, missed, out) != Writes.NONE) {
+            seen.put(key, (int) out.array()[0]);
+        }
+        if (!missed.isEmpty()) {
+            return 0;
+        }
+        assertThat(seen).containsExactlyEntriesOf(published.subMap(key, true, scan ? Long.MAX_VALUE : key, true));
+        return 1;
+    }
+
+    private void publish(DiskRows rows, long index, long key, Integer number) {
+        byte[] value = number == null ? null : new byte[] {number.byteValue()};
+        ByteSink writes = new ByteSink();
+        Writes.append(writes, TABLE, key(key), value, null);
+        rows.publish(index, new Writes(new ByteSource(writes.toByteArray())));
+        published.compute(key, (_, _) -> number);
+        unsettled.add(() -> {
+            store.compute(DiskKeys.row(TABLE.id(), key(key)), (_, _) -> value);
+            settled = index;
+        });
+    }
+
+    private Found fetch(Wanted wanted) {
+        byte[] to = wanted.to() == null ? Keys.successor(wanted.from()) : wanted.to();
+        List<StoredRow> all = store.subMap(wanted.from(), to).entrySet().stream()
+                .map(row -> new StoredRow(row.getKey(), row.getValue()))
+                .toList();
+        Store.Page page = new Store.Page(all.stream().limit(wanted.rows()).toList(), all.size() > wanted.rows());
+        return new Found(wanted, page, settled, settled);
+    }
+
+    private static byte[] key(long number) {
+        return Keys.encode(List.of(Value.of(number)));
+    }
+}

@@ -1,0 +1,130 @@
+package io.twinlog.core.locks;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinlog.protocol.Keys;
+import io.twinlog.protocol.Value;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class LockTableTest {
+    private static final int TABLE = 8;
+
+    private final LockTable locks = new LockTable();
+    private final List<Long> wounded = new ArrayList<>();
+
+    @Test
+    void theOlderWoundsAndTheYoungerWaits() {
+        LockOwner old = owner(1);
+        LockOwner young = owner(2);
+        assertThat(locks.acquire(young, TABLE, prefix(1, 1), false)).isNull();
+        assertThat(locks.acquire(old, TABLE, prefix(1, 2), true)).isNull();
+
+        assertThat(locks.acquire(young, TABLE, prefix(1, 2), false)).isSameAs(old);
+        assertThat(locks.acquire(old, TABLE, prefix(1, 1), true)).isNull();
+
+        assertThat(wounded).containsExactly(2L);
+        assertThat(locks.count()).isEqualTo(2);
+    }
+
+    @Test
+    void theLockThatWoundsARowsOnlyHolderStays() {
+        LockOwner old = owner(1);
+        locks.acquire(owner(2), TABLE, prefix(1, 1), true);
+
+        assertThat(locks.acquire(old, TABLE, prefix(1, 1), true)).isNull();
+
+        assertThat(locks.acquire(owner(3), TABLE, prefix(1, 1), false)).isSameAs(old);
+        assertThat(wounded).containsExactly(2L);
+    }
+
+    @Test
+    void nothingWoundsACommit() {
+        LockOwner young = owner(2);
+        locks.acquire(young, TABLE, prefix(1, 1), true);
+        young.startCommitting();
+
+        assertThat(locks.acquire(owner(1), TABLE, Span.TABLE, false)).isSameAs(young);
+        assertThat(wounded).isEmpty();
+    }
+
+    @Test
+    void aWaiterKeepsYoungerReadersBehindItButNotOneStepWriters() {
+        LockOwner reader = owner(1);
+        LockOwner dropper = owner(2);
+        locks.acquire(reader, TABLE, prefix(1, 1), false);
+        assertThat(locks.acquire(dropper, TABLE, Span.TABLE, true)).isSameAs(reader);
+
+        assertThat(locks.acquire(owner(3), TABLE, prefix(2, 2), false)).isSameAs(dropper);
+        assertThat(locks.holderOf(TABLE, key(2, 2), key(2, 2).length)).isNull();
+        assertThat(locks.holderOf(TABLE, key(1, 1), key(1, 1).length)).isSameAs(reader);
+    }
+
+    @Test
+    void twoSpansConflictExactlyWhenSomeKeyIsInBoth() {
+        List<Span> spans = new ArrayList<>(List.of(Span.TABLE));
+        for (int a = 0; a < 3; a++) {
+            spans.add(prefix(a));
+            spans.add(Span.range(key(a), null));
+            for (int b = 0; b < 3; b++) {
+                spans.add(prefix(a, b));
+                spans.add(Span.range(key(a, b), Keys.endOfPrefix(key(a))));
+                spans.add(Span.range(Keys.endOfPrefix(key(a)), key(a + 1, b)));
+                spans.add(Span.range(key(a, b), key(a + 1, 1)));
+                spans.add(Span.range(key(a), Keys.successor(key(a, b))));
+            }
+        }
+        for (Span held : spans) {
+            for (Span wanted : spans) {
+                LockTable table = new LockTable();
+                table.acquire(owner(1), TABLE, held, false);
+                for (int i = 0; i < 16; i++) {
+                    byte[] row = key(i / 4, i % 4);
+                    assertThat(table.holderOf(TABLE, row, row.length) != null).isEqualTo(contains(held, row));
+                }
+                assertThat(table.acquire(owner(2), TABLE, wanted, true) != null).isEqualTo(shareAKey(held, wanted));
+                assertThat(held.covers(wanted)).isEqualTo(boundsWithin(wanted, held));
+            }
+        }
+    }
+
+    private static boolean shareAKey(Span a, Span b) {
+        for (int first = -1; first < 5; first++) {
+            for (int second = -1; second < 5; second++) {
+                if (contains(a, key(first, second)) && contains(b, key(first, second))) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    private static boolean contains(Span span, byte[] key) {
+        byte[] end = endOf(span);
+        return Arrays.compareUnsigned(span.from(), key) <= 0 && (end == null || Arrays.compareUnsigned(key, end) < 0);
+    }
+
+    private static byte[] endOf(Span span) {
+        return span.isPrefix() ? Keys.endOfPrefix(span.from()) : span.end();
+    }
+
+    private static boolean boundsWithin(Span inner, Span outer) {
+        return Arrays.compareUnsigned(outer.from(), inner.from()) <= 0
+                && (endOf(outer) == null
+                        || (endOf(inner) != null && Arrays.compareUnsigned(endOf(inner), endOf(outer)) <= 0));
+    }
+
+    private LockOwner owner(long age) {
+        return new LockOwner(age, age, () -> wounded.add(age));
+    }
+
+    private static Span prefix(long... columns) {
+        return Span.prefix(key(columns));
+    }
+
+    private static byte[] key(long... columns) {
+        return Keys.encode(Arrays.stream(columns).mapToObj(Value::of).toList());
+    }
+}

@@ -1,5 +1,0 @@
-/** The memory tables: opaque keys and values kept off the Java heap, for the use of one thread. */
-@NullMarked
-package io.twinlog.server.memory;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,6 +1,0 @@
-package io.twinlog.server.port;
-
-import java.util.random.RandomGenerator;
-
-/** Everything that one node is given. */
-public record Ports(Clock clock, RandomGenerator random, PeerNetwork network, Store logStore, Store tableStore) {}

@@ -1,0 +1,23 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.twinlog</groupId>
+    <artifactId>twinlog</artifactId>
+    <version>0.2.0</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+  <artifactId>twinlog-faults</artifactId>
+  <description>The real-process fault runner</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.twinlog</groupId>
+      <artifactId>twinlog-bench</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.twinlog</groupId>
+      <artifactId>twinlog-workload</artifactId>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,271 @@
+package io.twinlog.simulation.faults;
+
+import static io.twinlog.simulation.world.Time.MICROSECOND;
+import static io.twinlog.simulation.world.Time.MILLISECOND;
+
+import io.twinlog.core.port.Lane;
+import io.twinlog.simulation.SimulatedCluster;
+import io.twinlog.simulation.SimulatedNode;
+import io.twinlog.simulation.world.Dice;
+import io.twinlog.simulation.world.World;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses faults and their victims. Some come at set times; others ambush a node that has just logged something. */
+public final class Nemesis {
+    private static final int MOST_AMBUSHES = 8;
+    private static final long YEAR_MILLIS = 365L * 24 * 3600 * 1000;
+
+    private final SimulatedCluster cluster;
+    private final World world;
+    private final Dice dice;
+    private final List<FaultKind> kinds;
+    private final long silence;
+    private final Operator operator;
+    private final Bursts bursts;
+    private final Episodes episodes;
+    private final NetworkFaults network;
+    private final DiskFaults disks;
+    private final Map<String, Boolean> triggers = new HashMap<>();
+    private int ambushes;
+    private boolean rolling;
+    private boolean stopped;
+    /** A node with an old disk, which the others must be free to expose. */
+    private @Nullable SimulatedNode underScrutiny;
+
+    public Nemesis(
+            SimulatedCluster cluster,
+            Dice dice,
+            Operator operator,
+            Bursts bursts,
+            List<FaultKind> kinds,
+            long silence) {
+        this.cluster = cluster;
+        this.world = cluster.world();
+        this.dice = dice;
+        this.kinds = kinds;
+        this.silence = silence;
+        this.operator = operator;
+        this.bursts = bursts;
+        this.episodes = new Episodes(world, dice, silence);
+        this.network = new NetworkFaults(cluster, dice, episodes);
+        this.disks = new DiskFaults(cluster, dice, episodes, operator);
+    }
+
+    public void strikeAfter(long delay) {
+        world.after(delay, () -> {
+            bursts.stir();
+            world.after(dice.nextLong(bursts.length()), () -> strike(anyVictim()));
+        });
+    }
+
+    /**
+     * A node logs when it is in the middle of something rare: an election, a copy, a change of voters.
+     *
+     * @param shareOfLines how many kinds of line set off a fault
+     */
+    public void ambush(double shareOfLines) {
+        world.trace().listen((speaker, pattern) -> {
+            if (!stopped
+                    && ambushes < MOST_AMBUSHES
+                    && triggers.computeIfAbsent(pattern, _ -> dice.chance(shareOfLines))
+                    && dice.chance(0.3)) {
+                cluster.nodes().stream()
+                        .filter(node -> node.name().equals(speaker))
+                        .findFirst()
+                        .ifPresent(node -> {
+                            ambushes++;
+                            bursts.stir();
+                            world.after(
+                                    dice.spread(MICROSECOND, 2 * bursts.length()),
+                                    () -> strike(dice.chance(0.6) ? node : anyVictim()));
+                        });
+            }
+        });
+    }
+
+    private SimulatedNode anyVictim() {
+        return cluster.findLeader().filter(_ -> dice.nextBoolean()).orElse(dice.pick(operator.inService()));
+    }
+
+    /** Ends every fault. Orders that the operator has given go on. */
+    public void stop() {
+        stopped = true;
+        episodes.endAll();
+    }
+
+    private void strike(SimulatedNode first) {
+        strike(first, dice.pick(kinds));
+        if (!stopped && dice.chance(0.25)) {
+            world.after(dice.spread(MICROSECOND, episodes.anyDuration()), () -> strike(anyVictim()));
+        }
+    }
+
+    private boolean mayStrike() {
+        if (underScrutiny != null && !operator.damaged().contains(underScrutiny)) {
+            underScrutiny = null;
+        }
+        return !stopped && underScrutiny == null;
+    }
+
+    private void strike(SimulatedNode first, FaultKind kind) {
+        if (!mayStrike()) {
+            return;
+        }
+        bursts.stir();
+        List<SimulatedNode> victims = withCompany(first);
+        switch (kind) {
+            case ROLLING_RESTART -> startRolling();
+            case DOOMED_LEADER -> cluster.findLeader().ifPresent(this::doom);
+            case DEPOSED_LEADER -> cluster.findLeader().ifPresent(this::depose);
+
+            case KILL -> crash(victims, SimulatedNode::kill);
+            case POWER_LOSS -> crash(victims, SimulatedNode::cutPower);
+            case HAND_OVER -> ifRunning(first, this::restartGracefully);
+            case FREEZE -> victims.forEach(node -> ifRunning(node, this::freeze));
+            case BUSY_HOST -> victims.forEach(this::makeBusy);
+            case CLOCK_JUMP -> jumpClocks(first);
+            case PARTITION -> network.partition(victims);
+            case BLOCKED_LANE -> ifRunning(first, node -> network.blockLane(node, dice.pick(List.of(Lane.values()))));
+            case DROPPED_CONNECTIONS -> victims.forEach(node -> ifRunning(node, network::dropConnections));
+            case BAD_LINKS -> network.worsenLinks();
+            case SLOW_DISK -> victims.forEach(disks::slowDown);
+            case HUNG_DISK -> victims.forEach(disks::hang);
+            case FULL_DISK -> victims.forEach(disks::fill);
+            case EMPTY_DISK -> victims.forEach(disks::empty);
+            case CORRUPT_DISK -> victims.forEach(disks::corrupt);
+            case OLD_DISK -> useOldDisk(first);
+            case CLIENT_TROUBLE -> network.troubleClient(victims);
+            case SEAT_CHANGE -> operator.changeSeats();
+            case DECLARED_LOST -> {
+                crash(victims.subList(0, Math.max(1, victims.size() - 1)), SimulatedNode::cutPower);
+                crash(List.of(victims.getLast()), SimulatedNode::kill);
+                world.after(episodes.anyDuration(), () -> operator.declareLost(true));
+            }
+        }
+    }
+
+    /** Mostly alone; otherwise with the largest minority, the smallest majority, or everyone. */
+    private List<SimulatedNode> withCompany(SimulatedNode first) {
+        int seats = operator.seated().size();
+        int company = dice.pick(
+                0, 0, 0, 0, 0, 0, 1, (seats - 1) / 2 - 1, (seats - 1) / 2 - 1, seats / 2, seats / 2, 2 * seats);
+        List<SimulatedNode> victims = new ArrayList<>(List.of(first));
+        victims.addAll(dice.some(
+                operator.inService().stream().filter(node -> node != first).toList(), Math.max(0, company)));
+        return victims;
+    }
+
+    private void crash(List<SimulatedNode> victims, Consumer<SimulatedNode> how) {
+        long together = dice.nextBoolean() ? episodes.anyDuration() : 0;
+        for (SimulatedNode node : victims) {
+            how.accept(node);
+            episodes.endAfter(together != 0 ? together : episodes.anyDuration(), () -> operator.start(node));
+        }
+    }
+
+    private void startRolling() {
+        if (!rolling) {
+            rolling = true;
+            roll(
+                    dice.some(operator.seated(), operator.seated().size()),
+                    dice.pick(1, Math.max(1, (operator.seated().size() - 1) / 2)));
+        }
+    }
+
+    private void roll(List<SimulatedNode> left, int atOnce) {
+        rolling = !left.isEmpty() && mayStrike();
+        if (rolling) {
+            List<SimulatedNode> now = left.subList(0, Math.min(atOnce, left.size()));
+            now.forEach(SimulatedNode::kill);
+            now.forEach(operator::start);
+            whenUp(now, () -> roll(left.subList(now.size(), left.size()), atOnce));
+        }
+    }
+
+    /** Sometimes the others do not get to hear that they are up. */
+    private void whenUp(List<SimulatedNode> nodes, Runnable then) {
+        if (!stopped
+                && !nodes.stream()
+                        .allMatch(
+                                node -> node.running() && node.node().cluster().up())) {
+            world.after(cluster.network().weather().longestDelay() / 2, () -> whenUp(nodes, then));
+            return;
+        }
+        if (mayStrike() && dice.chance(0.3)) {
+            network.mute(nodes);
+        }
+        then.run();
+    }
+
+    private void doom(SimulatedNode leader) {
+        if (dice.chance(0.7)) {
+            network.blockLane(leader, dice.chance(0.7) ? Lane.MEMORY_LOG : Lane.DISK_LOG);
+        } else {
+            network.mute(dice.some(
+                    cluster.nodesExcept(List.of(leader)), operator.seated().size() / 2 + 1));
+        }
+        FaultKind end = dice.pick(
+                List.of(FaultKind.KILL, FaultKind.KILL, FaultKind.POWER_LOSS, FaultKind.FREEZE, FaultKind.PARTITION));
+        world.after(dice.between(bursts.length() / 2, 3 * bursts.length()), () -> strike(leader, end));
+    }
+
+    /** The crowd comes again while both the old leader and a new one may be answering. */
+    private void depose(SimulatedNode leader) {
+        network.splitWithClients(List.of(leader));
+        for (int tenths = 11; tenths < 17; tenths++) {
+            world.after(silence * tenths / 10, bursts::stir);
+        }
+    }
+
+    private void restartGracefully(SimulatedNode node) {
+        SimulatedNode.Life stopping = node.life();
+        node.stop();
+        episodes.endLater(() -> {
+            stopping.task().kill();
+            operator.start(node);
+        });
+    }
+
+    private void freeze(SimulatedNode node) {
+        node.pause();
+        episodes.endLater(node::resume);
+    }
+
+    private void makeBusy(SimulatedNode node) {
+        long wakeUp = dice.spread(MILLISECOND, 100 * MILLISECOND);
+        world.trace().note("* {} wakes up to {} ms late", node, wakeUp / MILLISECOND);
+        node.setLongestWakeUp(wakeUp);
+        episodes.endLater(() -> node.setLongestWakeUp(50 * MICROSECOND));
+    }
+
+    private void jumpClocks(SimulatedNode node) {
+        world.trace().note("* the wall clocks of {} and a client jump", node);
+        node.host().jumpWallClock(dice.spread(1, YEAR_MILLIS) * dice.pick(-1, 1));
+        dice.pick(cluster.clients()).task().host().jumpWallClock(dice.spread(1, YEAR_MILLIS) * dice.pick(-1, 1));
+    }
+
+    private void useOldDisk(SimulatedNode node) {
+        boolean calm = episodes.none()
+                && !rolling
+                && !operator.changingSeats()
+                && operator.damaged().isEmpty()
+                && operator.seated().stream().allMatch(SimulatedNode::ready);
+        if (disks.putBackCopy(node, calm)) {
+            underScrutiny = node;
+        }
+        operator.inService().stream()
+                .filter(other -> !disks.hasCopy(other) || dice.chance(0.2))
+                .forEach(disks::keepCopy);
+    }
+
+    private static void ifRunning(SimulatedNode node, Consumer<SimulatedNode> fault) {
+        if (node.running()) {
+            fault.accept(node);
+        }
+    }
+}

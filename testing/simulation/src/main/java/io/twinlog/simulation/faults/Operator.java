@@ -1,0 +1,212 @@
+package io.twinlog.simulation.faults;
+
+import static io.twinlog.simulation.world.Time.MILLISECOND;
+
+import io.twinlog.checker.history.Seating;
+import io.twinlog.core.cluster.ClusterSettings;
+import io.twinlog.core.node.NodeSettings;
+import io.twinlog.simulation.SimulatedCluster;
+import io.twinlog.simulation.SimulatedNode;
+import io.twinlog.simulation.world.Dice;
+import io.twinlog.simulation.world.Disk;
+import io.twinlog.simulation.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** An honest operator: keeps the list of seats and of damaged disks, changes seats, and declares the dead lost. */
+public final class Operator {
+    private static final long RETRY = 100 * MILLISECOND;
+    private static final int MOST_MACHINES = 14;
+
+    private final SimulatedCluster cluster;
+    private final World world;
+    private final Dice dice;
+    /** Never removed, so that the addresses that clients and replicas began with stay of use. */
+    private final SimulatedNode anchor;
+
+    private final List<Seating> seatings = new ArrayList<>();
+    /** Seats that have no vote in the disk log, until they are seen ready. */
+    private final List<SimulatedNode> damaged = new ArrayList<>();
+    /** Declared lost in an order that is still open, so they must stay dead. */
+    private final List<SimulatedNode> heldDown = new ArrayList<>();
+
+    private List<SimulatedNode> seated;
+    private List<SimulatedNode> outgoing = List.of();
+    private boolean founded;
+
+    public Operator(SimulatedCluster cluster, Dice dice) {
+        this.cluster = cluster;
+        this.world = cluster.world();
+        this.dice = dice;
+        this.seated = cluster.nodes().stream().filter(node -> !node.isReplica()).toList();
+        this.anchor = dice.pick(seated);
+        beginSeating();
+    }
+
+    /** While seats change, the new ones. */
+    public List<SimulatedNode> seated() {
+        return seated;
+    }
+
+    /** The machines that should be running: old seats, new seats and replicas. */
+    public List<SimulatedNode> inService() {
+        return cluster.nodes().stream()
+                .filter(node -> node.isReplica() || seated.contains(node) || outgoing.contains(node))
+                .toList();
+    }
+
+    public List<Seating> seatings() {
+        return List.copyOf(seatings);
+    }
+
+    public boolean changingSeats() {
+        return !outgoing.isEmpty();
+    }
+
+    /** A client that was cut off while the seats changed may know no present seat but one. */
+    public boolean isDispensable(SimulatedNode node) {
+        return node != anchor || seatings.size() == 1;
+    }
+
+    /** Whether every seat has been seen to know the cluster. */
+    public boolean founded() {
+        founded = founded
+                || seated.stream()
+                        .allMatch(
+                                node -> node.running() && node.node().cluster().clusterId() != 0);
+        return founded;
+    }
+
+    public boolean hasOpenDeclaration() {
+        return !heldDown.isEmpty();
+    }
+
+    public void start(SimulatedNode node) {
+        if (!heldDown.contains(node)) {
+            node.start();
+        }
+    }
+
+    public List<SimulatedNode> damaged() {
+        for (SimulatedNode node : List.copyOf(damaged)) {
+            if (node.ready() && node.disks().stream().noneMatch(Disk::isCorrupt)) {
+                damaged.remove(node);
+                NodeSettings settings = node.settings();
+                node.setSettings(new NodeSettings(settings.cluster().withDiskRestored(false), settings.engine()));
+            }
+        }
+        return List.copyOf(damaged);
+    }
+
+    /** Counts the node's disk as lost, unless that would leave no intact majority. */
+    boolean tryToDamage(SimulatedNode node) {
+        List<SimulatedNode> lost =
+                Stream.concat(damaged().stream(), Stream.of(node)).distinct().toList();
+        boolean allowed = !node.isReplica()
+                && inService().contains(node)
+                && Stream.of(seated, outgoing)
+                        .allMatch(seats -> seats.isEmpty()
+                                || 2 * seats.stream().filter(lost::contains).count() < seats.size());
+        if (allowed && !damaged.contains(node)) {
+            damaged.add(node);
+        }
+        return allowed;
+    }
+
+    /** Tells a node that those without power are lost, and starts them once it has answered. */
+    public void declareLost(boolean thenStartThem) {
+        List<SimulatedNode> dead = inService().stream()
+                .filter(node -> !node.isReplica() && !node.host().powered())
+                .toList();
+        List<SimulatedNode> awake = awakeSeats();
+        if (dead.isEmpty() || awake.isEmpty() || hasOpenDeclaration()) {
+            return;
+        }
+        heldDown.addAll(dead);
+        var _ = cluster.declareLost(dice.pick(awake), dead)
+                .thenAccept(result -> world.after(0, () -> {
+                    world.trace()
+                            .note(
+                                    result.done()
+                                            ? "* the declaration took effect: {}"
+                                            : "* the declaration did nothing: {}",
+                                    result.message());
+                    heldDown.clear();
+                    if (thenStartThem) {
+                        dead.forEach(SimulatedNode::start);
+                    }
+                }));
+    }
+
+    /** Adds, removes or replaces seats, and repeats the order until it is done. */
+    void changeSeats() {
+        if (changingSeats() || !damaged().isEmpty() || cluster.nodes().size() > MOST_MACHINES) {
+            return;
+        }
+        int size = dice.pick(seated.size(), seated.size() + 1, seated.size() - 1, 3, 3, 5, 9, 1);
+        List<SimulatedNode> next = new ArrayList<>(List.of(anchor));
+        List<SimulatedNode> others =
+                seated.stream().filter(node -> node != anchor).toList();
+        next.addAll(dice.some(others, Math.max(0, Math.min(size, seated.size()) - dice.pick(1, 1, 2, 3))));
+        while (next.size() < Math.min(size, 9)) {
+            next.add(cluster.addJoiner(seated));
+            damaged.add(next.getLast());
+            next.getLast().start();
+        }
+        if (next.size() != seated.size() || !next.containsAll(seated)) {
+            outgoing = seated;
+            seated = List.copyOf(next);
+            beginSeating();
+            repeatOrder();
+        }
+    }
+
+    private void repeatOrder() {
+        List<SimulatedNode> awake = awakeSeats().stream()
+                .filter(node -> outgoing.contains(node) && seated.contains(node))
+                .toList();
+        if (awake.isEmpty()) {
+            world.after(RETRY, this::repeatOrder);
+            return;
+        }
+        var _ = cluster.changeSeats(dice.pick(awake), seated)
+                .thenAccept(result ->
+                        world.after(result.done() ? 0 : RETRY, result.done() ? this::seatsChanged : this::repeatOrder));
+    }
+
+    private void seatsChanged() {
+        world.trace().note("* the seats have changed to {}", seated);
+        Seating old = seatings.get(seatings.size() - 2);
+        seatings.set(seatings.size() - 2, new Seating(old.seats(), old.from(), world.now()));
+        // A node that has lost its seat must do no harm if it is left running.
+        outgoing.stream()
+                .filter(node -> !seated.contains(node) && dice.nextBoolean())
+                .forEach(SimulatedNode::kill);
+        outgoing = List.of();
+        damaged.retainAll(seated);
+        for (SimulatedNode node : inService()) {
+            ClusterSettings was = node.settings().cluster();
+            node.setSettings(new NodeSettings(
+                    new ClusterSettings(
+                            was.self(),
+                            SimulatedCluster.seats(seated),
+                            was.replica(),
+                            was.diskRestored(),
+                            was.timing(),
+                            was.loss(),
+                            was.sizes()),
+                    node.settings().engine()));
+        }
+    }
+
+    private List<SimulatedNode> awakeSeats() {
+        return inService().stream()
+                .filter(node -> !node.isReplica() && node.awake())
+                .toList();
+    }
+
+    private void beginSeating() {
+        seatings.add(new Seating(seated.stream().map(SimulatedNode::name).toList(), world.now(), Long.MAX_VALUE));
+    }
+}

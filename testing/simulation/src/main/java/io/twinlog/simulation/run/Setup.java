@@ -1,0 +1,91 @@
+package io.twinlog.simulation.run;
+
+import static io.twinlog.simulation.world.Time.MICROSECOND;
+import static io.twinlog.simulation.world.Time.MILLISECOND;
+
+import io.twinlog.core.cluster.ClusterSettings;
+import io.twinlog.core.cluster.ClusterSettings.Loss;
+import io.twinlog.core.cluster.ClusterSettings.Sizes;
+import io.twinlog.core.cluster.ClusterSettings.Timing;
+import io.twinlog.core.manager.EngineSettings;
+import io.twinlog.core.node.NodeSettings;
+import io.twinlog.simulation.faults.FaultKind;
+import io.twinlog.simulation.world.Dice;
+import io.twinlog.simulation.world.Network.Weather;
+import io.twinlog.workload.WorkloadSettings.Feature;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+
+/** What a seed chooses before its run begins. Sizes are often tiny, which makes copies, misses and refusals common. */
+record Setup(
+        int seats,
+        int replicas,
+        List<FaultKind> faults,
+        List<Feature> features,
+        Weather weather,
+        long longestFlush,
+        int checkpointPartBytes,
+        Timing timing,
+        Loss loss,
+        Sizes sizes,
+        EngineSettings engine) {
+
+    static Setup choose(Dice dice) {
+        Duration silence = dice.nextBoolean() ? Timing.DEFAULT.silence() : Duration.ofMillis(200);
+        return new Setup(
+                dice.pick(1, 3, 3, 3, 3, 3, 3, 5, 5, 5, 5, 9),
+                dice.pick(0, 0, 0, 0, 0, 1, 1, 3),
+                List.copyOf(dice.some(List.of(FaultKind.values()), dice.pick(1, 2, 3, 4, 5, 7, 10, 99))),
+                Arrays.stream(Feature.values()).filter(_ -> dice.chance(0.7)).toList(),
+                new Weather(dice.spread(100 * MICROSECOND, 5 * MILLISECOND), 0, 0, 0),
+                dice.spread(200 * MICROSECOND, 20 * MILLISECOND),
+                size(dice, 200, 1 << 20),
+                new Timing(silence, silence.multipliedBy(5).dividedBy(2)),
+                new Loss(dice.chance(0.1) ? Loss.DEFAULT.afterRefusing() : silence.multipliedBy(4), Duration.ZERO),
+                chooseSizes(dice),
+                chooseEngine(dice));
+    }
+
+    private static Sizes chooseSizes(Dice dice) {
+        Sizes usual = Sizes.DEFAULT;
+        return new Sizes(
+                size(dice, 2000, usual.windowBytes()),
+                size(dice, 100, usual.appendBytes()),
+                size(dice, 2000, usual.inFlightBytes()),
+                size(dice, 200, usual.diskLogBytes()),
+                size(dice, 200, usual.tableFlushBytes()),
+                size(dice, 50_000, usual.checkpointBytesPerSecond()));
+    }
+
+    private static EngineSettings chooseEngine(Dice dice) {
+        EngineSettings usual = EngineSettings.DEFAULT;
+        return new EngineSettings(
+                usual.tableBytes(),
+                size(dice, 100, usual.cacheBytes()),
+                size(dice, 1000, usual.historyBytes()),
+                size(dice, 4000, usual.recentBytes()),
+                size(dice, 4000, usual.pendingBytes()),
+                size(dice, 50, usual.batchBytes()),
+                size(dice, 50, usual.copyPartBytes()),
+                dice.chance(0.15) ? Duration.ofMillis(dice.pick(900, 2000)) : usual.sessionTimeout(),
+                usual.heap());
+    }
+
+    /** The default, or within ten times the tiny size. */
+    private static int size(Dice dice, int tiny, long usual) {
+        return Math.toIntExact(dice.chance(0.35) ? usual : dice.spread(tiny, 10L * tiny));
+    }
+
+    NodeSettings configure(ClusterSettings node) {
+        return new NodeSettings(node.with(timing).with(loss).with(sizes), engine);
+    }
+
+    boolean dropsSessions() {
+        return !engine.sessionTimeout().equals(EngineSettings.DEFAULT.sessionTimeout());
+    }
+
+    long silence() {
+        return timing.silence().toNanos();
+    }
+}

@@ -1,0 +1,184 @@
+package io.twinlog.simulation.world;
+
+import io.twinlog.core.port.WriteBatch;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** The files of one store, which outlive the process, and the state of the device under them. */
+public final class Disk {
+    /** What was durable at one moment. */
+    public static final class Image {
+        private final NavigableMap<byte[], byte[]> rows;
+
+        private Image(NavigableMap<byte[], byte[]> rows) {
+            this.rows = new TreeMap<>(rows);
+        }
+    }
+
+    private final World world;
+    private final List<WriteBatch> unsynced = new ArrayList<>();
+    private NavigableMap<byte[], byte[]> durable = noRows();
+    private NavigableMap<byte[], byte[]> visible = noRows();
+    private long longestFlush = 2 * Time.MILLISECOND;
+    private long slowness;
+    private long writesHungUntil;
+    private long readsHungUntil;
+    private boolean full;
+    private long room = 1L << 40;
+    private boolean corrupt;
+    private boolean corruptAgain;
+    private boolean rotten;
+    private int checkpointPartBytes = 1 << 20;
+
+    public Disk(World world) {
+        this.world = world;
+    }
+
+    static NavigableMap<byte[], byte[]> noRows() {
+        return new TreeMap<>(Arrays::compareUnsigned);
+    }
+
+    public void setLongestFlush(long nanos) {
+        longestFlush = nanos;
+    }
+
+    /** Adds up to this much to each flush. */
+    public void setSlowness(long nanos) {
+        slowness = nanos;
+    }
+
+    public void setCheckpointPartBytes(int bytes) {
+        checkpointPartBytes = bytes;
+    }
+
+    /** No write finishes, and perhaps no read, for this long. It replaces any earlier hang. */
+    public void hang(long duration, boolean readsToo) {
+        writesHungUntil = world.now() + duration;
+        readsHungUntil = readsToo ? writesHungUntil : 0;
+    }
+
+    public void setFull(boolean isFull) {
+        full = isFull;
+    }
+
+    /** What a probe finds free. Writes do not change it. */
+    public void setRoom(long bytes) {
+        room = bytes;
+    }
+
+    /** The store finds out at its next read or write, or when it is next opened. */
+    public void corrupt() {
+        corrupt = true;
+    }
+
+    /** Corrupts it, and the files that next replace these too. */
+    public void corruptAgainOnceEmptied() {
+        corrupt = true;
+        corruptAgain = true;
+    }
+
+    /** Damages a block that is never read here. Only a node that takes a checkpoint of it finds out. */
+    public void rot() {
+        rotten = true;
+    }
+
+    boolean isRotten() {
+        return rotten;
+    }
+
+    public Image image() {
+        return new Image(durable);
+    }
+
+    /** Only while no process has the store open. */
+    public void restore(Image image) {
+        replace(new TreeMap<>(image.rows));
+    }
+
+    /** Only while no process has the store open. */
+    public void wipe() {
+        replace(noRows());
+    }
+
+    /** What a read would see now. */
+    public NavigableMap<byte[], byte[]> rows() {
+        return visible;
+    }
+
+    void write(WriteBatch batch) {
+        apply(batch, visible);
+        unsynced.add(batch);
+    }
+
+    void sync() {
+        unsynced.forEach(batch -> apply(batch, durable));
+        unsynced.clear();
+    }
+
+    void replace(NavigableMap<byte[], byte[]> rows) {
+        unsynced.clear();
+        durable = rows;
+        visible = new TreeMap<>(rows);
+        corrupt = corruptAgain;
+        corruptAgain = false;
+        rotten = false;
+    }
+
+    /** Keeps a prefix of the unsynced batches: often none, often all. */
+    void loseUnsynced() {
+        int kept = world.dice().pick(0, unsynced.size(), world.dice().nextInt(unsynced.size() + 1));
+        if (kept < unsynced.size()) {
+            world.trace().note("a crash loses {} unsynced batches", unsynced.size() - kept);
+        }
+        unsynced.subList(kept, unsynced.size()).clear();
+        sync();
+        visible = new TreeMap<>(durable);
+    }
+
+    private static void apply(WriteBatch batch, NavigableMap<byte[], byte[]> rows) {
+        for (WriteBatch.Change change : batch.changes()) {
+            switch (change) {
+                case WriteBatch.Put put -> rows.put(put.key(), put.value());
+                case WriteBatch.Delete delete -> rows.remove(delete.key());
+                case WriteBatch.DeleteRange range ->
+                    rows.subMap(range.from(), range.to()).clear();
+            }
+        }
+    }
+
+    long flushTime() {
+        return world.dice().between(longestFlush / 10, longestFlush + slowness);
+    }
+
+    /** Most reads and unsynced writes touch only a cache; a few take as long as a flush. */
+    long accessTime() {
+        return world.dice().chance(0.1) ? flushTime() : world.dice().between(1, 100) * Time.MICROSECOND;
+    }
+
+    boolean writesHung() {
+        return world.now() < writesHungUntil;
+    }
+
+    boolean readsHung() {
+        return world.now() < readsHungUntil;
+    }
+
+    long room() {
+        return full ? 0 : room;
+    }
+
+    boolean isFull() {
+        return full;
+    }
+
+    public boolean isCorrupt() {
+        return corrupt;
+    }
+
+    int checkpointPartBytes() {
+        return checkpointPartBytes;
+    }
+}

@@ -1,0 +1,323 @@
+package io.twinlog.simulation.world;
+
+import io.twinlog.core.port.Store;
+import io.twinlog.core.port.WriteBatch;
+import io.twinlog.protocol.ByteSink;
+import io.twinlog.protocol.ByteSource;
+import io.twinlog.protocol.StoredRow;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** A {@link Disk} as one process has it open. It gives the least that {@link Store} promises. */
+public final class DiskStore implements Store {
+    private static final long HANG_CHECK = 25 * Time.MILLISECOND;
+    private static final byte[] ROTTEN_PART = "a block that fails its checksum".getBytes(StandardCharsets.US_ASCII);
+
+    /** The change shows to reads when its turn comes, which is some time before it is durable or reported. */
+    private record Job(Runnable change, boolean sync, Runnable done) {}
+
+    private final World world;
+    private final Task task;
+    private final Disk disk;
+    private List<Job> queue = new ArrayList<>();
+    private boolean writing;
+    private boolean failed;
+    /** Rises with each fault, which ends all work that began before it. */
+    private int generation;
+
+    private @Nullable Listener listener;
+    private @Nullable Installation installing;
+
+    public DiskStore(World world, Task task, Disk disk) {
+        this.world = world;
+        this.task = task;
+        this.disk = disk;
+        task.onDeath(disk::loseUnsynced);
+    }
+
+    public void listen(Listener newListener) {
+        listener = newListener;
+        checkForDamage();
+    }
+
+    @Override
+    public void write(WriteBatch batch, boolean sync, Runnable done) {
+        submit(new Job(() -> disk.write(batch), sync, done));
+    }
+
+    private void submit(Job job) {
+        if (!failed) {
+            queue.add(job);
+            startWriting();
+        }
+    }
+
+    private void startWriting() {
+        if (!writing && !queue.isEmpty()) {
+            writing = true;
+            later(disk.accessTime(), disk::writesHung, this::writeGroup);
+        }
+    }
+
+    private void writeGroup() {
+        List<Job> group = queue;
+        queue = new ArrayList<>();
+        if (disk.isFull()) {
+            // A write that is reported as failed may have got through.
+            group.subList(0, world.dice().nextInt(group.size() + 1)).forEach(job -> job.change.run());
+            failAsFull();
+            return;
+        }
+        group.forEach(job -> job.change.run());
+        boolean sync = group.stream().anyMatch(Job::sync);
+        later(sync ? disk.flushTime() : disk.accessTime(), disk::writesHung, () -> {
+            if (sync) {
+                disk.sync();
+            }
+            group.forEach(job -> task.deliver(job.done));
+            writing = false;
+            startWriting();
+        });
+    }
+
+    @Override
+    public void get(List<byte[]> keys, Consumer<List<Optional<byte[]>>> done) {
+        List<byte[]> asked = List.copyOf(keys);
+        read(
+                () -> asked.stream()
+                        .map(key -> Optional.ofNullable(disk.rows().get(key)).map(byte[]::clone))
+                        .toList(),
+                done);
+    }
+
+    @Override
+    public void getLeading(List<byte[]> keys, int maxBytes, Consumer<List<Optional<byte[]>>> done) {
+        get(keys, values -> {
+            int taken = 0;
+            for (long bytes = 0; taken < values.size() && bytes < maxBytes; taken++) {
+                bytes += values.get(taken).map(value -> value.length).orElse(0);
+            }
+            done.accept(values.subList(0, taken));
+        });
+    }
+
+    @Override
+    public void scan(byte[] from, byte[] to, int maxRows, int maxBytes, Consumer<Page> done) {
+        read(() -> page(from, to, maxRows, maxBytes), done);
+    }
+
+    private Page page(byte[] from, byte[] to, int maxRows, int maxBytes) {
+        List<StoredRow> rows = new ArrayList<>();
+        long bytes = 0;
+        for (Map.Entry<byte[], byte[]> row : disk.rows().tailMap(from).entrySet()) {
+            if (Arrays.compareUnsigned(row.getKey(), to) >= 0) {
+                break;
+            }
+            if (rows.size() >= maxRows || bytes >= maxBytes) {
+                return new Page(rows, true);
+            }
+            rows.add(new StoredRow(row.getKey().clone(), row.getValue().clone()));
+            bytes += row.getKey().length + row.getValue().length;
+        }
+        return new Page(rows, false);
+    }
+
+    /** A read looks at the disk at one moment and is reported at a later one, so it may be both too new and stale. */
+    private <T> void read(Supplier<T> look, Consumer<T> done) {
+        if (!failed) {
+            later(disk.accessTime(), disk::readsHung, () -> {
+                T seen = look.get();
+                later(disk.accessTime(), disk::readsHung, () -> task.deliver(() -> done.accept(seen)));
+            });
+        }
+    }
+
+    @Override
+    public void checkpoint(Consumer<Checkpoint> done) {
+        ByteSink image = new ByteSink();
+        submit(new Job(
+                () -> disk.rows().forEach((key, value) -> image.writeBytes(key).writeBytes(value)),
+                true,
+                () -> done.accept(new FrozenImage(image.toByteArray(), disk.checkpointPartBytes()))));
+    }
+
+    @Override
+    public Installation install() {
+        installing = new Receiver();
+        return installing;
+    }
+
+    @Override
+    public void setAside(Runnable done) {
+        beginAgain(disk::wipe, done);
+    }
+
+    @Override
+    public void reopen(Runnable done) {
+        beginAgain(disk::loseUnsynced, done);
+    }
+
+    private void beginAgain(Runnable change, Runnable done) {
+        endPendingWork();
+        failed = false;
+        writing = true;
+        int started = generation;
+        world.after(disk.flushTime(), () -> {
+            if (!task.alive() || generation != started) {
+                return;
+            }
+            if (disk.isFull()) {
+                if (world.dice().nextBoolean()) {
+                    change.run();
+                }
+                failAsFull();
+                return;
+            }
+            change.run();
+            if (checkForDamage()) {
+                task.deliver(done);
+                writing = false;
+                startWriting();
+            }
+        });
+    }
+
+    @Override
+    public void probe(LongConsumer room) {
+        world.after(disk.writesHung() ? HANG_CHECK : disk.flushTime(), () -> {
+            if (!task.alive()) {
+                return;
+            }
+            if (disk.writesHung()) {
+                probe(room);
+            } else {
+                long free = disk.room();
+                task.deliver(() -> room.accept(free));
+            }
+        });
+    }
+
+    @Override
+    public void discardSetAside() {
+        world.trace().note("files that were set aside are deleted");
+    }
+
+    private void later(long delay, BooleanSupplier hung, Runnable step) {
+        int started = generation;
+        world.after(delay, () -> {
+            if (!task.alive() || generation != started) {
+                return;
+            }
+            if (hung.getAsBoolean()) {
+                later(HANG_CHECK, hung, step);
+            } else if (checkForDamage()) {
+                step.run();
+            }
+        });
+    }
+
+    private boolean checkForDamage() {
+        if (disk.isCorrupt()) {
+            fail(Fault.CORRUPT, "block checksum mismatch");
+        }
+        return !failed;
+    }
+
+    private void failAsFull() {
+        fail(Fault.WRITE_FAILED, "no space left on device");
+    }
+
+    private void fail(Fault fault, String detail) {
+        failed = true;
+        endPendingWork();
+        Listener told = listener;
+        if (told != null) {
+            task.deliver(() -> told.onStoreFault(this, fault, detail));
+        }
+    }
+
+    private void endPendingWork() {
+        generation++;
+        queue = new ArrayList<>();
+        writing = false;
+    }
+
+    private final class FrozenImage implements Checkpoint {
+        private final byte[] image;
+        private final int partBytes;
+        private boolean released;
+
+        FrozenImage(byte[] image, int partBytes) {
+            this.image = image;
+            this.partBytes = partBytes;
+        }
+
+        @Override
+        public long totalBytes() {
+            return image.length;
+        }
+
+        @Override
+        public void read(int part, Consumer<byte[]> done) {
+            if (released) {
+                throw new IllegalStateException("a released checkpoint was read");
+            }
+            int from = (int) Math.min(image.length, (long) part * partBytes);
+            int to = Math.min(image.length, from + partBytes);
+            DiskStore.this.read(() -> disk.isRotten() ? ROTTEN_PART : Arrays.copyOfRange(image, from, to), done);
+        }
+
+        @Override
+        public void release() {
+            released = true;
+        }
+    }
+
+    private final class Receiver implements Installation {
+        private final ByteSink image = new ByteSink();
+
+        @Override
+        public void write(byte[] part, Runnable done) {
+            checkCurrent();
+            if (Arrays.equals(part, ROTTEN_PART)) {
+                fail(Fault.WRITE_FAILED, "the copy of the tables is damaged at its source");
+            }
+            image.writeRaw(part);
+            submit(new Job(() -> {}, false, done));
+        }
+
+        @Override
+        public void finish(Runnable done) {
+            checkCurrent();
+            NavigableMap<byte[], byte[]> rows = Disk.noRows();
+            for (ByteSource in = new ByteSource(image.toByteArray()); in.hasRemaining(); ) {
+                rows.put(in.readBytes(), in.readBytes());
+            }
+            submit(new Job(() -> disk.replace(rows), true, done));
+            abandon();
+        }
+
+        @Override
+        public void abandon() {
+            if (installing == this) {
+                installing = null;
+            }
+        }
+
+        private void checkCurrent() {
+            if (installing != this) {
+                throw new IllegalStateException("an installation that has ended was used");
+            }
+        }
+    }
+}

@@ -1,0 +1,186 @@
+package io.twinlog.simulation.world;
+
+import io.twinlog.core.port.Lane;
+import io.twinlog.core.port.PeerNetwork;
+import io.twinlog.protocol.ByteSink;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One process's connections to its peers. They do all that the contract allows: lose, delay, repeat and reorder. */
+public final class PeerPort implements PeerNetwork {
+    private static final long RECONNECT_PAUSE = 20 * Time.MILLISECOND;
+    private static final long LATEST_STRAGGLER = 5 * Time.SECOND;
+    private static final int LANES = Lane.values().length;
+
+    private final Network network;
+    private final World world;
+    private final Task task;
+    private final Map<String, Link> links = new LinkedHashMap<>();
+    private final List<Link> accepted = new ArrayList<>();
+    private final boolean[] blocked = new boolean[LANES];
+    private @Nullable Listener listener;
+
+    public PeerPort(Network network, Task task) {
+        this.network = network;
+        this.world = network.world();
+        this.task = task;
+    }
+
+    public void listen(Listener newListener) {
+        listener = newListener;
+        task.peerPort = this;
+        task.onDeath(() -> {
+            listener = null;
+            if (task.host().powered()) {
+                accepted.forEach(link -> link.closedBy(this));
+            }
+        });
+    }
+
+    /** Closes the connections that peers made to this process, which lives on. */
+    public void dropConnections() {
+        accepted.forEach(link -> link.closedBy(this));
+        accepted.clear();
+    }
+
+    /** While a lane is blocked, all that this process sends on it is lost. */
+    public void setBlocked(Lane lane, boolean isBlocked) {
+        blocked[lane.ordinal()] = isBlocked;
+    }
+
+    @Override
+    public void send(String address, Lane lane, byte[]... parts) {
+        Host target = network.host(address);
+        if (target != null && task.alive() && !blocked[lane.ordinal()]) {
+            links.computeIfAbsent(address, unused -> new Link(target)).send(lane, join(parts));
+        }
+    }
+
+    private static byte[] join(byte[][] parts) {
+        int length = 0;
+        for (byte[] part : parts) {
+            length += part.length;
+        }
+        ByteSink message = new ByteSink(length);
+        for (byte[] part : parts) {
+            message.writeRaw(part);
+        }
+        return message.toByteArray();
+    }
+
+    @Override
+    public void forget(String address) {
+        Link link = links.remove(address);
+        if (link != null) {
+            link.peer = null;
+        }
+    }
+
+    private void tell(Consumer<Listener> news) {
+        Listener told = listener;
+        if (told != null) {
+            task.deliver(() -> news.accept(told));
+        }
+    }
+
+    private final class Link {
+        private final Host target;
+        private final long[] lastArrival = new long[LANES];
+        private @Nullable PeerPort peer;
+        private long nextAttempt;
+        private long lastAnswer;
+        /** How many more messages wait out the present cut, as in a send buffer, instead of being lost. */
+        private int roomToHold = -1;
+
+        Link(Host target) {
+            this.target = target;
+        }
+
+        void send(Lane lane, byte[] message) {
+            world.witness(message);
+            if (network.isCut(task.host(), target)) {
+                hold(lane, message);
+            } else {
+                transmit(lane, message);
+            }
+        }
+
+        private void hold(Lane lane, byte[] message) {
+            if (roomToHold < 0) {
+                roomToHold = world.dice().pick(0, 0, 4, 100);
+                network.afterHeal(() -> roomToHold = -1);
+            }
+            if (roomToHold > 0) {
+                roomToHold--;
+                network.afterHeal(() -> transmit(lane, message));
+            }
+        }
+
+        private void transmit(Lane lane, byte[] message) {
+            Dice dice = world.dice();
+            Network.Weather weather = network.weather();
+            if (dice.chance(weather.repeats())) {
+                straggle(message.clone());
+            }
+            if (dice.chance(weather.stragglers())) {
+                straggle(message);
+            } else if (!dice.chance(weather.loss())) {
+                long arrival = Math.max(lastArrival[lane.ordinal()], world.now() + network.delay());
+                lastArrival[lane.ordinal()] = arrival;
+                world.at(arrival, () -> arrive(message));
+            }
+        }
+
+        private void straggle(byte[] message) {
+            world.after(world.dice().spread(Time.MILLISECOND, LATEST_STRAGGLER), () -> arrive(message));
+        }
+
+        private void arrive(byte[] message) {
+            // A process that dies may have sent only some of its last messages.
+            boolean neverLeft = !task.alive() && world.dice().nextBoolean();
+            if (neverLeft || !target.powered() || network.isCut(task.host(), target)) {
+                return;
+            }
+            Task running = target.running();
+            PeerPort receiver = running == null ? null : running.peerPort;
+            if (peer != null && peer != receiver) {
+                closedBy(peer);
+            } else if (receiver == null) {
+                refuse();
+            } else {
+                if (peer == null) {
+                    peer = receiver;
+                    receiver.accepted.add(this);
+                    answer(told -> told.onConnected(target.address()));
+                }
+                receiver.tell(told -> told.onMessage(message));
+            }
+        }
+
+        private void refuse() {
+            if (world.now() >= nextAttempt) {
+                nextAttempt = world.now() + RECONNECT_PAUSE;
+                answer(told -> told.onRefused(target.address()));
+            }
+        }
+
+        void closedBy(PeerPort closer) {
+            if (peer == closer) {
+                peer = null;
+                answer(told -> told.onClosed(target.address()));
+            }
+        }
+
+        /** Word from the other host's kernel, which arrives in order. */
+        private void answer(Consumer<Listener> news) {
+            if (!network.isCut(target, task.host())) {
+                lastAnswer = Math.max(lastAnswer, world.now() + network.delay());
+                world.at(lastAnswer, () -> tell(news));
+            }
+        }
+    }
+}

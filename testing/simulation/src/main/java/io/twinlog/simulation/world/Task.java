@@ -1,0 +1,158 @@
+package io.twinlog.simulation.world;
+
+import io.twinlog.core.port.Clock;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** One process, from its start to its death: a loop that takes whatever has arrived, polls, and sleeps. */
+public final class Task implements Clock {
+    private static final long NEVER = Long.MAX_VALUE;
+    private static final long LONGEST_SLEEP = 3600 * Time.SECOND;
+
+    private final World world;
+    private final Host host;
+    private final long clockOrigin;
+    private final ArrayDeque<Runnable> arrived = new ArrayDeque<>();
+    private final List<Runnable> onDeath = new ArrayList<>();
+    private LongSupplier poll = () -> LONGEST_SLEEP;
+    private long longestWakeUp = 50 * Time.MICROSECOND;
+    private long nextPass = NEVER;
+    private long nextAlarm = NEVER;
+    private long alarmWanted = NEVER;
+    private boolean alive = true;
+    private boolean paused;
+
+    @Nullable
+    PeerPort peerPort;
+
+    @Nullable
+    Consumer<Socket> acceptor;
+
+    Task(World world, Host host) {
+        this.world = world;
+        this.host = host;
+        this.clockOrigin = world.dice().spread(1, 1_000_000 * Time.SECOND);
+    }
+
+    /** Starts the loop. The poll ends each pass, and returns how long the loop may sleep. */
+    public void loop(LongSupplier newPoll) {
+        poll = newPoll;
+        wake();
+    }
+
+    /** Makes the process listen for {@link Socket}s. */
+    public void accept(Consumer<Socket> newAcceptor) {
+        acceptor = newAcceptor;
+    }
+
+    /** Hands work to the loop, unless the process is dead. */
+    public void deliver(Runnable work) {
+        if (alive) {
+            arrived.add(work);
+            wake();
+        }
+    }
+
+    /** A busy machine wakes the loop late, so that more arrives in each pass. */
+    public void setLongestWakeUp(long nanos) {
+        longestWakeUp = nanos;
+    }
+
+    public void pause() {
+        paused = true;
+    }
+
+    public void resume() {
+        if (alive && paused) {
+            paused = false;
+            if (world.dice().nextBoolean()) {
+                // The loop may see that time has passed before it sees what arrived meanwhile.
+                pass(0);
+            }
+            wake();
+        }
+    }
+
+    public void kill() {
+        if (alive) {
+            alive = false;
+            arrived.clear();
+            poll = () -> LONGEST_SLEEP;
+            onDeath.forEach(Runnable::run);
+            onDeath.clear();
+        }
+    }
+
+    public void onDeath(Runnable action) {
+        onDeath.add(action);
+    }
+
+    public boolean alive() {
+        return alive;
+    }
+
+    public boolean paused() {
+        return paused;
+    }
+
+    public Host host() {
+        return host;
+    }
+
+    private void wake() {
+        if (nextPass == NEVER && !paused) {
+            nextPass = world.now() + world.dice().between(Time.MICROSECOND, longestWakeUp);
+            world.at(nextPass, () -> {
+                nextPass = NEVER;
+                pass(arrived.size());
+            });
+        }
+    }
+
+    private void pass(int arrivals) {
+        if (!alive || paused) {
+            return;
+        }
+        world.trace().stamp(world.now(), host.name());
+        for (int i = 0; i < arrivals && alive; i++) {
+            arrived.remove().run();
+        }
+        long sleep = Math.clamp(poll.getAsLong(), 0, LONGEST_SLEEP);
+        alarmWanted = world.now() + sleep + world.dice().between(Time.MICROSECOND, longestWakeUp);
+        setAlarm();
+    }
+
+    /** An alarm that is already set and rings no later will do, which keeps the queue of events short. */
+    private void setAlarm() {
+        if (alarmWanted < nextAlarm && alive) {
+            long time = alarmWanted;
+            nextAlarm = time;
+            world.at(time, () -> ring(time));
+        }
+    }
+
+    private void ring(long time) {
+        if (time == nextAlarm) {
+            nextAlarm = NEVER;
+            if (alarmWanted <= time) {
+                pass(arrived.size());
+            } else {
+                setAlarm();
+            }
+        }
+    }
+
+    @Override
+    public long nowNanos() {
+        return clockOrigin + world.now();
+    }
+
+    @Override
+    public long wallMillis() {
+        return host.wallMillis();
+    }
+}

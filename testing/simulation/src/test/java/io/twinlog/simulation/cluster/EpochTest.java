@@ -1,0 +1,112 @@
+package io.twinlog.simulation.cluster;
+
+import static io.twinlog.simulation.world.Time.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinlog.core.cluster.ClusterSettings;
+import io.twinlog.core.cluster.OrderResult;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** When the memory tables are reset, and when they must not be. */
+class EpochTest {
+    private final ToyCluster all = ToyCluster.running(2, 9);
+    private final ToyNode leader = all.leader();
+    private final List<ToyNode> five = all.followers().subList(0, 5);
+    private final List<ToyNode> four = five.subList(0, 4);
+
+    @Test
+    void aRollingRestartKeepsTheEpoch() {
+        all.world.runFor(5 * SECOND);
+        for (ToyNode node : all.nodes) {
+            node.restart();
+            all.awaitReady(List.of(node));
+        }
+        expectEpoch(1);
+        assertThat(all.logged("Copied the memory tables")).isEqualTo(9);
+    }
+
+    @Test
+    void fiveRestartsResetOnce() {
+        five.forEach(ToyNode::kill);
+        all.world.runFor(2 * SECOND);
+        five.forEach(ToyNode::start);
+        assertThat(all.awaitCommits()).isLessThan(500);
+        expectEpoch(2);
+    }
+
+    @Test
+    void aRestartOfAllResetsOnce() {
+        all.nodes.forEach(ToyNode::restart);
+        expectEpoch(2);
+    }
+
+    @Test
+    void fourThatFellBehindTheWindowStillCountAsUp() {
+        all.isolate(four);
+        all.world.runFor(20 * SECOND);
+        all.network.heal();
+        leader.restart();
+        expectEpoch(1);
+    }
+
+    @Test
+    void refusedConnectionsCountAfterTenSeconds() {
+        five.forEach(ToyNode::kill);
+        five.getLast().start();
+        all.world.runFor(9 * SECOND);
+        assertThat(leader.epoch()).isEqualTo(1);
+        all.world.runFor(3 * SECOND);
+        assertThat(leader.epoch()).isEqualTo(2);
+    }
+
+    @Test
+    void silenceIsNoEvidenceUntilTheSeatsAreDeclaredLost() {
+        four.forEach(node -> node.task.pause());
+        five.getLast().restart();
+        all.world.runFor(60 * SECOND);
+        List<String> silent = four.stream().map(node -> node.host.name()).toList();
+        assertThat(leader.epoch()).isEqualTo(1);
+        assertThat(leader.cluster.whyUnavailable()).contains(silent).contains("seats lost");
+
+        assertThat(all.order(done -> leader.cluster.declareLost(silent, done), leader)
+                        .done())
+                .isTrue();
+        all.awaitCommits();
+        four.forEach(node -> node.task.resume());
+        expectEpoch(2);
+    }
+
+    @Test
+    void declaringAMinorityLostChangesNothing() {
+        ToyNode frozen = five.getFirst();
+        frozen.task.pause();
+        OrderResult result = all.order(done -> leader.cluster.declareLost(List.of(frozen.host.name()), done), leader);
+        assertThat(result.done()).isFalse();
+        frozen.task.resume();
+        expectEpoch(1);
+    }
+
+    @Test
+    void settingsDecideWhetherRefusalOrSilenceEverCounts() {
+        ClusterSettings.Loss silenceOnly = new ClusterSettings.Loss(Duration.ZERO, Duration.ofSeconds(30));
+        for (ToyNode node : all.nodes) {
+            node.settings = node.settings.with(silenceOnly);
+            node.restart();
+            all.awaitReady(all.nodes);
+        }
+        ToyNode restarted = five.getLast();
+        four.forEach(ToyNode::kill);
+        restarted.restart();
+        all.world.runFor(28 * SECOND);
+        assertThat(restarted.epoch()).isEqualTo(1);
+        all.world.runFor(5 * SECOND);
+        assertThat(restarted.epoch()).isEqualTo(2);
+    }
+
+    private void expectEpoch(long epoch) {
+        all.expectAgreement(all.nodes);
+        assertThat(all.nodes).allMatch(node -> node.epoch() == epoch);
+    }
+}

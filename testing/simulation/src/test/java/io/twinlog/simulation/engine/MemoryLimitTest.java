@@ -1,0 +1,106 @@
+package io.twinlog.simulation.engine;
+
+import static io.twinlog.client.TableBuilder.memoryTable;
+import static io.twinlog.simulation.world.Time.MILLISECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinlog.client.Result;
+import io.twinlog.client.Scan;
+import io.twinlog.core.manager.EngineSettings;
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.IndexDefinition;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class MemoryLimitTest extends EngineScenario {
+    private static final byte[] DATA = new byte[10_000];
+
+    private int rows;
+
+    @Override
+    EngineSettings settings() {
+        return EngineSettings.withBudgets(1 << 20, 1 << 20, 1 << 20);
+    }
+
+    @Test
+    void growthIsRefusedInEveryKindOfTransaction() {
+        fill();
+
+        assertFails(put(MEMORY, "more"), ErrorCode.MEMORY_FULL, "1048576", "deletes");
+        assertFails(
+                db.runAsync(steps(steps -> {
+                    steps.put(DISK, row("a", 1));
+                    steps.put(MEMORY, id("more").and("data", DATA));
+                })),
+                ErrorCode.MEMORY_FULL);
+        OpenTransaction open = begin();
+        open.tx().put(MEMORY, id("more").and("data", DATA));
+        assertFails(open.commit(), ErrorCode.MEMORY_FULL);
+
+        assertThat(list(Scan.of(MEMORY))).hasSize(rows);
+        assertThat(list(Scan.of(DISK))).isEmpty();
+    }
+
+    @Test
+    void diskWritesReplacementsAndDeletesWorkAndMakeRoom() {
+        fill();
+
+        await(put(DISK, "a"));
+        await(put(MEMORY, numbered(0)));
+        run(steps -> many(3, number -> steps.delete(MEMORY, id(numbered(number)))));
+        await(put(MEMORY, "more"));
+    }
+
+    @Test
+    void droppingATableMakesRoom() {
+        create(counters(memoryTable("other")));
+        fill();
+
+        await(db.tables().dropAsync(MEMORY));
+        cluster.runFor(10 * MILLISECOND);
+
+        await(allOf(many(rows / 2, number -> put("other", numbered(number)))));
+    }
+
+    @Test
+    void mixedCommitsOnTheirWayHaveTheirRoomReserved() {
+        hangFlushes(500 * MILLISECOND);
+        List<CompletableFuture<Result>> calls = many(
+                200,
+                number -> db.runAsync(steps(steps -> {
+                    steps.put(DISK, id(numbered(number)));
+                    steps.put(MEMORY, id(numbered(number)).and("data", DATA));
+                })));
+
+        assertFails(allOf(calls), ErrorCode.MEMORY_FULL);
+
+        assertThat(ids(Scan.of(MEMORY)))
+                .hasSizeBetween(80, (1 << 20) / DATA.length)
+                .isEqualTo(ids(Scan.of(DISK)));
+    }
+
+    @Test
+    void anIndexThatDoesNotFitFailsAndGivesItsRoomBack() {
+        load(5000, (steps, number) -> steps.put(MEMORY, id(numbered(number)).and("data", new byte[100])));
+        long before = status(manager()).memoryUsedBytes();
+
+        assertFails(
+                db.tables().createIndexAsync(MEMORY, new IndexDefinition("by_data", List.of("data"), false)),
+                ErrorCode.BAD_REQUEST,
+                "limit");
+
+        cluster.await("the room is back", () -> status(manager()).memoryUsedBytes() <= before);
+    }
+
+    private void fill() {
+        while (await(put(MEMORY, numbered(rows)).handle((_, error) -> error == null))) {
+            rows++;
+        }
+        assertThat(rows).isBetween(80, 105);
+    }
+
+    private CompletableFuture<Result> put(String table, String id) {
+        return db.runAsync(steps(steps -> steps.put(table, id(id).and("data", DATA))));
+    }
+}

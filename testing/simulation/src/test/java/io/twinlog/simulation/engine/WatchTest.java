@@ -1,0 +1,274 @@
+package io.twinlog.simulation.engine;
+
+import static io.twinlog.client.TableBuilder.memoryTable;
+import static io.twinlog.protocol.ColumnType.STRING;
+import static io.twinlog.simulation.world.Time.MILLISECOND;
+import static io.twinlog.simulation.world.Time.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinlog.client.Result;
+import io.twinlog.client.Row;
+import io.twinlog.client.Twinlog;
+import io.twinlog.client.Watch;
+import io.twinlog.client.WatchEvent;
+import io.twinlog.core.manager.EngineSettings;
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.IndexDefinition;
+import io.twinlog.protocol.Limits;
+import io.twinlog.protocol.Value;
+import io.twinlog.protocol.Version;
+import io.twinlog.simulation.SimulatedClient;
+import io.twinlog.simulation.SimulatedNode;
+import io.twinlog.simulation.world.Time;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class WatchTest extends EngineScenario {
+    /** A watch's events in words: {@code a: 1 to 2}, with {@code none} for no row. */
+    private final List<String> heard = new ArrayList<>();
+
+    private final List<Version> versions = new ArrayList<>();
+
+    @Override
+    EngineSettings settings() {
+        return EngineSettings.withBudgets(64 << 20, 1 << 20, 1 << 20);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"in_memory, true", "in_memory, false", "on_disk, true", "on_disk, false"})
+    void changesComeInCommitOrderWithOldAndNewRows(String table, boolean onManager) {
+        await(db.tables().createIndexAsync(table, new IndexDefinition("by_count", List.of("count"), false)));
+        await(increment(db, "a", table));
+        watch(on(onManager ? manager() : follower()), table, null);
+
+        Version first = await(increment(db, "a", MEMORY, DISK)).version();
+        assertFails(
+                db.runAsync(steps(steps -> {
+                    steps.put(table, row("undone", 1));
+                    steps.abort("no");
+                })),
+                ErrorCode.ABORTED);
+        Version second = run(steps -> {
+                    steps.delete(table, id("a"));
+                    steps.delete(table, id("absent"));
+                    steps.put(table, row("b", 7));
+                })
+                .version();
+
+        assertHeard("a: 1 to 2", "a: 2 to none", "b: none to 7");
+        assertThat(versions).containsExactly(first, second, second);
+    }
+
+    @Test
+    void aPrefixMatchesWholeColumns() {
+        create(counters(memoryTable("pairs").key("group", STRING)));
+        await(db.watchAsync("pairs", List.of(Value.of("g")), null, this::hear));
+
+        run(steps -> List.of("", "g", "g\0", "gg")
+                .forEach(group -> steps.put("pairs", row("in " + group, 1).and("group", group))));
+
+        assertHeard("in g: none to 1");
+    }
+
+    @Test
+    void aWatchResumesAfterAnyVersionEvenInsideABatch() {
+        List<CompletableFuture<Result>> writes = many(20, _ -> increment(db, "a", MEMORY));
+        await(allOf(writes));
+        cluster.runFor(61 * SECOND);
+
+        watch(db, MEMORY, await(writes.get(17)).version());
+        await(increment(db, "a", MEMORY));
+
+        assertHeard("a: 18 to 19", "a: 19 to 20", "a: 20 to 21");
+    }
+
+    @Test
+    void failoversNeitherSkipNorRepeatAChange() {
+        watch(db, MEMORY, null);
+
+        for (int round = 0; round < 6; round++) {
+            CompletableFuture<Void> writes = allOf(many(
+                    10, number -> number % 2 == 0 ? increment(db, "a", MEMORY) : increment(db, "a", MEMORY, DISK)));
+            cluster.runFor(round * MILLISECOND);
+            failOver();
+            await(writes);
+            cluster.runFor(SECOND);
+        }
+
+        assertHeard(many(60, count -> "a: " + (count == 0 ? "none" : count) + " to " + (count + 1))
+                .toArray(String[]::new));
+    }
+
+    @Test
+    void aWriteThatADeposedManagerUndoesIsNeverShown() {
+        SimulatedNode old = manager();
+        watch(cluster.connect().onNode(old.seat().address()), MEMORY, null);
+        cluster.isolate(List.of(old));
+        var _ = increment(db, "undone", MEMORY);
+        cluster.runFor(5 * MILLISECOND);
+        process().task().kill();
+        db = cluster.connect();
+
+        await(increment(db, "kept", MEMORY));
+        cluster.heal();
+
+        assertHeard("kept: none to 1");
+    }
+
+    @Test
+    void aResetIsAnEventAndTheWatchGoesOn() {
+        watch(db, MEMORY, null);
+        await(increment(db, "a", MEMORY));
+        assertHeard("a: none to 1");
+
+        reset();
+        await(increment(db, "a", MEMORY));
+
+        assertHeard("a: none to 1", "reset to 2.0", "a: none to 1");
+    }
+
+    @Test
+    void aVersionThatHasLeftTheHistoryIsAGap() {
+        Version old = await(increment(db, "a", MEMORY)).version();
+        overflowTheHistory();
+
+        watch(db, MEMORY, old);
+        assertHeard("gap");
+        await(increment(db, "a", MEMORY));
+
+        assertHeard("gap", "a: 1 to 2");
+    }
+
+    @Test
+    void aDropEndsTheWatchAfterItsLastChange() {
+        Version start = await(increment(db, "a", MEMORY)).version();
+        watch(db, MEMORY, null);
+
+        await(increment(db, "a", MEMORY));
+        await(db.tables().dropAsync(MEMORY));
+        create(counters(memoryTable(MEMORY)));
+        await(increment(db, "b", MEMORY));
+        assertHeard("a: 1 to 2", "ended: NO_SUCH_TABLE");
+
+        heard.clear();
+        watch(db, MEMORY, start);
+        assertHeard("ended: NO_SUCH_TABLE");
+    }
+
+    @Test
+    void aSlowWatcherCatchesUpFromTheHistory() {
+        Twinlog writer = cluster.connect();
+        watch(on(follower()), MEMORY, null);
+        stallReplies(500 * MILLISECOND);
+
+        many(200, number -> await(increment(writer, numbered(number), MEMORY)));
+
+        assertHeard(many(200, number -> numbered(number) + ": none to 1").toArray(String[]::new));
+    }
+
+    @Test
+    void aWatcherThatIsTooSlowIsToldAndHoldsNoMemory() {
+        watch(on(follower()), MEMORY, null);
+        SimulatedClient watcher = process();
+        stallReplies(SECOND);
+        db = cluster.connect();
+
+        overflowTheHistory();
+
+        assertThat(queuedFor(watcher)).isLessThan(300_000);
+        cluster.await("the watcher is told", () -> heard.contains("gap"));
+    }
+
+    @Test
+    void manyWatchesOnAStalledConnectionDoNotEachQueueACopy() {
+        many(100, _ -> watch(on(follower()), MEMORY, null));
+        stallReplies(SECOND);
+
+        await(cluster.connect()
+                .runAsync(steps(steps -> steps.put(MEMORY, row("a", 1).and("data", new byte[100_000])))));
+        cluster.runFor(200 * MILLISECOND);
+
+        assertThat(queuedFor(process())).isLessThan(300_000);
+        assertHeard(many(100, _ -> "a: none to 1").toArray(String[]::new));
+    }
+
+    @Test
+    void badWatchesAreRefused() {
+        assertFails(db.watchAsync("nowhere", List.of(), null, this::hear), ErrorCode.NO_SUCH_TABLE, "nowhere");
+        assertFails(db.watchAsync(MEMORY, List.of(Value.of(1)), null, this::hear), ErrorCode.WRONG_TYPE, "id");
+        assertFails(
+                db.watchAsync(MEMORY, List.of(Value.of("a"), Value.of("b")), null, this::hear),
+                ErrorCode.BAD_REQUEST,
+                "prefix");
+        assertFails(db.watchAsync(MEMORY, List.of(), new Version(1, 999), this::hear), ErrorCode.BAD_REQUEST, "future");
+        Twinlog pinned = on(follower());
+        await(allOf(many(Limits.WATCHES_PER_CONNECTION, _ -> pinned.watchAsync(MEMORY, List.of(), null, this::hear))));
+        assertFails(pinned.watchAsync(MEMORY, List.of(), null, this::hear), ErrorCode.TOO_LARGE, "watches");
+    }
+
+    @Test
+    void aWatchTiedToAnotherEpochIsRefused() {
+        assertFails(db.inEpoch(7).watchAsync(MEMORY, List.of(), null, this::hear), ErrorCode.WRONG_EPOCH, "7");
+    }
+
+    @Test
+    void closingAWatchOrItsConnectionFreesIt() {
+        Watch closed = watch(on(follower()), MEMORY, null);
+        watch(on(follower()), DISK, null);
+
+        closed.close();
+        cluster.await("one is left", () -> status(follower()).watches() == 1);
+        var _ = on(follower()).watchAsync(MEMORY, List.of(), null, this::hear);
+        cluster.runFor(100 * Time.MICROSECOND);
+        process().task().kill();
+        cluster.runFor(SECOND);
+
+        assertThat(status(follower()).watches()).isZero();
+    }
+
+    private static long queuedFor(SimulatedClient client) {
+        return client.openSockets().stream()
+                .mapToLong(socket -> socket.otherEnd().unsentBytes())
+                .sum();
+    }
+
+    private void overflowTheHistory() {
+        many(
+                30,
+                number -> run(steps -> steps.put(MEMORY, row("large", number).and("data", new byte[100_000]))
+                        .quiet()));
+    }
+
+    private Watch watch(Twinlog client, String table, @Nullable Version after) {
+        return await(client.watchAsync(table, List.of(), after, this::hear));
+    }
+
+    private void hear(WatchEvent event) {
+        switch (event) {
+            case WatchEvent.Changes batch ->
+                batch.changes().forEach(change -> {
+                    heard.add(change.row().getString("id") + ": " + countOf(change.oldRow()) + " to "
+                            + countOf(change.newRow()));
+                    versions.add(change.version());
+                });
+            case WatchEvent.Reset reset -> heard.add("reset to " + reset.start());
+            case WatchEvent.Gap _ -> heard.add("gap");
+            case WatchEvent.Ended ended -> heard.add("ended: " + ended.cause().code());
+        }
+    }
+
+    private static String countOf(@Nullable Row row) {
+        return row == null ? "none" : Long.toString(row.getLong("count"));
+    }
+
+    private void assertHeard(String... events) {
+        cluster.world().runUntil(() -> heard.size() >= events.length, 10 * SECOND);
+        cluster.runFor(300 * MILLISECOND);
+        assertThat(heard).containsExactly(events);
+    }
+}
