@@ -2,6 +2,7 @@ package io.twinlog.cli;
 
 import io.twinlog.client.Twinlog;
 import io.twinlog.core.cluster.ClusterStatus;
+import io.twinlog.core.cluster.FeatureStatus;
 import io.twinlog.server.admin.NodeStatus;
 import io.twinlog.server.admin.Operator;
 import io.twinlog.server.json.Json;
@@ -38,6 +39,12 @@ final class StatusCommand extends ClientCommand {
                                 status.seats().stream().filter(NodeStatus::isUp).count(),
                                 status.seats().size(),
                                 status.mayLoseOne() ? "one more node may go down" : "NO more nodes may go down"));
+        FeatureStatus features = status.features();
+        if (features != null) {
+            String held =
+                    features.heldBackBy().isEmpty() ? "" : ", held back by " + String.join(", ", features.heldBackBy());
+            text.add("Feature level", features.level() + " of " + features.highest() + held);
+        }
         if (!status.outgoingSeats().isEmpty()) {
             text.add("Seats change", "from " + String.join(", ", status.outgoingSeats()));
         }

@@ -135,6 +135,27 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
     }
 
     @Override
+    public int featureLevel() {
+        return context.levels.current();
+    }
+
+    @Override
+    public int featureLevelOf(String address) {
+        return participant instanceof SeatedNode node
+                ? context.namesAt(address).stream()
+                        .mapToInt(name -> node.peers.get(name).highestLevel())
+                        .reduce(featureLevel(), Math::max)
+                : featureLevel();
+    }
+
+    public FeatureStatus features() {
+        return new FeatureStatus(
+                featureLevel(),
+                context.levels.highest(),
+                participant instanceof SeatedNode node ? node.levelRaiser.heldBackBy() : List.of());
+    }
+
+    @Override
     public long proposeDisk(byte[] command) {
         return Objects.requireNonNull(leading().diskGroup()).propose(DiskTables.engineCommand(command));
     }
@@ -171,6 +192,9 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
         if (context.now() >= explainAgainAt) {
             explainAgainAt = context.now() + context.pace.notice();
             explanation = participant.waitingFor();
+            if (!explanation.isEmpty() && !context.levels.obstacle().isEmpty()) {
+                explanation = context.levels.obstacle();
+            }
         }
         return explanation.isEmpty() ? "the lock manager is registering" : explanation;
     }
@@ -189,13 +213,23 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
     public void onMessage(byte[] bytes) {
         PeerCodec.Envelope envelope;
         try {
-            envelope = PeerCodec.decode(bytes);
+            envelope = PeerCodec.decode(bytes, context.levels.highest());
         } catch (MalformedException malformed) {
+            if (PeerCodec.levelOf(bytes) > context.levels.highest()) {
+                context.levels.noteUnreadable(PeerCodec.levelOf(bytes));
+            }
             warn("Dropped a message from another node: " + malformed.getMessage());
             return;
         }
         if (!admits(envelope)) {
             return;
+        }
+        if (envelope.message().level() > context.levels.highest()) {
+            LOG.error("Dropped a message of a feature level that this node cannot follow");
+            return;
+        }
+        if (envelope.clusterId() != 0 && envelope.clusterId() == context.clusterId()) {
+            context.levels.adopt(envelope.level());
         }
         switch (envelope.message()) {
             case Pull pull -> source.onPull(envelope.from(), pull);

@@ -1,5 +1,6 @@
 package io.twinlog.core.cluster;
 
+import io.twinlog.core.port.FeatureLevel;
 import java.time.Duration;
 import java.util.List;
 
@@ -10,9 +11,17 @@ import java.util.List;
  * @param seats whom to found a cluster with, or to ask for it. Once there is a cluster, its own list decides who sits.
  * @param replica whether this is a read replica, which has no seat, no vote and nothing on disk
  * @param diskRestored the operator's word that this disk is an old copy, so that it must give up its vote and rejoin
+ * @param highestLevel the highest feature level that this node follows. The cluster's does not rise above it.
  */
 public record ClusterSettings(
-        Seat self, List<Seat> seats, boolean replica, boolean diskRestored, Timing timing, Loss loss, Sizes sizes) {
+        Seat self,
+        List<Seat> seats,
+        boolean replica,
+        boolean diskRestored,
+        Timing timing,
+        Loss loss,
+        Sizes sizes,
+        int highestLevel) {
 
     /**
      * @param silence how long a leader may be silent before it is replaced; heartbeats come four times as often
@@ -63,6 +72,10 @@ public record ClusterSettings(
 
     public ClusterSettings {
         seats = Seat.checkedList(seats);
+        if (highestLevel < FeatureLevel.LOWEST || highestLevel > FeatureLevel.HIGHEST) {
+            throw new IllegalArgumentException(
+                    "the feature level must be from " + FeatureLevel.LOWEST + " to " + FeatureLevel.HIGHEST);
+        }
         if (replica == Seat.names(seats).contains(self.name())) {
             throw new IllegalArgumentException(
                     replica
@@ -77,11 +90,13 @@ public record ClusterSettings(
                 .filter(seat -> seat.name().equals(name))
                 .findFirst()
                 .orElseThrow(() -> new IllegalArgumentException(name + " is not among the seats"));
-        return new ClusterSettings(self, seats, false, false, Timing.DEFAULT, Loss.DEFAULT, Sizes.DEFAULT);
+        return new ClusterSettings(
+                self, seats, false, false, Timing.DEFAULT, Loss.DEFAULT, Sizes.DEFAULT, FeatureLevel.HIGHEST);
     }
 
     public static ClusterSettings forReplica(Seat self, List<Seat> seats) {
-        return new ClusterSettings(self, seats, true, false, Timing.DEFAULT, Loss.DEFAULT, Sizes.DEFAULT);
+        return new ClusterSettings(
+                self, seats, true, false, Timing.DEFAULT, Loss.DEFAULT, Sizes.DEFAULT, FeatureLevel.HIGHEST);
     }
 
     public String name() {
@@ -89,18 +104,26 @@ public record ClusterSettings(
     }
 
     public ClusterSettings withDiskRestored(boolean restored) {
-        return new ClusterSettings(self, seats, replica, restored, timing, loss, sizes);
+        return new ClusterSettings(self, seats, replica, restored, timing, loss, sizes, highestLevel);
     }
 
     public ClusterSettings with(Timing changed) {
-        return new ClusterSettings(self, seats, replica, diskRestored, changed, loss, sizes);
+        return new ClusterSettings(self, seats, replica, diskRestored, changed, loss, sizes, highestLevel);
     }
 
     public ClusterSettings with(Loss changed) {
-        return new ClusterSettings(self, seats, replica, diskRestored, timing, changed, sizes);
+        return new ClusterSettings(self, seats, replica, diskRestored, timing, changed, sizes, highestLevel);
     }
 
     public ClusterSettings with(Sizes changed) {
-        return new ClusterSettings(self, seats, replica, diskRestored, timing, loss, changed);
+        return new ClusterSettings(self, seats, replica, diskRestored, timing, loss, changed, highestLevel);
+    }
+
+    public ClusterSettings withSeats(List<Seat> changed) {
+        return new ClusterSettings(self, changed, replica, diskRestored, timing, loss, sizes, highestLevel);
+    }
+
+    public ClusterSettings withHighestLevel(int level) {
+        return new ClusterSettings(self, seats, replica, diskRestored, timing, loss, sizes, level);
     }
 }

@@ -21,6 +21,7 @@ final class Context {
     final ClusterSettings settings;
     final Ports ports;
     final Pace pace;
+    final Levels levels = new Levels(this);
     /** This process: the seat's voter in the memory log. */
     final Member process;
 
@@ -129,7 +130,7 @@ final class Context {
 
     void sendTo(String address, Lane lane, PeerMessage message) {
         if (!address.isEmpty()) {
-            ports.network().send(address, lane, PeerCodec.encode(clusterId(), name(), message));
+            ports.network().send(address, lane, PeerCodec.encode(levels.current(), clusterId(), name(), message));
         }
     }
 

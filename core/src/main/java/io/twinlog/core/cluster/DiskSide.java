@@ -60,6 +60,7 @@ final class DiskSide {
     private @Nullable SettingAside settingAside;
     private boolean setAsideDiscarded;
     private boolean declaredOld;
+    private int storedLevel;
 
     DiskSide(Context context, Peers peers, Witness witness, DiskMachine machine) {
         this.context = context;
@@ -70,6 +71,7 @@ final class DiskSide {
         this.checkpoints = new CheckpointSource(context);
         this.writeFailure = new WriteFailure(context);
         this.declaredOld = context.settings.diskRestored();
+        context.levels.onRise(this::keepLevel);
     }
 
     DiskPhase phase() {
@@ -117,6 +119,19 @@ final class DiskSide {
                 member == null ? 0 : Math.min(member.group.raft.log().commitIndex(), member.group.raft.durableIndex()),
                 member == null ? 0 : member.applied(),
                 witness.sightings());
+    }
+
+    /** Flushes a feature level that is higher than the stored one. Does nothing while the disk takes no part in the log. */
+    void storeLevel(int level, Runnable done) {
+        if (member != null && identity != null && level > storedLevel) {
+            identity = identity.atLeastAt(level);
+            store(identity, done);
+        }
+    }
+
+    /** The store keeps the order of writes, so the level is on the disk before any entry that needs it. */
+    private void keepLevel() {
+        storeLevel(context.levels.current(), () -> {});
     }
 
     private void open() {
@@ -201,6 +216,9 @@ final class DiskSide {
     private void onLoaded(DiskImage loaded) {
         Identity found = loaded.identity();
         Charter charter = found == null ? null : found.charter();
+        if (found != null && charter != null) {
+            context.levels.adoptStored(found.level());
+        }
         boolean old = declaredOld && charter != null;
         declaredOld = false;
         if (loaded.restoreMark()) {
@@ -265,6 +283,7 @@ final class DiskSide {
                 context, machine, self, Objects.requireNonNull(context.charter()), Objects.requireNonNull(image));
         image = null;
         checkedLog = null;
+        keepLevel();
         enter(DiskPhase.ACTIVE);
     }
 
@@ -421,7 +440,9 @@ final class DiskSide {
     }
 
     private void store(Identity next, Runnable done) {
-        context.ports.logStore().write(new WriteBatch().put(LogKeys.IDENTITY, next.encode()), true, inThisLife(done));
+        Identity stored = next.atLeastAt(context.levels.current());
+        storedLevel = stored.level();
+        context.ports.logStore().write(new WriteBatch().put(LogKeys.IDENTITY, stored.encode()), true, inThisLife(done));
     }
 
     private Runnable inThisLife(Runnable action) {

@@ -4,6 +4,7 @@ import io.twinlog.core.port.StoreKeys;
 import io.twinlog.core.port.WriteBatch;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
+import io.twinlog.protocol.MalformedException;
 import io.twinlog.raft.Configuration;
 import io.twinlog.raft.Entry;
 import java.util.ArrayDeque;
@@ -151,8 +152,10 @@ final class DiskTables {
             header = new Header(header.clusterId(), entry.configuration(), header.roster());
         } else if (payload != null && payload[0] == ENGINE_COMMAND) {
             machine.apply(entry.index(), Arrays.copyOfRange(payload, 1, payload.length), effects);
-        } else if (payload != null) {
+        } else if (payload != null && payload[0] == AMENDMENT) {
             amend(entry.index(), readAmendment(payload), effects);
+        } else if (payload != null) {
+            throw new MalformedException("the disk log has an entry of kind " + payload[0]);
         }
     }
 

@@ -1,6 +1,6 @@
 package io.twinlog.core.cluster;
 
-/** Ends a node that was started on the data folder of one cluster, among the nodes of another. It is no bug. */
+/** Ends a node that was started on the data folder of another cluster, or of a later release. It is no bug. */
 public final class ForeignFolderException extends RuntimeException {
     private static final long serialVersionUID = 1;
 

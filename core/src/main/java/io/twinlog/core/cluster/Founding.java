@@ -44,6 +44,8 @@ final class Founding {
                         Stream.of(new Member(context.name(), identity.diskId())),
                         peers.seated().stream().map(Peer::disk))
                 .toList();
+        context.levels.adopt(
+                peers.seated().stream().mapToInt(Peer::highestLevel).reduce(context.levels.highest(), Math::min));
         long firstEpoch = identity.restoredFrom() == 0
                 ? 1
                 : Math.max(restoredEpoch + 1, context.ports.clock().wallMillis());

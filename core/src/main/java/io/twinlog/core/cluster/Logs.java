@@ -1,5 +1,6 @@
 package io.twinlog.core.cluster;
 
+import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.core.port.Lane;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,15 @@ public interface Logs {
 
     /** This node's name. */
     String name();
+
+    /**
+     * The cluster's {@link FeatureLevel}, which never falls. No entry or message of a higher level may be proposed or sent.
+     * Nodes learn of a rise at different places in the logs, so applying an entry must never depend on it.
+     */
+    int featureLevel();
+
+    /** The highest feature level that the node at this address is known to read. It is never below the cluster's. */
+    int featureLevelOf(String address);
 
     /** Appends to the disk log and returns the entry's index. Only under {@link #leadership}. Never calls back. */
     long proposeDisk(byte[] command);

@@ -132,7 +132,8 @@ final class MemoryFetch {
                             revision,
                             tables.epoch(),
                             lowestUseful(),
-                            place));
+                            place,
+                            context.levels.highestWithPullers()));
         }
         return askAt;
     }

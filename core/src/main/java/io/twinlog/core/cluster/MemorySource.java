@@ -46,6 +46,7 @@ final class MemorySource {
 
     void onPull(String from, Pull pull) {
         context.meet(from, pull.fromAddress());
+        context.levels.notePuller(from, pull.highestLevel());
         Charter charter = context.charter();
         // Before the first epoch the charter may be on one disk alone, and a replica would hold to it for good.
         if (charter != null

@@ -1,6 +1,7 @@
 package io.twinlog.core.cluster;
 
 import io.twinlog.core.cluster.PeerMessage.Beacon;
+import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.raft.Member;
 import java.util.Arrays;
 import java.util.Objects;
@@ -143,6 +144,19 @@ final class Peer {
     /** Whether it is heard, and hears us. */
     boolean inTouch() {
         return heard() && context.now() - answeredAfter < context.pace.patience();
+    }
+
+    /** The highest feature level that its last process said it can follow. */
+    int highestLevel() {
+        return report == null ? FeatureLevel.LOWEST : report.highestLevel();
+    }
+
+    /**
+     * Whether it can be sent a message of this level. Until the cluster has that level, an older process may take its place
+     * at any time. That one drops the message.
+     */
+    boolean reads(int level) {
+        return level <= Math.max(context.levels.current(), highestLevel());
     }
 
     /** Only for a peer that has been heard at some time, as are all that follow. */

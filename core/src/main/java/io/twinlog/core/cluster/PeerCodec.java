@@ -14,16 +14,19 @@ import io.twinlog.core.cluster.PeerMessage.Place;
 import io.twinlog.core.cluster.PeerMessage.Pull;
 import io.twinlog.core.cluster.PeerMessage.Pulled;
 import io.twinlog.core.cluster.PeerMessage.WarmUp;
+import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.MalformedException;
 
-/** The wire format between nodes: a version, the cluster's id, the sender's name, a kind, and that kind's fields. */
+/**
+ * The wire format between nodes: the sender's feature level, the cluster's id, the sender's name, a kind, and that kind's
+ * fields. Bytes after the last known field are ignored, so a later release may add fields there that older nodes can do
+ * without.
+ */
 final class PeerCodec {
     /** @param clusterId zero from a node that belongs to none yet */
-    record Envelope(long clusterId, String from, PeerMessage message) {}
-
-    private static final int VERSION = 1;
+    record Envelope(int level, long clusterId, String from, PeerMessage message) {}
 
     private static final int CONSENSUS = 0;
     private static final int BEACON = 1;
@@ -41,9 +44,9 @@ final class PeerCodec {
 
     private PeerCodec() {}
 
-    static byte[][] encode(long clusterId, String from, PeerMessage message) {
+    static byte[][] encode(int level, long clusterId, String from, PeerMessage message) {
         PartsWriter parts = new PartsWriter();
-        ByteSink out = parts.sink().writeByte(VERSION).writeLong(clusterId).writeString(from);
+        ByteSink out = parts.sink().writeByte(level).writeLong(clusterId).writeString(from);
         switch (message) {
             case Consensus m -> {
                 out.writeByte(CONSENSUS)
@@ -74,6 +77,7 @@ final class PeerCodec {
                         .writeVarLong(m.epoch())
                         .writeVarLong(m.atLeast());
                 writePlace(m.place(), out);
+                out.writeByte(m.highestLevel());
             }
             case Pulled m -> writePulled(m, parts);
             case Declined m -> {
@@ -115,18 +119,29 @@ final class PeerCodec {
         return parts.finish();
     }
 
-    /** Throws {@link MalformedException} for anything but a whole message of this version. */
-    static Envelope decode(byte[] bytes) {
+    /** Throws {@link MalformedException} for anything but a whole message of a level up to the given one. */
+    static Envelope decode(byte[] bytes, int highestLevel) {
         ByteSource in = new ByteSource(bytes);
-        int version = in.readByte();
-        if (version != VERSION) {
-            throw new MalformedException("it is of version " + version + ", and this node speaks " + VERSION);
+        int level = in.readByte();
+        if (level < FeatureLevel.LOWEST || level > highestLevel) {
+            throw new MalformedException(
+                    "it is of feature level " + level + ", and this node follows only up to " + highestLevel);
         }
         try {
-            return new Envelope(in.readLong(), Seat.checkedName(in.readString()), readMessage(in));
+            return new Envelope(level, in.readLong(), Seat.checkedName(in.readString()), readMessage(in));
         } catch (IllegalArgumentException badSeat) {
             throw new MalformedException(String.valueOf(badSeat.getMessage()));
         }
+    }
+
+    /** The level at which a message of any release was sent. */
+    static int levelOf(byte[] bytes) {
+        return bytes.length == 0 ? 0 : Byte.toUnsignedInt(bytes[0]);
+    }
+
+    /** A level that release 0.2 leaves out. */
+    static int readAddedLevel(ByteSource in) {
+        return in.hasRemaining() ? in.readByte() : FeatureLevel.RELEASE_0_2;
     }
 
     private static PeerMessage readMessage(ByteSource in) {
@@ -153,7 +168,8 @@ final class PeerCodec {
                         in.readLong(),
                         in.readVarLong(),
                         in.readVarLong(),
-                        readPlace(in));
+                        readPlace(in),
+                        readAddedLevel(in));
             case PULLED -> readPulled(in);
             case DECLINED -> new Declined(in.readLong(), in.readBoolean(), Optionals.read(in, PeerCodec::readAddress));
             case NEWS -> new News(Charter.read(in), Roster.read(in));

@@ -1,5 +1,6 @@
 package io.twinlog.core.cluster;
 
+import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.raft.Configuration;
 import io.twinlog.raft.Entry;
 import io.twinlog.raft.Message;
@@ -10,6 +11,11 @@ import org.jspecify.annotations.Nullable;
 
 /** What nodes say to each other. {@link PeerCodec} adds the cluster's id and the sender's name to each. */
 sealed interface PeerMessage {
+    /** The feature level that brought this kind. Send it only to a node that {@link Peer#reads} that level. */
+    default int level() {
+        return FeatureLevel.RELEASE_0_2;
+    }
+
     /** A Raft message: of the memory log in the given epoch, or of the disk log if that is zero. */
     record Consensus(long epoch, long fromId, long toId, Message message) implements PeerMessage {}
 
@@ -54,6 +60,7 @@ sealed interface PeerMessage {
      * @param taken how many replies of this stream the asker has taken
      * @param revision of the asker's roster, or -1 if it has none; a replica that is behind is sent {@link News}
      * @param atLeast how far the source must have applied
+     * @param highestLevel the highest feature level that the asker, and every replica below it, can follow
      */
     record Pull(
             String fromAddress,
@@ -63,7 +70,8 @@ sealed interface PeerMessage {
             long revision,
             long epoch,
             long atLeast,
-            Place place)
+            Place place,
+            int highestLevel)
             implements PeerMessage {}
 
     /**

@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param roster before there is a cluster, just the seats that the node was started with
  * @param refusing the seats whose hosts are refusing this node's connections
+ * @param highestLevel the highest feature level that this node can follow
+ * @param highestLevelWithPullers the same, counting the read replicas that it feeds
  */
 record Report(
         @Nullable Charter charter,
@@ -18,7 +20,9 @@ record Report(
         DiskReport disk,
         long memoryApplied,
         boolean memoryLed,
-        List<String> refusing) {
+        List<String> refusing,
+        int highestLevel,
+        int highestLevelWithPullers) {
     byte[] encode() {
         ByteSink out = new ByteSink(2048);
         Optionals.write(charter, Charter::write, out);
@@ -28,6 +32,7 @@ record Report(
         out.writeVarLong(memoryApplied)
                 .writeBoolean(memoryLed)
                 .writeList(refusing, (seat, sink) -> sink.writeString(seat));
+        out.writeByte(highestLevel).writeByte(highestLevelWithPullers);
         return out.toByteArray();
     }
 
@@ -40,6 +45,8 @@ record Report(
                 DiskReport.read(in),
                 in.readVarLong(),
                 in.readBoolean(),
-                in.readList(ByteSource::readString));
+                in.readList(ByteSource::readString),
+                PeerCodec.readAddedLevel(in),
+                PeerCodec.readAddedLevel(in));
     }
 }

@@ -27,6 +27,7 @@ final class SeatedNode implements Participant {
     final Peers peers;
     final DiskSide disk;
     final Orders orders;
+    final LevelRaiser levelRaiser;
     private final Context context;
     private final EpochTables tables;
     private final Gossip gossip;
@@ -55,6 +56,7 @@ final class SeatedNode implements Participant {
         this.handOvers = new HandOvers(context, peers);
         this.leadership = new Leadership(context);
         this.orders = new Orders(context);
+        this.levelRaiser = new LevelRaiser(context, peers, disk);
     }
 
     long leadership() {
@@ -282,7 +284,9 @@ final class SeatedNode implements Participant {
                 disk.report(),
                 tables.applied(),
                 memoryLed(),
-                refusing);
+                refusing,
+                context.levels.highest(),
+                context.levels.highestWithPullers());
     }
 
     private long runMembers() {
@@ -317,6 +321,7 @@ final class SeatedNode implements Participant {
             }
         }
         disk.review();
+        levelRaiser.review();
         Standing own = standing();
         evidence.noteMemoryLeader(memoryLed());
         DiskMember member = disk.member();

@@ -2,28 +2,35 @@ package io.twinlog.core.engine;
 
 import io.twinlog.core.cluster.Logs;
 import io.twinlog.core.port.Clock;
+import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.core.port.Lane;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
 import java.util.LinkedHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Questions from one node's engine to another's. An answer may never come. */
 final class PeerCalls {
+    private static final Logger LOG = LoggerFactory.getLogger(PeerCalls.class);
+    private static final Question[] QUESTIONS = Question.values();
     private static final int ANSWER = 0;
     private static final long FORGET_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     enum Question {
         /** To the lock manager: one more than a position that is committed and covers all that is acknowledged, or 0. */
-        CONFIRMED_POSITION(Lane.CONTROL),
+        CONFIRMED_POSITION(Lane.CONTROL, FeatureLevel.RELEASE_0_2),
         /** From a read replica or the lock manager: rows of the table store. A limit on their bytes may follow. */
-        DISK_ROWS(Lane.BULK);
+        DISK_ROWS(Lane.BULK, FeatureLevel.RELEASE_0_2);
 
         private final Lane lane;
+        private final int level;
 
-        Question(Lane lane) {
+        Question(Lane lane, int level) {
             this.lane = lane;
+            this.level = level;
         }
     }
 
@@ -47,7 +54,11 @@ final class PeerCalls {
         this.answerer = answerer;
     }
 
+    /** A question above the cluster's feature level is never sent, since it would end a node of release 0.2. */
     void ask(String address, Question question, byte[] argument, Consumer<ByteSource> onAnswer) {
+        if (question.level > logs.featureLevel()) {
+            return;
+        }
         long now = clock.nowNanos();
         while (!asked.isEmpty() && now - asked.firstEntry().getValue().atNanos > FORGET_NANOS) {
             asked.pollFirstEntry();
@@ -64,8 +75,12 @@ final class PeerCalls {
         ByteSource in = new ByteSource(message);
         int kind = in.readByte();
         long id = in.readLong();
+        if (kind > QUESTIONS.length) {
+            LOG.warn("Dropped a question of unknown kind {} from {}", kind, from);
+            return;
+        }
         if (kind != ANSWER) {
-            Question question = Question.values()[kind - 1];
+            Question question = QUESTIONS[kind - 1];
             answerer.answer(question, in, answer -> logs.send(from, question.lane, message(ANSWER, id, answer)));
             return;
         }

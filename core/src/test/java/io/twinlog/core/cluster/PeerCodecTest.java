@@ -17,6 +17,7 @@ import io.twinlog.core.cluster.PeerMessage.Place;
 import io.twinlog.core.cluster.PeerMessage.Pull;
 import io.twinlog.core.cluster.PeerMessage.Pulled;
 import io.twinlog.core.cluster.PeerMessage.WarmUp;
+import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.MalformedException;
 import io.twinlog.raft.Configuration;
@@ -31,6 +32,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class PeerCodecTest {
+    private static final int LEVEL = FeatureLevel.HIGHEST;
     private static final List<Seat> SEATS = Seat.parseList("n1=a:1,n2=[::1]:2");
     private static final Member MEMBER = new Member("n1", -7);
     private static final Configuration JOINT = new Configuration(List.of(MEMBER), List.of(new Member("n2", 9)));
@@ -52,9 +54,9 @@ class PeerCodecTest {
     @Test
     void everyMessageSurvivesTheWire() {
         for (PeerMessage message : messages()) {
-            assertThat(PeerCodec.decode(encode(message)))
+            assertThat(PeerCodec.decode(encode(message), LEVEL))
                     .usingRecursiveComparison()
-                    .isEqualTo(new PeerCodec.Envelope(11, "n2", message));
+                    .isEqualTo(new PeerCodec.Envelope(LEVEL, 11, "n2", message));
         }
     }
 
@@ -67,11 +69,26 @@ class PeerCodecTest {
     void aMessageThatIsCutShortIsRefused() {
         for (PeerMessage message : messages()) {
             byte[] whole = encode(message);
-            for (int length = 0; length < whole.length; length++) {
+            int added = message instanceof Pull ? 1 : 0;
+            for (int length = 0; length < whole.length - added; length++) {
                 byte[] cut = Arrays.copyOf(whole, length);
-                assertThatExceptionOfType(MalformedException.class).isThrownBy(() -> PeerCodec.decode(cut));
+                assertThatExceptionOfType(MalformedException.class).isThrownBy(() -> PeerCodec.decode(cut, LEVEL));
             }
         }
+    }
+
+    @Test
+    void aPullWithoutALevelIsFromTheFirstRelease() {
+        byte[] whole = encode(new Pull("a:1", 1, 2, true, -1, 3, 4, Place.START_OF_COPY, 2));
+        Pull old = (Pull)
+                PeerCodec.decode(Arrays.copyOf(whole, whole.length - 1), LEVEL).message();
+        assertThat(old.highestLevel()).isEqualTo(FeatureLevel.RELEASE_0_2);
+    }
+
+    @Test
+    void aMessageOfAHigherLevelIsRefused() {
+        assertThatExceptionOfType(MalformedException.class)
+                .isThrownBy(() -> PeerCodec.decode(encode(new WarmUp()), LEVEL - 1));
     }
 
     @Test
@@ -83,7 +100,7 @@ class PeerCodecTest {
                 byte[] damaged = encode(message);
                 damaged[random.nextInt(damaged.length)] = (byte) random.nextInt();
                 try {
-                    PeerCodec.decode(damaged);
+                    PeerCodec.decode(damaged, LEVEL);
                 } catch (MalformedException expected) {
                     refused++;
                 }
@@ -94,7 +111,7 @@ class PeerCodecTest {
 
     private static byte[] encode(PeerMessage message) {
         ByteSink joined = new ByteSink();
-        Arrays.stream(PeerCodec.encode(11, "n2", message)).forEach(joined::writeRaw);
+        Arrays.stream(PeerCodec.encode(LEVEL, 11, "n2", message)).forEach(joined::writeRaw);
         return joined.toByteArray();
     }
 
@@ -103,7 +120,7 @@ class PeerCodecTest {
                 new Standing(1, 2, true, false, true, true, false, false, DiskPhase.COPYING, true, true, false, true);
         DiskReport disk = new DiskReport(
                 1, 2, Boots.NONE.attempt(3), POSITION, JOINT, 4, 5, List.of(new Sighting(MEMBER, 6, 7, true, 8)));
-        return new Report(CHARTER, ROSTER, standing, disk, 6, true, List.of("n3"));
+        return new Report(CHARTER, ROSTER, standing, disk, 6, true, List.of("n3"), 3, 2);
     }
 
     private static List<PeerMessage> messages() {
@@ -123,7 +140,7 @@ class PeerCodecTest {
         Stream<PeerMessage> others = Stream.of(
                 new Beacon("a:1", "n1", 1, 2, 3, 4, 5, report().encode()),
                 new EngineNote("a:1", 1, new byte[] {2}),
-                new Pull("a:1", 1, 2, true, -1, 3, 4, Place.START_OF_COPY),
+                new Pull("a:1", 1, 2, true, -1, 3, 4, Place.START_OF_COPY, 2),
                 new Pulled(
                         1,
                         new Place(2, null),

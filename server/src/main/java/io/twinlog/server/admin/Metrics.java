@@ -11,10 +11,12 @@ import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.twinlog.core.cluster.ClusterStatus;
+import io.twinlog.core.cluster.FeatureStatus;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
@@ -55,6 +57,9 @@ public final class Metrics {
                 "registration",
                 "Rises with each new lock manager",
                 status.activity().registration());
+        FeatureStatus features = Objects.requireNonNull(status.features());
+        gauge("feature_level", "The cluster's feature level", features.level());
+        gauge("feature_level_highest", "The highest that this node can follow", features.highest());
         byLog("log_term", "The Raft term", ClusterStatus.Log::term);
         byLog("log_commit_index", "The last entry known to be committed", ClusterStatus.Log::commitIndex);
         byLog("log_applied_index", "The last entry applied here", ClusterStatus.Log::appliedIndex);

@@ -1,6 +1,7 @@
 package io.twinlog.server.admin;
 
 import io.twinlog.core.cluster.ClusterStatus;
+import io.twinlog.core.cluster.FeatureStatus;
 import io.twinlog.core.engine.EngineStatus;
 import io.twinlog.core.manager.Counters;
 import io.twinlog.core.node.Node;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * all made.
  *
  * @param version the last transaction that this node has applied
+ * @param features null only from a node of release 0.2
  */
 public record NodeStatus(
         String node,
@@ -34,7 +36,8 @@ public record NodeStatus(
         ClusterStatus.Log memoryLog,
         Memory memory,
         Counts counts,
-        Activity activity) {
+        Activity activity,
+        @Nullable FeatureStatus features) {
 
     public record LockManager(String node, String address, long registration) {}
 
@@ -107,7 +110,8 @@ public record NodeStatus(
                         engine.waiting(),
                         engine.leases(),
                         engine.watches()),
-                activity(engine));
+                activity(engine),
+                node.cluster().features());
     }
 
     /** Whether it is heard from, and votes in both groups. */

@@ -2,6 +2,7 @@ package io.twinlog.server.runtime;
 
 import io.twinlog.core.cluster.ClusterSettings;
 import io.twinlog.core.cluster.Seat;
+import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.server.security.Tls;
 import io.twinlog.server.security.Tokens;
 import io.twinlog.server.storage.DiskFaults;
@@ -112,6 +113,12 @@ final class ServerOptions {
                     + " Default: 0, never.")
     private long lostAfterSilenceMs;
 
+    @Option(
+            names = "--max-feature-level",
+            paramLabel = "N",
+            description = "Keep the cluster's feature level from rising above this, so that an upgrade can be undone.")
+    private int maxFeatureLevel = FeatureLevel.HIGHEST;
+
     // For fault tests, which need a disk that misbehaves and logs that are soon outrun.
     @Option(names = "--disk-faults", hidden = true)
     private @Nullable Path diskFaults;
@@ -160,7 +167,8 @@ final class ServerOptions {
                 : check("--replica", () -> ClusterSettings.forReplica(new Seat(name, replicaAddress), list));
         ClusterSettings.Sizes sizes = base.sizes()
                 .withWindowBytes(memoryLog == null ? budget.memoryLogBytes() : MemoryBudget.parseSize(memoryLog));
-        return base.withDiskRestored(diskRestored)
+        return check("--max-feature-level", () -> base.withHighestLevel(maxFeatureLevel))
+                .withDiskRestored(diskRestored)
                 .with(diskLog == null ? sizes : sizes.withDiskLogBytes(MemoryBudget.parseSize(diskLog)))
                 .with(new ClusterSettings.Timing(
                         Duration.ofMillis(silenceMs), base.timing().diskStall()))

@@ -381,7 +381,7 @@ components:
 
     Status:
       type: object
-      required: [node, ready, waitingFor, epoch, lockManager, reset, mayLoseOne, clusterId, version, seats, outgoingSeats, replicaSource, diskLog, memoryLog, memory, counts, activity]
+      required: [node, ready, waitingFor, epoch, lockManager, reset, mayLoseOne, clusterId, version, seats, outgoingSeats, replicaSource, diskLog, memoryLog, memory, counts, activity, features]
       properties:
         node: {type: string}
         ready: {type: boolean}
@@ -400,6 +400,14 @@ components:
         memory: {$ref: "#/components/schemas/Memory"}
         counts: {$ref: "#/components/schemas/Counts"}
         activity: {$ref: "#/components/schemas/Activity"}
+        features: {$ref: "#/components/schemas/Features"}
+    Features:
+      type: object
+      required: [level, highest, heldBackBy]
+      properties:
+        level: {type: integer, description: The cluster's feature level}
+        highest: {type: integer, description: The highest that this node can follow}
+        heldBackBy: {type: array, items: {type: string}, description: The nodes that keep the level below that}
     LockManager:
       type: object
       required: [node, address, registration]

@@ -188,14 +188,7 @@ public final class Operator {
         for (SimulatedNode node : inService()) {
             ClusterSettings was = node.settings().cluster();
             node.setSettings(new NodeSettings(
-                    new ClusterSettings(
-                            was.self(),
-                            SimulatedCluster.seats(seated),
-                            was.replica(),
-                            was.diskRestored(),
-                            was.timing(),
-                            was.loss(),
-                            was.sizes()),
+                    was.withSeats(SimulatedCluster.seats(seated)),
                     node.settings().engine()));
         }
     }
