@@ -11,6 +11,7 @@ import io.twinlog.server.json.Json;
 import io.twinlog.server.json.Records;
 import io.twinlog.server.storage.BackupFile;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -21,7 +22,9 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -38,6 +41,7 @@ import picocli.CommandLine.Spec;
         })
 public final class BackupCommand implements Callable<Integer> {
     private static final Duration POSITION_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration BETWEEN_SIGNS_OF_LIFE = Duration.ofSeconds(1);
     private static final int PARTS_IN_FLIGHT = 3;
     private static final int ROUNDS = 10;
     private static final Duration BETWEEN_ROUNDS = Duration.ofMillis(200);
@@ -51,9 +55,7 @@ public final class BackupCommand implements Callable<Integer> {
     @Option(names = "--to", paramLabel = "PATH", required = true, description = "The file to make.")
     private Path file = Path.of("");
 
-    private volatile String state = "a node is checking its tables";
-
-    private record Source(String address, Twinlog node, long bytes) {}
+    private volatile String state = "looking for a node";
 
     @Override
     public Integer call() throws IOException, InterruptedException {
@@ -62,7 +64,7 @@ public final class BackupCommand implements Callable<Integer> {
         }
         try (Twinlog db = client.options().connect();
                 Progress _ = new Progress(() -> state)) {
-            copy(begin(db, committedIndex(db)));
+            report(copyFromAnyNode(db, committedIndex(db)));
         }
         return 0;
     }
@@ -90,7 +92,8 @@ public final class BackupCommand implements Callable<Integer> {
         return Long.parseLong(node.withTimeout(POSITION_TIMEOUT).admin(BackupSource.POSITION, "0"));
     }
 
-    private Source begin(Twinlog db, long index) throws IOException, InterruptedException {
+    /** Returns the address of the node that served it. If one fails half way, the next starts from the beginning. */
+    private String copyFromAnyNode(Twinlog db, long index) throws IOException, InterruptedException {
         List<String> nodes = Stream.concat(client.addresses().stream(), db.seats().stream())
                 .distinct()
                 .toList();
@@ -99,13 +102,8 @@ public final class BackupCommand implements Callable<Integer> {
             problems.clear();
             for (String address : nodes) {
                 try {
-                    // The node reads all its tables first, which can take minutes. A dead one must not be given as
-                    // long.
-                    Twinlog node = db.onNode(address);
-                    position(node);
-                    String bytes = node.withTimeout(Duration.ofMillis(Limits.CALL_TIMEOUT_MS))
-                            .admin(BackupSource.BEGIN, Long.toString(index));
-                    return new Source(address, node, Long.parseLong(bytes));
+                    copy(db.onNode(address), address, index);
+                    return address;
                 } catch (TwinlogException e) {
                     problems.add(address + ": " + e.detail());
                 }
@@ -115,35 +113,51 @@ public final class BackupCommand implements Callable<Integer> {
         throw new IOException("no node can serve a backup. " + String.join("; ", problems));
     }
 
-    private void copy(Source source) throws IOException {
+    private void copy(Twinlog node, String address, long index) throws IOException {
+        state = address + " is checking its tables";
+        position(node);
+        Twinlog patient = node.withTimeout(Duration.ofMillis(Limits.CALL_TIMEOUT_MS));
+        long total =
+                Long.parseLong(awaitWhileAlive(node, patient.adminAsync(BackupSource.BEGIN, Long.toString(index))));
         long[] copied = {0};
         Queue<CompletableFuture<String>> asked = new ArrayDeque<>();
         BackupFile.write(file, number -> {
             while (asked.size() < PARTS_IN_FLIGHT) {
-                asked.add(source.node().adminAsync(BackupSource.READ, Integer.toString(number + asked.size())));
+                asked.add(node.adminAsync(BackupSource.READ, Integer.toString(number + asked.size())));
             }
-            String quoted = await(asked.remove());
+            String quoted = awaitWhileAlive(node, asked.remove());
             byte[] part = Base64.getDecoder().decode(quoted.substring(1, quoted.length() - 1));
             copied[0] += part.length;
-            state = "copied %,d of %,d MiB".formatted(copied[0] >> 20, source.bytes() >> 20);
+            state = "copied %,d of %,d MiB".formatted(copied[0] >> 20, total >> 20);
             return part;
         });
+    }
+
+    /** A node reads all its tables first, which can take minutes. One that is paused or cut off is not given as long. */
+    private static String awaitWhileAlive(Twinlog node, CompletableFuture<String> answer)
+            throws InterruptedIOException {
+        while (true) {
+            try {
+                return answer.get(BETWEEN_SIGNS_OF_LIFE.toMillis(), TimeUnit.MILLISECONDS);
+            } catch (TimeoutException stillWorking) {
+                node.admin(BackupSource.POSITION, "0");
+            } catch (ExecutionException e) {
+                throw e.getCause() instanceof TwinlogException refusal ? refusal : new IllegalStateException(e);
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+                throw new InterruptedIOException("the backup was interrupted");
+            }
+        }
+    }
+
+    private void report(String address) throws IOException {
         long size = Files.size(file);
         spec.commandLine()
                 .getOut()
                 .println(
                         client.json()
-                                ? Json.text(Records.json(new Summary(file.toString(), size, source.address())))
-                                : "Wrote " + size + " bytes from " + source.address() + " to " + file);
-    }
-
-    private static String await(CompletableFuture<String> part) throws IOException {
-        try {
-            return part.join();
-        } catch (CompletionException e) {
-            throw new IOException(
-                    "the backup broke off: " + TwinlogException.unwrap(e).getMessage(), e);
-        }
+                                ? Json.text(Records.json(new Summary(file.toString(), size, address)))
+                                : "Wrote " + size + " bytes from " + address + " to " + file);
     }
 
     public record Summary(String file, long bytes, String node) {}

@@ -13,7 +13,9 @@ import io.twinlog.server.json.Json;
 import io.twinlog.server.storage.RocksStore;
 import java.nio.charset.StandardCharsets;
 import java.util.Base64;
-import java.util.function.Consumer;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.concurrent.CompletionStage;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -33,8 +35,19 @@ public final class BackupSource implements AdminHandler {
 
     private final RocksStore tables;
     private final Supplier<ClusterStatus> status;
-    private @Nullable ClientConnection owner;
-    private Store.@Nullable Checkpoint checkpoint;
+    private @Nullable Backup backup;
+    private @Nullable CompletionStage<String> watchedInterruption;
+
+    /** One backup, from its request until its connection closes or the store fails. */
+    private static final class Backup {
+        final ClientConnection owner;
+        final Set<Long> unanswered = new LinkedHashSet<>();
+        Store.@Nullable Checkpoint checkpoint;
+
+        Backup(ClientConnection owner) {
+            this.owner = owner;
+        }
+    }
 
     BackupSource(RocksStore tables, Supplier<ClusterStatus> status) {
         this.tables = tables;
@@ -43,73 +56,113 @@ public final class BackupSource implements AdminHandler {
 
     @Override
     public void handle(ClientConnection connection, long sequence, Command.Admin admin) {
-        ClusterStatus now = status.get();
-        Consumer<String> answer = json ->
-                connection.send(new Reply.Done(sequence, now.epoch(), 0, json.getBytes(StandardCharsets.US_ASCII)));
-        Runnable refuse = () -> connection.send(
-                new Reply.Failed(sequence, now.epoch(), ErrorCode.UNAVAILABLE, now.node() + " has not caught up"));
         Input argument = Json.parse(admin.argument());
         switch (admin.action()) {
-            case POSITION -> answer.accept(Long.toString(leads(now) ? now.disk().commitIndex() : 0));
-            case BEGIN -> begin(connection, argument.integer(0, Long.MAX_VALUE), answer, refuse);
-            case READ -> read(connection, (int) argument.integer(0, Integer.MAX_VALUE), answer);
+            case POSITION -> send(connection, sequence, Long.toString(position()));
+            case BEGIN -> begin(connection, sequence, argument.integer(0, Long.MAX_VALUE));
+            case READ -> read(connection, sequence, (int) argument.integer(0, Integer.MAX_VALUE));
             default -> throw ErrorCode.BAD_REQUEST.failure("there is no action " + Failure.quote(admin.action()));
         }
     }
 
-    private static boolean leads(ClusterStatus now) {
-        return now.ready() && now.node().equals(now.disk().leader());
+    private long position() {
+        ClusterStatus now = status.get();
+        return now.ready() && now.node().equals(now.disk().leader())
+                ? now.disk().commitIndex()
+                : 0;
     }
 
-    private void begin(ClientConnection connection, long index, Consumer<String> answer, Runnable refuse) {
-        if (owner != null) {
+    private void begin(ClientConnection connection, long sequence, long index) {
+        if (backup != null && !backup.owner.equals(connection)) {
             throw ErrorCode.BAD_REQUEST.failure(status.get().node() + " is already serving a backup");
         }
-        if (!hasApplied(index)) {
-            refuse.run();
+        end("was asked to begin again");
+        Backup begun = new Backup(connection);
+        begun.unanswered.add(sequence);
+        backup = begun;
+        endWhenTheStoreFails();
+        ifStillPossible(
+                begun,
+                index,
+                // The check is long, and the tables may have gone back meanwhile.
+                () -> tables.prepareBackup(() ->
+                        ifStillPossible(begun, index, () -> tables.checkpoint(made -> lend(made, begun, sequence)))));
+    }
+
+    /** A store that has failed never calls back, so its callers would wait for their whole timeout. */
+    private void endWhenTheStoreFails() {
+        CompletionStage<String> interruption = tables.interruption();
+        if (!interruption.equals(watchedInterruption)
+                || interruption.toCompletableFuture().isDone()) {
+            watchedInterruption = interruption;
+            var _ = interruption.thenAccept(why -> end("cannot use its tables: " + why));
+        }
+    }
+
+    private void ifStillPossible(Backup begun, long index, Runnable next) {
+        if (!begun.equals(backup)) {
             return;
         }
-        owner = connection;
-        tables.verify(() -> {
-            // The check is long, and the tables may have been reopened or set aside meanwhile.
-            if (hasApplied(index)) {
-                tables.checkpoint(made -> lend(made, connection, answer));
-            } else {
-                onClosed(connection);
-                refuse.run();
-            }
-        });
-    }
-
-    private boolean hasApplied(long index) {
         ClusterStatus now = status.get();
-        return now.ready() && now.disk().appliedIndex() >= index;
+        if (now.ready() && now.disk().appliedIndex() >= index) {
+            next.run();
+        } else {
+            end("has not caught up");
+        }
     }
 
-    private void lend(Store.Checkpoint made, ClientConnection connection, Consumer<String> answer) {
-        if (connection.equals(owner)) {
-            checkpoint = made;
-            answer.accept(Long.toString(made.totalBytes()));
+    private void lend(Store.Checkpoint made, Backup begun, long sequence) {
+        if (begun.equals(backup)) {
+            begun.checkpoint = made;
+            answer(begun, sequence, Long.toString(made.totalBytes()));
         } else {
             made.release();
         }
     }
 
-    private void read(ClientConnection connection, int part, Consumer<String> answer) {
-        if (checkpoint == null || !connection.equals(owner)) {
-            throw ErrorCode.BAD_REQUEST.failure("this connection has begun no backup");
+    private void read(ClientConnection connection, long sequence, int part) {
+        Backup begun = backup;
+        if (begun == null || begun.checkpoint == null || !begun.owner.equals(connection)) {
+            throw ErrorCode.BAD_REQUEST.failure("this connection has begun no backup, or the backup has ended");
         }
-        checkpoint.read(part, bytes -> answer.accept('"' + Base64.getEncoder().encodeToString(bytes) + '"'));
+        begun.unanswered.add(sequence);
+        begun.checkpoint.read(
+                part, bytes -> answer(begun, sequence, '"' + Base64.getEncoder().encodeToString(bytes) + '"'));
+    }
+
+    private void answer(Backup begun, long sequence, String json) {
+        if (begun.unanswered.remove(sequence)) {
+            send(begun.owner, sequence, json);
+        }
+    }
+
+    private void send(ClientConnection connection, long sequence, String json) {
+        connection.send(new Reply.Done(sequence, status.get().epoch(), 0, json.getBytes(StandardCharsets.US_ASCII)));
+    }
+
+    /** Refuses all that the present backup still waits for, and frees its files. */
+    private void end(String whatThisNodeDid) {
+        Backup ended = backup;
+        if (ended == null) {
+            return;
+        }
+        backup = null;
+        if (ended.checkpoint != null) {
+            ended.checkpoint.release();
+        }
+        ClusterStatus now = status.get();
+        for (long sequence : ended.unanswered) {
+            ended.owner.send(
+                    new Reply.Failed(sequence, now.epoch(), ErrorCode.UNAVAILABLE, now.node() + " " + whatThisNodeDid));
+        }
+        ended.unanswered.clear();
     }
 
     @Override
     public void onClosed(ClientConnection connection) {
-        if (connection.equals(owner)) {
-            if (checkpoint != null) {
-                checkpoint.release();
-            }
-            owner = null;
-            checkpoint = null;
+        if (backup != null && backup.owner.equals(connection)) {
+            backup.unanswered.clear();
+            end("lost the connection");
         }
     }
 }

@@ -132,8 +132,14 @@ public final class Input {
         try {
             return check.apply(this);
         } catch (Failure failure) {
-            throw failure.getMessage().startsWith(place()) ? failure : fail(failure.code(), failure.getMessage());
+            throw fail(failure.code(), failure.getMessage());
         }
+    }
+
+    /** The same for a string. */
+    public <T> T checkText(Function<String, T> check) {
+        String text = text();
+        return check(_ -> check.apply(text));
     }
 
     public Failure bad(String problem) {

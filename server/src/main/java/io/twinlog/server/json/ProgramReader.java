@@ -129,8 +129,7 @@ public final class ProgramReader {
                 expect == null ? null : columns(expect, table),
                 lease == null || lease.node().isNull()
                         ? null
-                        : expressions.argument(
-                                lease.check(id -> LeaseId.parse(id.text())).toValue()),
+                        : expressions.argument(lease.checkText(LeaseId::parse).toValue()),
                 quiet(step));
     }
 
@@ -154,7 +153,7 @@ public final class ProgramReader {
 
     /** Finds the step's table, and makes its name known from here on: an update may use the row that it finds. */
     private Table table(Input step, int number) {
-        Table table = step.field("table").check(name -> schema.table(name.text()));
+        Table table = step.field("table").checkText(schema::table);
         Input name = step.optional("name");
         if (name != null) {
             expressions.declare(name, number, table);

@@ -41,6 +41,8 @@ final class CheckpointReader {
             file.seek(offset);
             file.readFully(content);
             return new CheckpointPart(number, partCount, path.getFileName().toString(), content).encode();
+        } catch (IOException e) {
+            throw new SuspectFilesException(e);
         }
     }
 }

@@ -2,6 +2,8 @@ package io.twinlog.server.storage;
 
 import io.twinlog.core.port.Store.Fault;
 import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 
@@ -17,8 +19,10 @@ final class Completions {
 
     private final Executor loop;
     private final BiConsumer<Fault, String> faults;
+    private final CompletableFuture<String> end = new CompletableFuture<>();
     private boolean failed;
     private boolean superseded;
+    private boolean filesSuspect;
 
     Completions(Executor loop, BiConsumer<Fault, String> faults) {
         this.loop = loop;
@@ -28,6 +32,17 @@ final class Completions {
     /** The content that this stretch worked on is set aside, so its faults no longer matter. */
     void supersede() {
         superseded = true;
+        end.complete("its files are being opened anew");
+    }
+
+    /** Completes on the loop, with the reason, once the work of this stretch may never finish. */
+    CompletionStage<String> end() {
+        return end;
+    }
+
+    /** Whether it ended in a failure that a bad block could explain. */
+    boolean filesSuspect() {
+        return filesSuspect;
     }
 
     boolean failed() {
@@ -56,8 +71,10 @@ final class Completions {
     private void fail(IOException cause) {
         boolean news = !failed && !superseded;
         failed = true;
+        filesSuspect |= cause instanceof SuspectFilesException;
         if (news) {
             faults.accept(DamageException.faultOf(cause), String.valueOf(cause.getMessage()));
         }
+        end.complete(String.valueOf(cause.getMessage()));
     }
 }

@@ -5,7 +5,7 @@ import java.io.IOException;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
 
-/** A store's files are damaged. Any other {@link IOException} leaves what was synced intact. */
+/** A store's files are damaged. Any other {@link IOException} leaves what was synced intact, as far as is known. */
 final class DamageException extends IOException {
     private static final long serialVersionUID = 1;
 
@@ -17,13 +17,23 @@ final class DamageException extends IOException {
         return failure instanceof DamageException ? Fault.CORRUPT : Fault.WRITE_FAILED;
     }
 
-    /** A failed checksum or a missing file is damage. A full disk or a lack of rights is not. */
+    /**
+     * A failed checksum or a missing file is damage, and a full disk is not. Anything else leaves the files suspect. Only
+     * the status decides, because the message is in the system's language.
+     */
     static IOException from(RocksDBException failure) {
         String detail = String.valueOf(failure.getMessage());
         Status status = failure.getStatus();
-        boolean damaged = (status != null && status.getCode() == Status.Code.Corruption)
-                || detail.contains("No such file")
-                || detail.contains("does not exist");
-        return damaged ? new DamageException(detail) : new IOException(detail, failure);
+        if (status != null && (status.getCode() == Status.Code.Corruption || isMissingFile(status))) {
+            return new DamageException(detail);
+        }
+        return status != null && status.getSubCode() == Status.SubCode.NoSpace
+                ? new IOException(detail, failure)
+                : new SuspectFilesException(failure);
+    }
+
+    /** RocksJava has no name for "path not found". It is the only such I/O error that a local file system gives. */
+    private static boolean isMissingFile(Status status) {
+        return status.getCode() == Status.Code.IOError && status.getSubCode() == Status.SubCode.Undefined;
     }
 }

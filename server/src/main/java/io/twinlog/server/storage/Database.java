@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.Options;
@@ -25,12 +26,15 @@ final class Database implements AutoCloseable {
     private final RocksOptions options;
     private final SyncMark mark;
     private final RocksDB rocks;
+    /** The log has none: its files are deleted whole as it is cut. */
+    private final @Nullable Reclaimer reclaimer;
 
     private Database(StoreKind kind, RocksOptions options, SyncMark mark, RocksDB rocks) {
         this.kind = kind;
         this.options = options;
         this.mark = mark;
         this.rocks = rocks;
+        reclaimer = kind == StoreKind.TABLES ? new Reclaimer(rocks) : null;
     }
 
     static void create(Path folder, StoreKind kind, long memoryBytes) throws IOException {
@@ -90,7 +94,7 @@ final class Database implements AutoCloseable {
         }
     }
 
-    private static void add(WriteBatch.Change change, org.rocksdb.WriteBatch to) throws RocksDBException {
+    private void add(WriteBatch.Change change, org.rocksdb.WriteBatch to) throws RocksDBException {
         switch (change) {
             case WriteBatch.Put put -> to.put(put.key(), put.value());
             case WriteBatch.Delete delete -> to.delete(delete.key());
@@ -98,6 +102,9 @@ final class Database implements AutoCloseable {
                 // RocksDB takes a backward range for an error, and only finds it after it is in the log.
                 if (Arrays.compareUnsigned(range.from(), range.to()) < 0) {
                     to.deleteRange(range.from(), range.to());
+                    if (reclaimer != null) {
+                        Reclaimer.note(range, to);
+                    }
                 }
             }
         }
@@ -146,6 +153,17 @@ final class Database implements AutoCloseable {
         }
     }
 
+    /** Returns once the files hold no rows of a dropped table. */
+    void reclaim() throws IOException {
+        try {
+            if (reclaimer != null) {
+                reclaimer.reclaim();
+            }
+        } catch (RocksDBException e) {
+            throw DamageException.from(e);
+        }
+    }
+
     /** Reads every block of every file. */
     void verify() throws IOException {
         try {
@@ -157,6 +175,9 @@ final class Database implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
+        if (reclaimer != null) {
+            reclaimer.close();
+        }
         rocks.close();
         options.close();
         mark.close();

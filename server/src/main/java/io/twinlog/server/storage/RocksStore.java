@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -160,14 +161,24 @@ public final class RocksStore implements Store, AutoCloseable {
         }));
     }
 
-    /** Reads every block, so that damage is reported now and not by the restore that needs the data. */
-    public void verify(Runnable done) {
-        completions.submit(
+    /**
+     * Clears the files of dropped tables, so that a backup does not hold them. Then it reads every block, so that damage
+     * is reported now and not by the restore that needs the data.
+     */
+    public void prepareBackup(Runnable done) {
+        Completions stretch = completions;
+        onWriter(() -> () -> stretch.submit(
                 readers,
                 () -> slot.use(database -> {
+                    database.reclaim();
                     database.verify();
                     return done;
-                }));
+                })));
+    }
+
+    /** Completes on the loop, with the reason, when the store fails or is opened anew. Calls made before may then hang. */
+    public CompletionStage<String> interruption() {
+        return completions.end();
     }
 
     private final class FrozenFiles implements Checkpoint {
@@ -271,8 +282,12 @@ public final class RocksStore implements Store, AutoCloseable {
 
     @Override
     public void reopen(Runnable done) {
+        boolean filesSuspect = completions.filesSuspect();
         beginAgain(done, () -> {
             folder.clean();
+            if (filesSuspect) {
+                SurfaceScan.check(folder.current());
+            }
             return folder.open();
         });
     }

@@ -30,6 +30,10 @@ final class StoreFolder {
         this.memoryBytes = memoryBytes;
     }
 
+    Path current() {
+        return current;
+    }
+
     /** Opens the database, after finishing a swap if one was decided, or making an empty one if there is none. */
     Database open() throws IOException {
         if (!Files.exists(current) && !Files.exists(next)) {

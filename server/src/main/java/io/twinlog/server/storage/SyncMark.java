@@ -28,11 +28,18 @@ final class SyncMark implements AutoCloseable {
     }
 
     void checkReached(long recovered) throws IOException {
-        boolean whole = file.read(content.clear(), 0) == content.capacity()
-                && content.getLong(0) == ~content.getLong(Long.BYTES);
+        boolean whole = read() == content.capacity() && content.getLong(0) == ~content.getLong(Long.BYTES);
         if (whole && recovered < content.getLong(0)) {
             throw new DamageException("writes up to number " + content.getLong(0) + " were synced, but only "
                     + recovered + " can be read");
+        }
+    }
+
+    private int read() throws SuspectFilesException {
+        try {
+            return file.read(content.clear(), 0);
+        } catch (IOException e) {
+            throw new SuspectFilesException(e);
         }
     }
 

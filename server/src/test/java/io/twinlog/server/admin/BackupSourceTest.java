@@ -10,6 +10,7 @@ import io.twinlog.server.storage.DiskFaults;
 import io.twinlog.server.storage.RocksStore;
 import io.twinlog.server.storage.StoreKind;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,6 +38,24 @@ class BackupSourceTest implements ClientConnection {
 
             applied = 10;
             source.handle(this, 2, new Command.Admin(BackupSource.BEGIN, "10"));
+            assertThat(nextReply()).isInstanceOf(Reply.Done.class);
+        }
+    }
+
+    @Test
+    void aStoreThatFailsRefusesTheBackupAtOnceAndEveryLaterOne(@TempDir Path data)
+            throws IOException, InterruptedException {
+        Files.createDirectories(data.resolve("tables/current"));
+        try (RocksStore tables =
+                new RocksStore(data, StoreKind.TABLES, 16 << 20, DiskFaults.NONE, loop::add, (_, _, _) -> {})) {
+            BackupSource source = new BackupSource(tables, this::status);
+            for (int sequence = 1; sequence <= 2; sequence++) {
+                source.handle(this, sequence, new Command.Admin(BackupSource.BEGIN, "10"));
+                assertThat(nextReply()).isInstanceOf(Reply.Failed.class);
+            }
+
+            tables.setAside(() -> {});
+            source.handle(this, 3, new Command.Admin(BackupSource.BEGIN, "10"));
             assertThat(nextReply()).isInstanceOf(Reply.Done.class);
         }
     }
