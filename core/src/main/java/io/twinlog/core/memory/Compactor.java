@@ -92,7 +92,7 @@ final class Compactor {
         return walkedBytes;
     }
 
-    private boolean hasWork() {
+    boolean hasWork() {
         return pass != Pass.NONE || droppedBytes > 0 || isWasteful();
     }
 

@@ -1,5 +1,7 @@
 package io.twinlog.core.memory;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * A set of memory tables and the memory that they share. One thread at a time may use it. It must be
  * closed or released: the garbage collector does not free its memory.
@@ -9,6 +11,12 @@ public final class MemoryStore implements AutoCloseable {
 
     private final TableSet tables = new TableSet();
     private final KeyedHash hasher;
+    private final TableAccess access = new TableAccess(this, TableAccess.Mode.SOLE);
+
+    @Nullable
+    TableAccess writer;
+
+    int readers;
 
     /** @param hashSeed decides the order of hashed tables; keep it from users, who could else choose keys that collide */
     public MemoryStore(long hashSeed) {
@@ -17,6 +25,21 @@ public final class MemoryStore implements AutoCloseable {
 
     public KeyedHash hasher() {
         return hasher;
+    }
+
+    /** The access of the sole owner, for use while no other is at work or holds a latch. */
+    public TableAccess access() {
+        return access;
+    }
+
+    /** Makes an access for one more thread. */
+    public TableAccess newAccess(TableAccess.Mode mode) {
+        return new TableAccess(this, mode);
+    }
+
+    /** Whether {@link #maintain} has work to do. Any thread may ask at any time. */
+    public boolean needsMaintenance() {
+        return tables.compactor.hasWork();
     }
 
     /** Makes a table that scans in key order. */
