@@ -15,6 +15,7 @@ abstract sealed class AbstractTable implements MemoryTable permits OrderedTable,
     private final RowTrees trees;
     private byte[] movedKey = new byte[0];
     private long rowCount;
+    private long checksum;
     private int runningScans;
     private boolean retired;
 
@@ -51,6 +52,8 @@ abstract sealed class AbstractTable implements MemoryTable permits OrderedTable,
         long root = root(hash);
         long oldRow = trees.find(root, key.array(), key.offset(), key.length());
         int oldLength = oldRow == 0 ? ABSENT : appendValue(oldRow, old);
+        long keyHash = RowHash.ofKey(key.array(), key.offset(), key.length());
+        checksum += RowHash.of(keyHash, value, valueOffset, valueLength) - hashOfOld(keyHash, old, oldLength);
         if (oldRow != 0 && Rows.overwrite(oldRow, value, valueOffset, valueLength)) {
             return oldLength;
         }
@@ -78,6 +81,7 @@ abstract sealed class AbstractTable implements MemoryTable permits OrderedTable,
             return ABSENT;
         }
         int length = appendValue(row, old);
+        checksum -= hashOfOld(RowHash.ofKey(key.array(), key.offset(), key.length()), old, length);
         changeRoot(hash, root, trees.remove(root));
         rows.free(row);
         rowCount--;
@@ -105,6 +109,16 @@ abstract sealed class AbstractTable implements MemoryTable permits OrderedTable,
     @Override
     public final long rowCount() {
         return rowCount;
+    }
+
+    @Override
+    public final long checksum() {
+        return checksum;
+    }
+
+    /** The hash of the row whose value was just appended to the sink, or zero if there was none. */
+    private static long hashOfOld(long keyHash, ByteSink old, int length) {
+        return length == ABSENT ? 0 : RowHash.of(keyHash, old.array(), old.size() - length, length);
     }
 
     @Override

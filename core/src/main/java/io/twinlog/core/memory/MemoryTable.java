@@ -54,6 +54,9 @@ public interface MemoryTable {
 
     long rowCount();
 
+    /** The wrapping sum of the {@link RowHash} of every row, kept up to date by each put and delete. */
+    long checksum();
+
     /**
      * Notes a key for the store's next {@link MemoryStore#prefetch}.
      *

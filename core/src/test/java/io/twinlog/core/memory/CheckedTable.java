@@ -88,6 +88,11 @@ final class CheckedTable {
 
     void checkAll() {
         scan(new byte[0], null, null, Integer.MAX_VALUE);
+        long checksum = model.entrySet().stream()
+                .mapToLong(row -> RowHash.of(
+                        RowHash.ofKey(row.getKey(), 0, row.getKey().length), row.getValue(), 0, row.getValue().length))
+                .sum();
+        assertEquals(checksum, table.checksum());
     }
 
     private void checkAnswer(byte @Nullable [] expected, int length, ByteSink sink, int start) {
