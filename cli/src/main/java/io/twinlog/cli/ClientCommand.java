@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.twinlog.client.Twinlog;
 import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Failure;
+import io.twinlog.protocol.Table;
 import io.twinlog.protocol.Version;
 import io.twinlog.server.command.ClientOptions;
 import io.twinlog.server.json.Json;
@@ -84,6 +86,17 @@ abstract class ClientCommand implements Callable<Integer> {
         if (System.out.checkError()) {
             throw new IOException("cannot write to standard output");
         }
+    }
+
+    /** For work that took several transactions. A table's id is never used again, so one look afterwards is enough. */
+    static void requireSameTable(Twinlog db, Table table) {
+        if (db.tables().schema().tables().stream().noneMatch(now -> now.id() == table.id())) {
+            throw droppedMeanwhile(table);
+        }
+    }
+
+    static Failure droppedMeanwhile(Table table) {
+        return ErrorCode.NO_SUCH_TABLE.failure("the table " + table.name() + " was dropped while this command ran");
     }
 
     static InputStream open(String file) throws IOException {

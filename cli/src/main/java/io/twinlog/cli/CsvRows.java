@@ -1,8 +1,8 @@
 package io.twinlog.cli;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.NullNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.twinlog.protocol.Column;
 import io.twinlog.protocol.ErrorCode;
@@ -10,39 +10,54 @@ import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Table;
 import io.twinlog.server.json.Input;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
-import java.nio.charset.CharacterCodingException;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.apache.commons.csv.CSVException;
-import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of a CSV file whose header names the columns. */
-final class CsvRows extends RowSource {
+final class CsvRows implements RowSource {
+    /** The first line of a file that is meant for Excel may name the delimiter. */
+    private static final Pattern DELIMITER_HINT = Pattern.compile("sep=(.)");
+    /** No column's name can hold one of these, so the first in the header is the delimiter. */
+    private static final Pattern USUAL_DELIMITER = Pattern.compile("([,;\\t|])");
+
+    private final FileText file;
     private final Table table;
     private final CSVParser parser;
     private final Iterator<CSVRecord> records;
+    private final boolean startsWithHint;
 
     /** Null where the header has an empty cell, as spreadsheets leave them. */
     private final List<@Nullable Column> header = new ArrayList<>();
 
-    CsvRows(InputStream in, CSVFormat format, Table table) throws IOException {
+    private long line;
+
+    CsvRows(FileText file, FileFormat format, Table table) throws IOException {
+        this.file = file;
         this.table = table;
-        parser = format.parse(bytesAsChars(in));
+        String firstLine = file.peekFirstLine();
+        startsWithHint = DELIMITER_HINT.matcher(firstLine).matches();
+        Matcher delimiter = (startsWithHint ? DELIMITER_HINT : USUAL_DELIMITER).matcher(firstLine);
+        parser = format.csv(delimiter.find() ? delimiter.group(1).charAt(0) : ',')
+                .parse(file.reader());
         records = parser.iterator();
     }
 
     @Override
-    @Nullable
-    Input next() {
+    public long line() {
+        return line;
+    }
+
+    @Override
+    public @Nullable Input next() {
         if (header.isEmpty()) {
             readHeader();
         }
@@ -58,8 +73,8 @@ final class CsvRows extends RowSource {
         for (int cell = 0; cell < header.size(); cell++) {
             Column column = header.get(cell);
             String text = record.get(cell);
-            if (text != null && column != null) {
-                row.set(column.name(), TextValues.toJson(decode(text, column.name()), column.type()));
+            if (column != null) {
+                row.set(column.name(), value(text, column));
             } else if (text != null && !text.isEmpty()) {
                 throw ErrorCode.BAD_REQUEST.failure("cell " + (cell + 1) + " has a value, but no name in the header");
             }
@@ -68,12 +83,15 @@ final class CsvRows extends RowSource {
     }
 
     private void readHeader() {
+        if (startsWithHint) {
+            nextRecord();
+        }
         CSVRecord names = nextRecord();
         if (names == null) {
             throw ErrorCode.BAD_REQUEST.failure("the file is empty; it needs at least a header");
         }
         for (String name : names) {
-            Column column = name == null || name.isEmpty() ? null : column(decode(name, "the header"));
+            Column column = name == null || name.isEmpty() ? null : column(file.checked(name, "the header"));
             if (column != null && header.contains(column)) {
                 throw ErrorCode.BAD_REQUEST.failure("the header names " + column.name() + " twice");
             }
@@ -100,6 +118,7 @@ final class CsvRows extends RowSource {
     private @Nullable CSVRecord nextRecord() {
         try {
             while (true) {
+                file.rowBegins();
                 line = parser.getCurrentLineNumber() + 1;
                 CSVRecord record = records.hasNext() ? records.next() : null;
                 if (record == null || !isBlank(record)) {
@@ -120,14 +139,9 @@ final class CsvRows extends RowSource {
                 || (record.size() == 1 && header.size() != 1 && record.get(0).isBlank());
     }
 
-    private static String decode(String bytes, String place) {
-        try {
-            return StandardCharsets.UTF_8
-                    .newDecoder()
-                    .decode(ByteBuffer.wrap(bytes.getBytes(ISO_8859_1)))
-                    .toString();
-        } catch (CharacterCodingException e) {
-            throw ErrorCode.BAD_REQUEST.failure(place + ": the text is not UTF-8");
-        }
+    private JsonNode value(@Nullable String cell, Column column) {
+        return cell == null
+                ? NullNode.instance
+                : TextValues.toJson(Formulas.unescape(file.checked(cell, column.name())), column.type());
     }
 }

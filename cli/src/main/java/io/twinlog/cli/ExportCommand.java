@@ -9,6 +9,7 @@ import io.twinlog.client.Twinlog;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.Table;
+import io.twinlog.protocol.Value;
 import io.twinlog.server.json.Json;
 import io.twinlog.server.json.ValueJson;
 import io.twinlog.server.storage.Folders;
@@ -23,6 +24,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.commons.csv.CSVPrinter;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -84,14 +86,14 @@ final class ExportCommand extends ClientCommand {
     private void export(Twinlog db, Table table, OutputStream to) throws IOException {
         if (format.isCsv(file)) {
             Writer text = new BufferedWriter(new OutputStreamWriter(to, UTF_8));
-            CSVPrinter csv = format.csv().print(text);
+            CSVPrinter csv = format.csv(',').print(text);
             List<String> columns = TextValues.columnNames(table);
             csv.printRecord(columns);
             forEachRow(
                     db,
                     table,
                     row -> csv.printRecord(columns.stream()
-                            .map(column -> TextValues.toText(row.value(column)))
+                            .map(column -> cell(row.value(column)))
                             .toList()));
             csv.flush();
         } else {
@@ -104,18 +106,25 @@ final class ExportCommand extends ClientCommand {
         }
     }
 
+    private static @Nullable String cell(Value value) {
+        String text = TextValues.toText(value);
+        boolean isNumber = value instanceof Value.Int64 || value instanceof Value.Float64;
+        return text == null || isNumber ? text : Formulas.escape(text);
+    }
+
     private void forEachRow(Twinlog db, Table table, RowWriter writer) throws IOException {
         Iterator<Row> rows =
                 db.reads().list(Scan.of(tableName).limit(Limits.SCAN_ROWS)).iterator();
         while (rows.hasNext()) {
             Row row = rows.next();
             if (row.table().id() != table.id()) {
-                throw ErrorCode.NO_SUCH_TABLE.failure("the table " + tableName + " was dropped during the export");
+                throw droppedMeanwhile(table);
             }
             writer.write(row);
             if (written.incrementAndGet() % Limits.SCAN_ROWS == 0) {
                 flush();
             }
         }
+        requireSameTable(db, table);
     }
 }

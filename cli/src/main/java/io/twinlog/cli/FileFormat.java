@@ -19,18 +19,22 @@ final class FileFormat {
             description = "Default: csv for a file whose name ends in .csv, otherwise jsonl.")
     private @Nullable Kind kind;
 
-    @Option(names = "--delimiter", paramLabel = "CHAR", description = "Between CSV cells. Default: a comma.")
-    private char delimiter = ',';
+    @Option(
+            names = "--delimiter",
+            paramLabel = "CHAR",
+            description = "Between CSV cells. Default: a comma, or for import the comma, semicolon, tab or bar"
+                    + " that the header has.")
+    private @Nullable Character delimiter;
 
     boolean isCsv(String file) {
         return kind == null ? file.toLowerCase(Locale.ROOT).endsWith(".csv") : kind == Kind.CSV;
     }
 
     /** In this quote mode, both ways, an empty cell is null and {@code ""} is the empty string. */
-    CSVFormat csv() {
+    CSVFormat csv(char defaultDelimiter) {
         return CSVFormat.RFC4180
                 .builder()
-                .setDelimiter(delimiter)
+                .setDelimiter(delimiter == null ? defaultDelimiter : delimiter)
                 .setQuoteMode(QuoteMode.ALL_NON_NULL)
                 .get();
     }

@@ -1,14 +1,18 @@
 package io.twinlog.cli;
 
 import io.twinlog.client.Twinlog;
+import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Storage;
 import io.twinlog.protocol.Table;
+import io.twinlog.protocol.program.Step;
 import io.twinlog.server.json.Input;
 import io.twinlog.server.json.Json;
 import io.twinlog.server.json.ValueJson;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -16,7 +20,8 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         description = {
-            "Put rows from JSON Lines or CSV into a table, in order.",
+            "Write rows from JSON Lines, a JSON array or CSV into a table, in order.",
+            "In a row that exists, the columns that the file lacks keep their values.",
             "It stops at the first bad row; the rows before that one are then in the table."
         })
 final class ImportCommand extends ClientCommand {
@@ -26,8 +31,17 @@ final class ImportCommand extends ClientCommand {
     @Parameters(index = "1", arity = "0..1", paramLabel = "FILE", description = "Default: standard input.")
     String file = STANDARD_STREAM;
 
-    @Option(names = "--insert", description = "Stop at a row that exists, instead of replacing it.")
+    @Option(names = "--insert", description = "Stop at a row that exists, instead of changing it.")
     boolean insert;
+
+    @Option(names = "--replace", description = "Replace whole rows: the columns that the file lacks become null.")
+    boolean replace;
+
+    @Option(
+            names = "--encoding",
+            paramLabel = "NAME",
+            description = "Of a file with no byte order mark, such as windows-1252. Default: UTF-8.")
+    Charset encoding = StandardCharsets.UTF_8;
 
     @Mixin
     FileFormat format = new FileFormat();
@@ -37,16 +51,32 @@ final class ImportCommand extends ClientCommand {
         Table table = db.tables().schema().table(tableName);
         // A reset half way would otherwise leave the later rows alone in the table, and report success.
         Twinlog tied = table.definition().storage() == Storage.MEMORY ? db.inEpoch(db.epoch()) : db;
-        RowLoader loader = new RowLoader(tied, table, insert);
+        RowLoader loader = new RowLoader(tied, table, operationForPartialRows());
         try (InputStream in = open(file);
                 Progress _ = new Progress(() -> Words.count(loader.loaded(), "row") + " imported")) {
-            RowSource rows = format.isCsv(file) ? new CsvRows(in, format.csv(), table) : new RowSource.JsonLines(in);
+            RowSource rows = rowsOf(new FileText(in, encoding), table);
             while (loadNext(rows, table, loader)) {}
             loader.finish();
         }
+        requireSameTable(db, table);
         return report(
                 Json.object(json -> json.writeNumberField("rows", loader.loaded())),
                 Words.count(loader.loaded(), "row") + " imported");
+    }
+
+    private Step.RowOperation operationForPartialRows() {
+        if (insert && replace) {
+            throw ErrorCode.BAD_REQUEST.failure("--insert contradicts --replace");
+        }
+        return insert ? Step.RowOperation.INSERT : replace ? Step.RowOperation.PUT : Step.RowOperation.UPSERT;
+    }
+
+    private RowSource rowsOf(FileText text, Table table) throws IOException {
+        if (format.isCsv(file)) {
+            return new CsvRows(text, format, table);
+        }
+        String start = text.peekFirstLine().strip();
+        return start.startsWith("[") || start.equals("{") ? new JsonDocumentRows(text) : new JsonLineRows(text);
     }
 
     private static boolean loadNext(RowSource rows, Table table, RowLoader loader) throws IOException {

@@ -15,7 +15,6 @@ import io.twinlog.protocol.program.Step;
 import io.twinlog.server.json.Problem;
 import java.util.ArrayList;
 import java.util.EnumSet;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,18 +33,23 @@ final class RowLoader {
     private static final Set<ErrorCode> ROW_ERRORS =
             EnumSet.of(ErrorCode.ROW_EXISTS, ErrorCode.UNIQUE_VIOLATION, ErrorCode.TOO_LARGE, ErrorCode.BAD_REQUEST);
 
-    /** One row of the file, with its values by slot. */
-    record Line(long number, List<Value> values) {
-        static Line of(long number, Map<String, Value> columns, Table table) {
-            List<Value> values = new ArrayList<>(table.slotCount());
+    /** One row of the file: the columns that it gives, in the table's order, and their values. */
+    record Line(long number, List<String> columns, List<Value> values) {
+        static Line of(long number, Map<String, Value> given, Table table) {
+            List<String> columns = new ArrayList<>(given.size());
+            List<Value> values = new ArrayList<>(given.size());
             for (int slot = 0; slot < table.slotCount(); slot++) {
                 String column = table.columnAt(slot).name();
-                values.add(columns.getOrDefault(column, Value.NULL));
-                if (slot < table.keyColumns() && values.get(slot) instanceof Value.Null) {
+                Value value = given.get(column);
+                if (slot < table.keyColumns() && (value == null || value instanceof Value.Null)) {
                     throw ErrorCode.BAD_REQUEST.failure(column + ": a column of the key needs a value");
                 }
+                if (value != null) {
+                    columns.add(column);
+                    values.add(value);
+                }
             }
-            return new Line(number, values);
+            return new Line(number, columns, values);
         }
 
         int roughBytes() {
@@ -66,16 +70,17 @@ final class RowLoader {
     private final Twinlog db;
     private final Table table;
     private final Step.RowOperation operation;
-    private final Map<Integer, Prepared> programsByRows = new HashMap<>();
     private final AtomicLong loaded = new AtomicLong();
     private List<Line> filling = new ArrayList<>();
     private int fillingBytes;
     private @Nullable Sent inFlight;
+    private List<List<String>> lastColumns = List.of();
+    private @Nullable Prepared repeated;
 
-    RowLoader(Twinlog db, Table table, boolean insert) {
+    RowLoader(Twinlog db, Table table, Step.RowOperation operation) {
         this.db = db;
         this.table = table;
-        this.operation = insert ? Step.RowOperation.INSERT : Step.RowOperation.PUT;
+        this.operation = operation;
     }
 
     long loaded() {
@@ -129,18 +134,35 @@ final class RowLoader {
     private Sent send(List<Line> lines) {
         Arguments arguments = new Arguments();
         lines.forEach(line -> line.values().forEach(arguments::add));
-        return new Sent(lines, db.runAsync(programsByRows.computeIfAbsent(lines.size(), this::program), arguments));
+        return new Sent(lines, db.runAsync(programFor(lines), arguments));
     }
 
-    private Prepared program(int rows) {
-        List<Step> steps = new ArrayList<>();
-        for (int row = 0; row < rows; row++) {
-            Map<String, Expression> values = new LinkedHashMap<>();
-            for (int slot = 0; slot < table.slotCount(); slot++) {
-                values.put(table.columnAt(slot).name(), new Expression.Argument(row * table.slotCount() + slot));
-            }
-            steps.add(new Step.Row(operation, table.name(), values, null, null, true));
+    /** In most files every batch has the same columns, so a program is kept on the node once it is needed twice running. */
+    private Prepared programFor(List<Line> lines) {
+        List<List<String>> columns = lines.stream().map(Line::columns).toList();
+        if (!columns.equals(lastColumns)) {
+            lastColumns = columns;
+            repeated = null;
+            return Prepared.once(program(columns));
         }
-        return Prepared.of(new Program(steps));
+        if (repeated == null) {
+            repeated = Prepared.of(program(columns));
+        }
+        return repeated;
+    }
+
+    private Program program(List<List<String>> columnsOfRows) {
+        List<Step> steps = new ArrayList<>();
+        int argument = 0;
+        for (List<String> columns : columnsOfRows) {
+            Map<String, Expression> values = new LinkedHashMap<>();
+            for (String column : columns) {
+                values.put(column, new Expression.Argument(argument++));
+            }
+            boolean nothingToKeep = operation == Step.RowOperation.UPSERT && columns.size() == table.slotCount();
+            steps.add(new Step.Row(
+                    nothingToKeep ? Step.RowOperation.PUT : operation, table.name(), values, null, null, true));
+        }
+        return new Program(steps);
     }
 }

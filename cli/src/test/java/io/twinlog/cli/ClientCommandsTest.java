@@ -230,7 +230,7 @@ class ClientCommandsTest {
     @CsvSource(delimiter = '|', textBlock = """
             a.csv   | id,n~"x~y",1~~z,1.5      | line 5: n: expected an int64, found the string "1.5" | 1
             b.csv   | id,n~x,1~y               | line 3: the row has 1 cell and                       | 1
-            c.csv   | id;n~x;1                 | line 1: the header names "id;n"                      | 0
+            c.csv   | id:n~x:1                 | line 1: the header names "id:n"                      | 0
             d.csv   | id,n~x,1~é,2             | line 3: id: the text is not UTF-8                    | 1
             e.csv   | id,n~x,1~,2              | line 3: id: a column of the key needs a value        | 1
             f.csv   | id,n~x,1~"y,2            | line 3: bad quoting                                  | 1
@@ -239,6 +239,10 @@ class ClientCommandsTest {
             k.csv   | n, id~1, x               | line 1: the header names " id"                       | 0
             h.jsonl | {"id": "x"}~~{"id": 7}   | line 3: id: expected a string                        | 1
             i.jsonl | {"id": "x"}~{"id" "y"}   | line 2: bad JSON at column 7                         | 1
+            l.json  | [~{"id": "x"},~{"id": 7} | line 3: id: expected a string                        | 1
+            m.json  | [{"id": "x"},~{"id": "y" | line 2: bad JSON                                     | 1
+            n.json  | [{"id": "x"},~["y"]]     | line 2: expected an object                           | 1
+            o.json  | [{"id": "x"},~{"id":"é"}]| line 2: the row: the text is not UTF-8               | 1
             """)
     void anImportStopsAtTheBadRow(String name, String lines, String message, int imported) throws IOException {
         twinlog("table create " + name + " --storage memory --key id:string --column n:int64")

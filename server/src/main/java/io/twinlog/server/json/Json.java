@@ -153,7 +153,7 @@ public final class Json {
     }
 
     /** Jackson's message without its advice to programmers. */
-    private static String plain(JsonProcessingException error) {
+    public static String plain(JsonProcessingException error) {
         return error.getOriginalMessage()
                 .replaceAll("(?s), from `[^`]*`|: enable `.*| \\(for [^(]*\\[Source.*| \\(start marker.*", "")
                 .replaceAll("\\p{Cntrl}", "?");

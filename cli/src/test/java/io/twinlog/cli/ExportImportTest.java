@@ -1,0 +1,199 @@
+package io.twinlog.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinlog.client.Columns;
+import io.twinlog.client.Row;
+import io.twinlog.client.Scan;
+import io.twinlog.client.TableBuilder;
+import io.twinlog.client.Twinlog;
+import io.twinlog.launcher.LocalCluster;
+import io.twinlog.protocol.ColumnType;
+import io.twinlog.protocol.Limits;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.PrintStream;
+import java.nio.charset.Charset;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.commons.csv.CSVFormat;
+import org.apache.commons.csv.CSVParser;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(120)
+class ExportImportTest {
+    @TempDir
+    static Path folder;
+
+    private static LocalCluster cluster;
+    private static Twinlog db;
+
+    private final PrintStream realOut = System.out;
+    private final InputStream realIn = System.in;
+
+    @BeforeAll
+    static void start() {
+        cluster = LocalCluster.up(folder.resolve("cluster"), 1);
+        db = Twinlog.options(cluster.seatAddresses()).connect();
+    }
+
+    @AfterAll
+    static void stop() {
+        db.close();
+        cluster.close();
+    }
+
+    @BeforeEach
+    void createUsers() {
+        db.tables()
+                .create(TableBuilder.diskTable("users")
+                        .key("id", ColumnType.STRING)
+                        .column("name", ColumnType.STRING)
+                        .column("credit", ColumnType.INT64));
+    }
+
+    @AfterEach
+    void dropUsers() {
+        System.setOut(realOut);
+        System.setIn(realIn);
+        db.tables().drop("users");
+    }
+
+    private void replaceUsers() {
+        db.tables().drop("users");
+        createUsers();
+    }
+
+    private static int twinlog(String words) {
+        String[] arguments = (words + " --connect " + cluster.seatAddresses().getFirst()).split(" ", -1);
+        return Main.commandFor(arguments).execute(arguments);
+    }
+
+    private static Path file(String name, String content) throws IOException {
+        return Files.writeString(folder.resolve(name), content.replace('~', '\n'));
+    }
+
+    private static String users() {
+        return db.reads()
+                .list(Scan.of("users"))
+                .map(row -> String.join("/", TextValues.cells(row)))
+                .collect(Collectors.joining(" "));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            a.csv   | ''           | id,name~a,Ada~b,Bo                      | a/Ada/7 b/Bo/(null)
+            b.csv   | ''           | id,name~a,                              | a/(null)/7
+            c.csv   | ''           | id~a~b                                  | a/old/7 b/(null)/(null)
+            d.csv   | ' --replace' | id,name~a,Ada                           | a/Ada/(null)
+            e.jsonl | ''           | {"id":"a","name":"Ada"}~{"id":"b"}      | a/Ada/7 b/(null)/(null)
+            f.jsonl | ''           | {"id":"a","credit":null}~{"id":"a"}     | a/old/(null)
+            g.json  | ''           | [{"id":"a","credit":8},{"id":"b"}]      | a/old/8 b/(null)/(null)
+            h.json  | ''           | []                                      | a/old/7
+            """)
+    void columnsThatTheFileLacksKeepTheirValues(String name, String flags, String content, String expected)
+            throws IOException {
+        db.put("users", Columns.with("id", "a").and("name", "old").and("credit", 7));
+        assertThat(twinlog("import users " + file(name, content) + flags)).isZero();
+        assertThat(users()).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '#', textBlock = """
+            a.csv  # UTF-8        # id;name;credit~a;Zoë, B;-7
+            b.csv  # UTF-8        # sep=:~id:name:credit~a:Zoë, B:-7
+            c.csv  # UTF-16       # id\tname\tcredit~a\tZoë, B\t-7
+            d.csv  # windows-1252 # id,name,credit~a,"Zoë, B",-7
+            e.json # UTF-16       # ~ [~ {"id": "a",~ "name": "Zoë, B", "credit": -7}~]~
+            f.json # UTF-8        # {~ "id": "a",~ "name": "Zoë, B"~}~{~ "id": "a", "credit": -7~}
+            """)
+    void aFileAsPeopleSaveItReadsLikeACleanOne(String name, Charset charset, String content) throws IOException {
+        Path file = Files.writeString(folder.resolve(name), content.replace("~", "\r\n"), charset);
+        String flags = charset.name().startsWith("UTF") ? "" : " --encoding " + charset.name();
+        assertThat(twinlog("import users " + file + flags)).isZero();
+        assertThat(users()).isEqualTo("a/Zoë, B/-7");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {",", "§", "→"})
+    void noCellIsAFormulaAndARoundTripKeepsIt(String delimiter) throws IOException {
+        List<String> names =
+                List.of("=HYPERLINK(\"x\")", "+1", "-1", "@a", "\t=1", " =1", "＝1", "'=1", "''-1", "'", "'tis", "§→¢");
+        for (int i = 0; i < names.size(); i++) {
+            db.put(
+                    "users",
+                    Columns.with("id", "=" + (char) ('a' + i))
+                            .and("name", names.get(i))
+                            .and("credit", -7));
+        }
+        Path file = folder.resolve("formulas.csv");
+        assertThat(twinlog("export users " + file + " --delimiter " + delimiter))
+                .isZero();
+        CSVFormat format = CSVFormat.RFC4180.builder().setDelimiter(delimiter).get();
+        assertThat(CSVParser.parse(Files.readString(file), format).stream().skip(1))
+                .hasSameSizeAs(names)
+                .allSatisfy(record -> {
+                    assertThat(record.get(0)).startsWith("'=");
+                    assertThat(record.get(1)).matches("(?s)['§].*");
+                    assertThat(record.get(2)).isEqualTo("-7");
+                });
+
+        replaceUsers();
+        assertThat(twinlog("import users " + file + " --delimiter " + delimiter))
+                .isZero();
+        List<Row> rows = db.reads().list(Scan.of("users")).toList();
+        assertThat(rows).map(row -> row.getString("name")).isEqualTo(names);
+    }
+
+    @Test
+    void aRowThatNeverEndsIsRefused() throws IOException {
+        Path file = file("open.csv", "id,name~a,\"" + "x~".repeat(Limits.REQUEST_BYTES));
+        assertThat(twinlog("import users " + file)).isEqualTo(ExitCodes.BAD_INPUT);
+    }
+
+    /** An export flushes standard output after each page, which is when this replaces the table. */
+    @Test
+    void anExportOfATableThatIsReplacedMeanwhileFailsAndKeepsTheOldFile() throws IOException {
+        String rows = IntStream.rangeClosed(0, Limits.SCAN_ROWS)
+                .mapToObj(i -> "k" + i)
+                .collect(Collectors.joining("~", "id~", ""));
+        Path file = file("good.csv", rows);
+        assertThat(twinlog("import users " + file)).isZero();
+        System.setOut(new PrintStream(OutputStream.nullOutputStream()) {
+            @Override
+            public boolean checkError() {
+                replaceUsers();
+                return false;
+            }
+        });
+
+        assertThat(twinlog("export users " + file)).isEqualTo(ExitCodes.BAD_INPUT);
+        assertThat(file).hasContent(rows.replace('~', '\n'));
+    }
+
+    @Test
+    void anImportIntoATableThatIsReplacedMeanwhileFails() {
+        System.setIn(new ByteArrayInputStream("{\"id\": \"a\"}\n".getBytes(UTF_8)) {
+            @Override
+            public void close() {
+                replaceUsers();
+            }
+        });
+        assertThat(twinlog("import users")).isEqualTo(ExitCodes.BAD_INPUT);
+    }
+}
