@@ -4,9 +4,10 @@ import io.twinlog.client.core.Settings;
 import io.twinlog.client.port.Driver;
 import io.twinlog.client.socket.Addresses;
 import io.twinlog.client.socket.SocketDriver;
-import io.twinlog.protocol.wire.Wire;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 public final class Options {
     private final List<String> addresses;
     private List<String> readFrom = List.of();
-    private String token = "";
+    private Supplier<String> token = () -> "";
     private @Nullable SSLContext tls;
     private Duration timeout = Duration.ofSeconds(10);
     private boolean retryRefusals = true;
@@ -38,10 +39,17 @@ public final class Options {
     }
 
     public Options token(String credential) {
-        if (credential.length() > Wire.TOKEN_BYTES) {
-            throw new IllegalArgumentException("a token has at most " + Wire.TOKEN_BYTES + " characters");
-        }
-        token = credential;
+        return tokenFrom(() -> credential);
+    }
+
+    /** Reads the file now and for each new connection, so that a running client can be given a new token. */
+    public Options tokenFile(Path file) {
+        return tokenFrom(() -> TokenSource.read(file));
+    }
+
+    /** Asks now and for each new connection, on the client's thread. If it fails later, its last token is used. */
+    public Options tokenFrom(Supplier<String> source) {
+        token = new TokenSource(source);
         return this;
     }
 

@@ -64,10 +64,12 @@ public final class Tables {
     private void pollIndex(String table, String name, CompletableFuture<Index> ready) {
         var unused = calls.after(INDEX_POLL_NANOS)
                 .thenCompose(due -> schemaAsync())
-                .thenApply(schema -> ifBuilt(schema, table, name))
+                .thenApply(schema -> ifEnded(schema, table, name))
                 .whenComplete((index, error) -> {
                     if (error != null) {
                         ready.completeExceptionally(TwinlogException.unwrap(error));
+                    } else if (index.isPresent() && index.get().state() == Index.State.FAILED) {
+                        explainFailure(table, index.get(), ready);
                     } else if (index.isPresent()) {
                         ready.complete(index.get());
                     } else if (!ready.isDone()) {
@@ -76,16 +78,29 @@ public final class Tables {
                 });
     }
 
-    private static Optional<Index> ifBuilt(Schema schema, String table, String name) {
+    private static Optional<Index> ifEnded(Schema schema, String table, String name) {
         Index index = schema.find(table)
                 .flatMap(found -> found.index(name))
                 .orElseThrow(() -> TwinlogException.of(
                         ErrorCode.NO_SUCH_INDEX, "the index " + name + " was dropped while it was being built"));
-        if (index.state() == Index.State.FAILED) {
-            ErrorCode code = index.definition().unique() ? ErrorCode.UNIQUE_VIOLATION : ErrorCode.BAD_REQUEST;
-            throw TwinlogException.of(code, "the index " + name + " could not be built: " + index.problem());
-        }
-        return index.state() == Index.State.READY ? Optional.of(index) : Optional.empty();
+        return index.state() == Index.State.BUILDING ? Optional.empty() : Optional.of(index);
+    }
+
+    /** The schema quotes no row. The refusal of a scan by the index does. */
+    private void explainFailure(String table, Index index, CompletableFuture<Index> ready) {
+        String name = index.definition().name();
+        ErrorCode code = index.definition().unique() ? ErrorCode.UNIQUE_VIOLATION : ErrorCode.BAD_REQUEST;
+        Steps scan = new Steps();
+        scan.scan(Scan.of(table).index(name).limit(1));
+        var unused = new Twinlog(calls).runAsync(scan).whenComplete((result, error) -> {
+            String why = "the index " + name + " could not be built: " + index.problem();
+            if (error != null
+                    && TwinlogException.unwrap(error) instanceof TwinlogException refusal
+                    && refusal.code() == ErrorCode.NO_SUCH_INDEX) {
+                why = refusal.detail();
+            }
+            ready.completeExceptionally(TwinlogException.of(code, why));
+        });
     }
 
     public Version dropIndex(String table, String index) {

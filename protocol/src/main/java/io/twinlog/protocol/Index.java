@@ -14,6 +14,19 @@ public record Index(int id, IndexDefinition definition, State state, String prob
         FAILED
     }
 
+    /** The problem may quote a row, so only a scan by the index tells it: that takes the right to read the table. */
+    Index withoutRowData() {
+        if (state != State.FAILED) {
+            return this;
+        }
+        String example = definition.unique() ? "two rows share a value" : "an entry is too large";
+        return new Index(
+                id,
+                definition,
+                state,
+                "a row could not be added, as when " + example + "; a scan by the index names the cause");
+    }
+
     void write(ByteSink out) {
         definition.write(out.writeVarLong(id));
         out.writeByte(state.ordinal()).writeString(problem);

@@ -29,6 +29,18 @@ public record Schema(long revision, int nextId, List<Table> tables) {
                 .orElseThrow(() -> ErrorCode.NO_SUCH_TABLE.failure("there is no table " + Failure.quote(name)));
     }
 
+    /** As clients get it. Every credential may see the schema, whatever tables it may read. */
+    public Schema withoutRowData() {
+        return new Schema(
+                revision, nextId, tables.stream().map(Schema::withoutRowData).toList());
+    }
+
+    private static Table withoutRowData(Table table) {
+        List<Index> indexes =
+                table.indexes().stream().map(Index::withoutRowData).toList();
+        return indexes.equals(table.indexes()) ? table : new Table(table.id(), table.definition(), indexes);
+    }
+
     public void write(ByteSink out) {
         out.writeVarLong(revision).writeVarLong(nextId).writeList(tables, Table::write);
     }

@@ -1,9 +1,11 @@
 package io.twinlog.cli.operate;
 
+import static io.twinlog.server.security.CredentialRows.OLD_TOKEN_MARK;
+
 import io.twinlog.client.Columns;
 import io.twinlog.client.Row;
 import io.twinlog.client.Scan;
-import io.twinlog.client.Steps;
+import io.twinlog.client.Transaction;
 import io.twinlog.client.Twinlog;
 import io.twinlog.server.command.ClientOptions;
 import io.twinlog.server.json.Json;
@@ -13,21 +15,24 @@ import io.twinlog.server.security.CredentialReader;
 import io.twinlog.server.security.Rights;
 import io.twinlog.server.security.Tokens;
 import java.io.PrintWriter;
+import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
-import java.util.function.Function;
+import java.util.function.Consumer;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 /** {@code twinlog credentials}. A token is made here, and only its hash is sent to the cluster. */
-@Command(name = "credentials", description = "Add, change, revoke and list the credentials of clients.")
+@Command(name = "credentials", description = "Add, change, rotate, revoke and list the credentials of clients.")
 public final class CredentialsCommand {
     private static final String TABLE = Credential.TABLE.name();
     private static final String RIGHTS_HELP = "Such as read:users,write:conn*. The right admin:* runs the cluster.";
+
+    private static final int MOST_OLD_TOKENS = 16;
 
     @Spec
     private CommandSpec spec = CommandSpec.create();
@@ -43,13 +48,14 @@ public final class CredentialsCommand {
         }
         String token = Tokens.generate();
         Credential credential = new Credential(name, Tokens.hash(token), Rights.parse(rights));
-        Steps steps = new Steps();
-        var step = steps.insert(
-                TABLE,
-                key(name)
-                        .and("hash", credential.hash())
-                        .and("rights", credential.rights().toString()));
-        change(client, db -> db.run(steps).row(step));
+        change(client, tx -> {
+            oldTokens(tx, name).forEach(old -> tx.delete(TABLE, old));
+            tx.insert(
+                    TABLE,
+                    key(name)
+                            .and("hash", credential.hash())
+                            .and("rights", credential.rights().toString()));
+        });
         printToken(client, token);
     }
 
@@ -59,31 +65,83 @@ public final class CredentialsCommand {
             @Parameters(paramLabel = "RIGHTS", description = RIGHTS_HELP) String rights,
             @Mixin ClientOptions client)
             throws InterruptedException {
-        update(client, name, key(name).and("rights", Rights.parse(rights).toString()));
+        String granted = Rights.parse(rights).toString();
+        change(client, tx -> {
+            find(tx, name);
+            tx.update(TABLE, key(name).and("rights", granted));
+        });
     }
 
-    @Command(description = "Give a credential a new token and print it. The old one stops working.")
-    void rotate(@Parameters(paramLabel = "NAME") String name, @Mixin ClientOptions client) throws InterruptedException {
+    @Command(description = "Give a credential a new token and print it. The old one works until it is retired.")
+    void rotate(
+            @Parameters(paramLabel = "NAME") String name,
+            @Option(names = "--retire", description = "End every older token at once, as after a leak.") boolean retire,
+            @Mixin ClientOptions client)
+            throws InterruptedException {
         String token = Tokens.generate();
-        update(client, name, key(name).and("hash", Tokens.hash(token)));
+        change(client, tx -> {
+            String oldHash = find(tx, name).getString("hash");
+            List<Columns> older = oldTokens(tx, name);
+            if (retire) {
+                older.forEach(old -> tx.delete(TABLE, old));
+            } else if (older.size() >= MOST_OLD_TOKENS) {
+                throw new IllegalArgumentException(
+                        name + " has its limit of " + MOST_OLD_TOKENS + " old tokens; retire them first");
+            } else {
+                tx.put(
+                        TABLE,
+                        key(name + OLD_TOKEN_MARK + oldHash)
+                                .and("hash", oldHash)
+                                .and("rights", ""));
+            }
+            tx.update(TABLE, key(name).and("hash", Tokens.hash(token)));
+        });
         printToken(client, token);
+        if (!retire) {
+            spec.commandLine()
+                    .getErr()
+                    .println("The old token works until you run: twinlog credentials retire " + name);
+        }
     }
 
-    @Command(description = "Remove a credential, and end its connections.")
+    @Command(description = "End every token of a credential but the newest, and the connections that use them.")
+    void retire(@Parameters(paramLabel = "NAME") String name, @Mixin ClientOptions client) throws InterruptedException {
+        change(client, tx -> {
+            find(tx, name);
+            oldTokens(tx, name).forEach(old -> tx.delete(TABLE, old));
+        });
+    }
+
+    @Command(description = "Remove a credential with all its tokens, and end its connections.")
     void revoke(@Parameters(paramLabel = "NAME") String name, @Mixin ClientOptions client) throws InterruptedException {
-        requireFound(name, change(client, db -> db.delete(TABLE, key(name))));
+        change(client, tx -> {
+            find(tx, name);
+            oldTokens(tx, name).forEach(old -> tx.delete(TABLE, old));
+            tx.delete(TABLE, key(name));
+        });
     }
 
-    @Command(description = "Show each credential's name and rights.")
+    @Command(description = "Show each credential's name and rights, and how many of its old tokens still work.")
     void list(@Mixin ClientOptions client) {
         Map<String, String> rights = new TreeMap<>();
+        Map<String, Integer> old = new TreeMap<>();
         try (Twinlog db = open(client)) {
-            db.reads().list(Scan.of(TABLE)).forEach(row -> rights.put(row.getString("name"), row.getString("rights")));
+            db.reads().list(Scan.of(TABLE)).forEach(row -> {
+                String name = row.getString("name");
+                int mark = name.indexOf(OLD_TOKEN_MARK);
+                if (mark < 0) {
+                    rights.put(name, row.getString("rights"));
+                } else {
+                    old.merge(name.substring(0, mark), 1, Integer::sum);
+                }
+            });
         }
         if (client.json()) {
             out().println(Json.text(Records.json(rights)));
         } else {
-            rights.forEach((name, granted) -> out().printf("%-24s %s%n", name, granted));
+            rights.forEach((name, granted) -> out().printf(
+                            "%-24s %s%s%n",
+                            name, granted, old.containsKey(name) ? "  (old tokens: " + old.get(name) + ")" : ""));
         }
     }
 
@@ -102,25 +160,29 @@ public final class CredentialsCommand {
         }
     }
 
-    private static void update(ClientOptions client, String name, Columns changes) throws InterruptedException {
-        Steps steps = new Steps();
-        var step = steps.update(TABLE, changes);
-        requireFound(name, change(client, db -> db.run(steps).row(step)));
+    private static Row find(Transaction tx, String name) {
+        return tx.getForUpdate(TABLE, key(name))
+                .orElseThrow(() -> new IllegalArgumentException("there is no credential " + name));
     }
 
-    /** Returns the row as it was, once every node that follows the log has had time to read the change. */
-    private static Optional<Row> change(ClientOptions client, Function<Twinlog, Optional<Row>> write)
-            throws InterruptedException {
+    /** The keys of their rows. */
+    private static List<Columns> oldTokens(Transaction tx, String name) {
+        Scan scan = Scan.of(TABLE).from(key(name + OLD_TOKEN_MARK)).to(key(name + (char) (OLD_TOKEN_MARK + 1)));
+        return tx.scan(scan).rows().stream()
+                .map(row -> row.getString("name"))
+                .filter(found -> found.startsWith(name + OLD_TOKEN_MARK))
+                .map(CredentialsCommand::key)
+                .toList();
+    }
+
+    /** Returns once every node that follows the log has had time to read the change. */
+    private static void change(ClientOptions client, Consumer<Transaction> write) throws InterruptedException {
         try (Twinlog db = open(client)) {
-            Optional<Row> before = write.apply(db);
+            db.transact(tx -> {
+                write.accept(tx);
+                return true;
+            });
             Thread.sleep(3L * CredentialReader.REFRESH_MILLIS);
-            return before;
-        }
-    }
-
-    private static void requireFound(String name, Optional<Row> before) {
-        if (before.isEmpty()) {
-            throw new IllegalArgumentException("there is no credential " + name);
         }
     }
 

@@ -160,13 +160,49 @@ class SecuredClusterTest {
             broker.put("users", row("a"));
             assertThat(credentials("list")).containsPattern("broker +write:\\*");
 
-            String next = credentials("rotate broker");
+            String next = credentials("rotate broker --retire");
             awaitEveryNode(token, "users", 401);
             awaitEveryNode(next, "users", 200);
             assertFails(ErrorCode.UNAUTHENTICATED, () -> broker.put("users", row("b")));
 
             credentials("revoke broker");
             awaitEveryNode(next, "users", 401);
+        }
+    }
+
+    @Test
+    void aClientKeepsItsLeaseThroughAChangeOfToken() throws IOException {
+        String first = credentials("add rotating write:clients");
+        awaitEveryNode(first, "clients", 200);
+        Path file = Files.writeString(folder.resolve("rotating.token"), first);
+        try (Twinlog broker = Twinlog.options(cluster.seatAddresses())
+                .tls(tls)
+                .tokenFile(file)
+                .timeout(PATIENCE)
+                .connect()) {
+            LeaseId lease = broker.leases().grantAsync(Duration.ofMinutes(5)).join();
+
+            String second = credentials("rotate rotating");
+            String third = credentials("rotate rotating");
+            awaitEveryNode(third, "clients", 200);
+            credentials("grant rotating write:users");
+            for (String token : List.of(first, second, third)) {
+                awaitEveryNode(token, "clients", 403);
+                awaitEveryNode(token, "users", 200);
+            }
+            assertThat(credentials("list")).containsPattern("rotating +write:users +\\(old tokens: 2\\)");
+            broker.leases().renewAsync(lease).join();
+
+            Files.writeString(file, third + "\n");
+            credentials("retire rotating");
+            awaitEveryNode(first, "users", 401);
+            awaitEveryNode(second, "users", 401);
+            broker.leases().renewAsync(lease).join();
+
+            credentials("rotate rotating");
+            credentials("revoke rotating");
+            awaitEveryNode(credentials("add rotating write:users"), "users", 200);
+            awaitEveryNode(third, "users", 401);
         }
     }
 

@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class Nodes {
     private final Driver driver;
     private final Timing timing;
-    private final String token;
+    private final Supplier<String> token;
     private final Connection.Listener listener;
     private final Map<String, Node> byAddress = new LinkedHashMap<>();
     private final List<Node> preferredReaders = new ArrayList<>();
@@ -63,7 +64,7 @@ final class Nodes {
 
     Connection connect(Node node) {
         if (node.connection == null) {
-            Request.Hello hello = new Request.Hello(Wire.LOWEST_VERSION, Wire.HIGHEST_VERSION, clusterId, token);
+            Request.Hello hello = new Request.Hello(Wire.LOWEST_VERSION, Wire.HIGHEST_VERSION, clusterId, token.get());
             node.connection = new Connection(node, driver, timing, hello, listener);
         }
         return node.connection;

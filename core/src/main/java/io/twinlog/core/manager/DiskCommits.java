@@ -36,9 +36,11 @@ final class DiskCommits {
         final DiskCommand.Commit commit;
         final LockOwner locks;
         final long growthBytes;
+        final long submittedNanos;
         Consumer<Reply> caller;
 
-        Pending(DiskCommand.Commit commit, LockingWorkspace workspace, Consumer<Reply> caller) {
+        Pending(DiskCommand.Commit commit, LockingWorkspace workspace, Consumer<Reply> caller, long nowNanos) {
+            this.submittedNanos = nowNanos;
             this.commit = commit;
             this.locks = workspace.owner();
             this.growthBytes = Math.max(0, workspace.growthBytes());
@@ -91,7 +93,8 @@ final class DiskCommits {
         Pending pending = new Pending(
                 new DiskCommand.Commit(registration, id, result, workspace.schemaChange(), workspace.writes()),
                 workspace,
-                call.caller());
+                call.caller(),
+                context.clock().nowNanos());
         unanswered.put(id, pending);
         unpublished++;
         unpublishedBytes += bytesOf(pending.commit);
@@ -148,6 +151,7 @@ final class DiskCommits {
         CallId id = pending.commit.call();
         unanswered.remove(id, pending);
         context.counters().diskCommits++;
+        context.counters().diskLatency.count(context.clock().nowNanos() - pending.submittedNanos, 1);
         pending.caller.accept(
                 new Reply.Done(id.sequence(), context.memory().epoch(), position, pending.commit.result()));
     }

@@ -68,7 +68,7 @@ public final class Link implements Consumer<Reply> {
     public void sendIfNewer(Schema schema) {
         if (schema.revision() > schemaRevisionSent) {
             schemaRevisionSent = schema.revision();
-            connection.send(new Reply.SchemaChanged(schema));
+            connection.send(new Reply.SchemaChanged(schema.withoutRowData()));
         }
     }
 

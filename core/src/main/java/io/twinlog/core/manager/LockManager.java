@@ -141,7 +141,7 @@ public final class LockManager {
             case Command.CreateIndex create -> SchemaChanges.createIndex(create.table(), create.definition());
             case Command.DropIndex drop -> SchemaChanges.dropIndex(drop.table(), drop.index());
             case Command.ReadSchema _ ->
-                (workspace, result) -> workspace.schema().write(result);
+                (workspace, result) -> workspace.schema().withoutRowData().write(result);
             case Command.GrantLease grant -> {
                 caller = leases.onGrant(grant.ttlMs(), link);
                 yield LeaseOperations.grant(grant.ttlMs(), principal);

@@ -162,7 +162,7 @@ final class Sequencer {
         heldBytes -= answers.resultBytes();
         answers.release();
         if (answers.count() > 0) {
-            context.counters().countLatency(context.clock().nowNanos() - answers.openedNanos, answers.count());
+            context.counters().memoryLatency.count(context.clock().nowNanos() - answers.openedNanos, answers.count());
         }
     }
 

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The node's side of {@link Command.Admin}. {@link Operator} is the other. */
@@ -43,12 +44,14 @@ public final class AdminActions implements AdminHandler {
     public record Ordered(long epoch, String message) {}
 
     private final Node node;
+    private final Supplier<NodeStatus> status;
     private final Executor loop;
     private final @Nullable BackupSource backups;
 
     /** @param tables null on a read replica, which serves no backups */
-    public AdminActions(Node node, Executor loop, @Nullable RocksStore tables) {
+    public AdminActions(Node node, Supplier<NodeStatus> status, Executor loop, @Nullable RocksStore tables) {
         this.node = node;
+        this.status = status;
         this.loop = loop;
         backups = tables == null ? null : new BackupSource(tables, node.cluster()::status);
     }
@@ -76,7 +79,7 @@ public final class AdminActions implements AdminHandler {
             }
         };
         switch (command.action()) {
-            case STATUS -> answer.accept(Records.json(NodeStatus.of(node)));
+            case STATUS -> answer.accept(Records.json(status.get()));
             case LOCKS ->
                 answer.accept(Records.json(new Locks(
                         epoch(),

@@ -12,6 +12,7 @@ import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.twinlog.core.cluster.ClusterStatus;
 import io.twinlog.core.cluster.FeatureStatus;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -52,6 +53,16 @@ public final class Metrics {
                 manager != null && manager.node().equals(status.node()));
         flag("lock_manager_known", "Whether this node knows one", manager != null);
         flag("may_lose_one", "Whether both groups would outlast one more node going down", status.mayLoseOne());
+        flag(
+                "could_restart",
+                "Whether the certificates and root hashes would let a restarted node rejoin",
+                status.restartObstacle() == null);
+        if (status.certificateExpiresAt() != null) {
+            gauge(
+                    "certificate_expiry_timestamp_seconds",
+                    "When this node's certificate, or its authority, expires",
+                    Instant.parse(status.certificateExpiresAt()).getEpochSecond());
+        }
         gauge("epoch", "Rises with each reset of the memory tables", status.epoch());
         gauge(
                 "registration",
@@ -111,19 +122,24 @@ public final class Metrics {
         counters("wounds", "Transactions that lost their locks to older ones", Map.of(Labels.EMPTY, activity.wounds()));
         counters("cache_misses", "Reads that went to the disk", Map.of(Labels.EMPTY, activity.cacheMisses()));
 
-        NodeStatus.Latency latency = activity.latency();
+        all.add(HistogramSnapshot.builder()
+                .name(PREFIX + "commit_latency_seconds")
+                .help("How long an answer waits for its commit, by the log that commits it")
+                .dataPoint(histogram("memory", Objects.requireNonNull(activity.memoryLatency())))
+                .dataPoint(histogram("disk", Objects.requireNonNull(activity.diskLatency())))
+                .build());
+    }
+
+    private static HistogramDataPointSnapshot histogram(String log, NodeStatus.Latency latency) {
         List<Double> bounds = Stream.concat(
                         latency.boundsMicros().stream().map(micros -> micros / MICROS_PER_SECOND),
                         Stream.of(Double.POSITIVE_INFINITY))
                 .toList();
-        all.add(HistogramSnapshot.builder()
-                .name(PREFIX + "commit_latency_seconds")
-                .help("From the start of an answer's batch in the memory log to its commit")
-                .dataPoint(HistogramDataPointSnapshot.builder()
-                        .classicHistogramBuckets(ClassicHistogramBuckets.of(bounds, latency.counts()))
-                        .sum(latency.sumMicros() / MICROS_PER_SECOND)
-                        .build())
-                .build());
+        return HistogramDataPointSnapshot.builder()
+                .labels(Labels.of("log", log))
+                .classicHistogramBuckets(ClassicHistogramBuckets.of(bounds, latency.counts()))
+                .sum(latency.sumMicros() / MICROS_PER_SECOND)
+                .build();
     }
 
     private static Map<Labels, Long> labelled(String label, Map<String, Long> values) {

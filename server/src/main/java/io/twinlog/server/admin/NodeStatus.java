@@ -4,6 +4,7 @@ import io.twinlog.core.cluster.ClusterStatus;
 import io.twinlog.core.cluster.FeatureStatus;
 import io.twinlog.core.engine.EngineStatus;
 import io.twinlog.core.manager.Counters;
+import io.twinlog.core.manager.Latencies;
 import io.twinlog.core.node.Node;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -17,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * all made.
  *
  * @param version the last transaction that this node has applied
+ * @param certificateExpiresAt in ISO 8601; null without TLS
+ * @param restartObstacle why a node that is up could not rejoin after a restart; null if nothing is known against it
  * @param features null only from a node of release 0.2
  */
 public record NodeStatus(
@@ -37,7 +40,9 @@ public record NodeStatus(
         Memory memory,
         Counts counts,
         Activity activity,
-        @Nullable FeatureStatus features) {
+        @Nullable FeatureStatus features,
+        @Nullable String certificateExpiresAt,
+        @Nullable String restartObstacle) {
 
     public record LockManager(String node, String address, long registration) {}
 
@@ -55,7 +60,7 @@ public record NodeStatus(
 
     public record Counts(int connections, int sessions, int locks, int waiting, long leases, int watches) {}
 
-    /** What this process has done since it started, as the lock manager or in serving reads. */
+    /** What this process has done since it started, as the lock manager or in serving reads. The first latency is the sum of the other two, which a node of release 0.2 lacks. */
     public record Activity(
             long registration,
             long memoryCommits,
@@ -64,30 +69,37 @@ public record NodeStatus(
             long wounds,
             long cacheMisses,
             Map<String, Long> failures,
-            Latency latency) {}
+            Latency latency,
+            @Nullable Latency memoryLatency,
+            @Nullable Latency diskLatency) {}
 
     /** Each count is of the answers under its bound and not under the one before. The last count has no bound. */
     public record Latency(List<Long> boundsMicros, List<Long> counts, long sumMicros) {}
 
-    private static final List<Long> LATENCY_BOUNDS = LongStream.range(0, Counters.LATENCY_BUCKETS - 1)
+    private static final List<Long> LATENCY_BOUNDS = LongStream.range(0, Latencies.BUCKETS - 1)
             .mapToObj(bucket -> 1L << bucket)
             .toList();
 
     /** Only on the node's loop. */
-    public static NodeStatus of(Node node) {
+    public static NodeStatus of(Node node, SecurityStatus security) {
         ClusterStatus cluster = node.cluster().status();
         EngineStatus engine = node.engine().status();
         LockManager manager = lockManager(node, cluster, engine);
-        boolean ready = node.ready() && manager != null;
+        boolean serving = node.ready() && manager != null;
+        // No new caller can connect to a node whose certificate has expired.
+        boolean ready = serving && !security.hasExpired();
+        String waitingFor =
+                serving ? cluster.waitingFor() : security.explain(node.cluster().whyUnavailable());
+        String restartObstacle = security.restartObstacle(cluster.seats());
         Runtime jvm = Runtime.getRuntime();
         return new NodeStatus(
                 cluster.node(),
                 ready,
-                ready ? cluster.waitingFor() : node.cluster().whyUnavailable(),
+                security.hasExpired() ? security.expiredNotice() : waitingFor,
                 cluster.epoch(),
                 manager,
                 cluster.epoch() == 0 ? null : new Reset(toSecond(cluster.resetAtMillis()), cluster.resetCause()),
-                cluster.mayLoseOne(),
+                cluster.mayLoseOne() && restartObstacle.isEmpty(),
                 "%016x".formatted(cluster.clusterId()),
                 engine.applied().toString(),
                 cluster.seats(),
@@ -111,7 +123,9 @@ public record NodeStatus(
                         engine.leases(),
                         engine.watches()),
                 activity(engine),
-                node.cluster().features());
+                node.cluster().features(),
+                security.expires() == null ? null : security.expires().toString(),
+                restartObstacle.isEmpty() ? null : restartObstacle);
     }
 
     /** Whether it is heard from, and votes in both groups. */
@@ -143,7 +157,13 @@ public record NodeStatus(
                 totals.wounds(),
                 engine.cacheMisses(),
                 totals.failures(),
-                new Latency(LATENCY_BOUNDS, totals.latencyBuckets(), totals.latencySumMicros()));
+                latency(totals.memoryLatency().plus(totals.diskLatency())),
+                latency(totals.memoryLatency()),
+                latency(totals.diskLatency()));
+    }
+
+    private static Latency latency(Latencies.Totals totals) {
+        return new Latency(LATENCY_BOUNDS, totals.counts(), totals.sumMicros());
     }
 
     private static String toSecond(long millis) {

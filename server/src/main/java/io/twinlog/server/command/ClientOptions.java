@@ -74,7 +74,7 @@ public final class ClientOptions {
         Path trusted = certificateAuthority();
         try {
             return Twinlog.options(addresses)
-                    .token(token())
+                    .tokenFrom(this::token)
                     .timeout(timeout())
                     .tls(trusted == null ? null : Authority.trusting(trusted));
         } catch (IOException e) {

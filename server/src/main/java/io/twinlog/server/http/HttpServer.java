@@ -15,16 +15,16 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.twinlog.server.runtime.NodeHandle;
 import io.twinlog.server.security.Authenticator;
+import io.twinlog.server.transport.AcceptLimit;
+import io.twinlog.server.transport.OpenFileBudget;
 import io.twinlog.server.transport.Sockets;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
 /** A node's HTTP port. It has threads of its own, so that parsing JSON never delays the binary protocol. */
 public final class HttpServer implements AutoCloseable {
-    private static final int CONNECTIONS = 10_000;
     private static final int HEAD_BYTES = 16 << 10;
     private static final int IDLE_SECONDS = 120;
     /** Longer than the default timeout of a request. */
@@ -37,7 +37,8 @@ public final class HttpServer implements AutoCloseable {
     private final Gateways gateways;
     private final Dispatcher dispatcher;
     private final Capacity capacity = new Capacity();
-    private final Semaphore connections = new Semaphore(CONNECTIONS);
+    private final ConnectionPlaces places =
+            new ConnectionPlaces(OpenFileBudget.ofThisProcess().httpConnections());
     private final EventLoopGroup threads = Sockets.threads("http", THREADS);
     private final ChannelFuture listening;
 
@@ -51,6 +52,7 @@ public final class HttpServer implements AutoCloseable {
                 .group(threads)
                 .channel(Sockets.serverChannel())
                 .option(ChannelOption.SO_REUSEADDR, true)
+                .handler(new AcceptLimit(places::admit))
                 .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
                 .childHandler(new ChannelInitializer<>() {
                     @Override
@@ -76,11 +78,6 @@ public final class HttpServer implements AutoCloseable {
     }
 
     private void accept(Channel channel) {
-        if (!connections.tryAcquire()) {
-            var _ = channel.close();
-            return;
-        }
-        channel.closeFuture().addListener(_ -> connections.release());
         channel.pipeline().addLast(new IdleStateHandler(true, 0, 0, IDLE_SECONDS, TimeUnit.SECONDS));
         SslContext tls = node.httpTls();
         if (tls != null) {
@@ -91,7 +88,7 @@ public final class HttpServer implements AutoCloseable {
                 .setMaxHeaderSize(HEAD_BYTES)
                 .setMaxChunkSize(64 << 10);
         channel.pipeline()
-                .addLast(new HttpRequestDecoder(limits), new HttpResponseEncoder())
+                .addLast(new HttpRequestDecoder(limits), new HttpResponseEncoder(), places.watcherOf(channel))
                 .addLast(new RequestCollector(capacity, this::checkHead), new HttpConnection(dispatcher, capacity));
     }
 

@@ -19,6 +19,8 @@ import java.util.function.Supplier;
 
 /** The routes for status, metrics and seats. A node's own status needs no other node, and no client. */
 final class OperatorRoutes {
+    private static final int LIVE_SECONDS = 10;
+
     private final NodeHandle node;
     private final Gateways gateways;
     private final Supplier<List<MetricSnapshot>> httpMetrics;
@@ -30,6 +32,7 @@ final class OperatorRoutes {
     }
 
     void addTo(Router router) {
+        router.add("GET", "/v1/live", _ -> live());
         router.add("GET", "/v1/ready", _ -> ownStatus().thenApplyAsync(OperatorRoutes::ready));
         router.add("GET", "/v1/status", call -> json(status(call)));
         router.add("GET", "/metrics", call -> status(call).thenApplyAsync(this::metrics));
@@ -59,7 +62,15 @@ final class OperatorRoutes {
     }
 
     private CompletableFuture<NodeStatus> ownStatus() {
-        return node.onLoop(NodeStatus::of).orTimeout(Gateways.TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+        return node.status().orTimeout(Gateways.TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+    }
+
+    /** It goes through the loop, since a node whose loop is stuck does no work. It asks nothing of disks or other nodes. */
+    private CompletableFuture<Answer> live() {
+        return node.onLoop(running -> running.engine().epoch())
+                .orTimeout(LIVE_SECONDS, TimeUnit.SECONDS)
+                .thenApplyAsync(
+                        epoch -> Answer.json(ResultWriter.answer(epoch, out -> out.writeBooleanField("live", true))));
     }
 
     private static Answer ready(NodeStatus status) {

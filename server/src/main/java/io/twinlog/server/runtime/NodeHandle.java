@@ -3,6 +3,7 @@ package io.twinlog.server.runtime;
 import io.netty.handler.ssl.SslContext;
 import io.twinlog.client.Options;
 import io.twinlog.core.node.Node;
+import io.twinlog.server.admin.NodeStatus;
 import io.twinlog.server.security.Authenticator;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -12,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 public interface NodeHandle {
     /** The future completes on the loop, so hand any further work to another thread. */
     <T> CompletableFuture<T> onLoop(Function<Node, T> function);
+
+    /** It too completes on the loop. */
+    CompletableFuture<NodeStatus> status();
 
     String name();
 

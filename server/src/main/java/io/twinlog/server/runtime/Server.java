@@ -11,6 +11,7 @@ import io.twinlog.core.node.NodeSettings;
 import io.twinlog.core.port.Ports;
 import io.twinlog.core.port.Store;
 import io.twinlog.server.admin.AdminActions;
+import io.twinlog.server.admin.NodeStatus;
 import io.twinlog.server.http.HttpServer;
 import io.twinlog.server.security.Authenticator;
 import io.twinlog.server.security.CredentialReader;
@@ -22,6 +23,8 @@ import io.twinlog.server.storage.StoreKind;
 import io.twinlog.server.transport.Clients;
 import io.twinlog.server.transport.IoThreads;
 import io.twinlog.server.transport.Loop;
+import io.twinlog.server.transport.OpenFileBudget;
+import io.twinlog.server.transport.PeerAdmission;
 import io.twinlog.server.transport.SeatPort;
 import io.twinlog.server.transport.TcpPeerNetwork;
 import java.io.IOException;
@@ -49,6 +52,7 @@ public final class Server implements NodeHandle, AutoCloseable {
     private final Loop loop;
     private final IoThreads ioThreads;
     private final Authenticator authenticator;
+    private final SecurityWatch security;
     private final Node node;
     private @Nullable HttpServer http;
 
@@ -72,6 +76,7 @@ public final class Server implements NodeHandle, AutoCloseable {
     private Server(ServerSettings settings, Consumer<Throwable> onBug, Deque<AutoCloseable> parts) throws IOException {
         this.settings = settings;
         this.parts = parts;
+        int maxClients = clientLimit(settings);
         if (settings.data() != null) {
             List<String> seats =
                     settings.cluster().seats().stream().map(Seat::toString).toList();
@@ -81,18 +86,36 @@ public final class Server implements NodeHandle, AutoCloseable {
         Store logStore = openStore(StoreKind.LOG, settings.memory().logStoreBytes());
         Store tableStore = openStore(StoreKind.TABLES, settings.memory().tableStoreBytes());
         ioThreads = own(IoThreads.forThisMachine());
-        TcpPeerNetwork peers = own(new TcpPeerNetwork(loop, settings.tls()));
+        security = new SecurityWatch(settings);
+        PeerAdmission admission =
+                new PeerAdmission(security::rootHashes, security::admitsOldNodes, security::couldRestart);
+        TcpPeerNetwork peers = own(new TcpPeerNetwork(loop, settings.tls(), admission));
         var random = new SplittableRandom(new SecureRandom().nextLong());
         node = new Node(nodeSettings(), new Ports(new SystemClock(), random, peers, logStore, tableStore));
         own(node);
         own(loop);
         peers.deliverTo(node.peers());
-        node.onAdmin(new AdminActions(node, loop, tableStore instanceof RocksStore tables ? tables : null));
+        node.onAdmin(
+                new AdminActions(node, this::statusNow, loop, tableStore instanceof RocksStore tables ? tables : null));
         Clients clients = new Clients(loop, node.clients());
-        authenticator = settings.rootHash() == null ? Authenticator.OPEN : followCredentials(settings.rootHash());
-        SeatPort.Guard guard = new SeatPort.Guard(settings.tls(), authenticator, settings.maxClients());
+        Credentials credentials = new Credentials(security.rootHashes());
+        authenticator = settings.rootHashes() == null ? Authenticator.OPEN : follow(credentials);
+        SeatPort.Guard guard = new SeatPort.Guard(settings.tls(), authenticator, maxClients);
         own(new SeatPort(loop, peers, clients, guard)).listen(settings.listen(), ioThreads);
         loop.start(() -> pass(clients, peers));
+        own(security).start(new SecurityWatch.Hooks(this, peers::probe, credentials::replaceRoot));
+    }
+
+    private static int clientLimit(ServerSettings settings) throws IOException {
+        OpenFileBudget files = OpenFileBudget.ofThisProcess().checked();
+        if (files.clients() < settings.maxClients()) {
+            LOG.warn(
+                    "With a limit of {} open files (ulimit -n), the node takes only {} clients and {} HTTP connections",
+                    files.limit(),
+                    files.clients(),
+                    files.httpConnections());
+        }
+        return Math.min(files.clients(), settings.maxClients());
     }
 
     /** Returns the nanoseconds until the next is due. */
@@ -131,8 +154,7 @@ public final class Server implements NodeHandle, AutoCloseable {
                         .with(new LiveHeap()));
     }
 
-    private Credentials followCredentials(String rootHash) {
-        Credentials credentials = new Credentials(rootHash);
+    private Credentials follow(Credentials credentials) {
         CredentialReader reader = new CredentialReader(node.clients(), loop, credentials);
         var _ = ioThreads
                 .group()
@@ -162,6 +184,15 @@ public final class Server implements NodeHandle, AutoCloseable {
     @Override
     public <T> CompletableFuture<T> onLoop(Function<Node, T> function) {
         return CompletableFuture.supplyAsync(() -> function.apply(node), loop);
+    }
+
+    @Override
+    public CompletableFuture<NodeStatus> status() {
+        return onLoop(_ -> statusNow());
+    }
+
+    private NodeStatus statusNow() {
+        return NodeStatus.of(node, security.status());
     }
 
     @Override

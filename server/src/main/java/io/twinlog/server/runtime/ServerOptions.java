@@ -3,8 +3,8 @@ package io.twinlog.server.runtime;
 import io.twinlog.core.cluster.ClusterSettings;
 import io.twinlog.core.cluster.Seat;
 import io.twinlog.core.port.FeatureLevel;
+import io.twinlog.server.security.RootHashes;
 import io.twinlog.server.security.Tls;
-import io.twinlog.server.security.Tokens;
 import io.twinlog.server.storage.DiskFaults;
 import io.twinlog.server.transport.Address;
 import java.io.IOException;
@@ -134,6 +134,7 @@ final class ServerOptions {
         MemoryBudget budget = check("--memory", () -> new MemoryBudget(MemoryBudget.parseSize(memory)));
         ClusterSettings cluster = clusterSettings(budget);
         require(data != null || replica != null, "--data is needed, unless this is a --replica");
+        require(data == null || !data.toString().isBlank(), "--data is empty; name a folder");
         require(data == null || replica == null, "--replica contradicts --data: a replica keeps nothing on disk");
         require(!diskRestored || replica == null, "--replica contradicts --disk-restored");
         require(maxClients > 0, "--max-clients must be at least 1");
@@ -151,7 +152,7 @@ final class ServerOptions {
                 budget,
                 maxClients,
                 tls,
-                rootHash == null ? null : Tokens.readHash(rootHash),
+                rootHash == null ? null : new RootHashes(rootHash),
                 diskFaults == null ? DiskFaults.NONE : DiskFaults.from(diskFaults));
     }
 

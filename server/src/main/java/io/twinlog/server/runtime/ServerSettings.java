@@ -1,6 +1,7 @@
 package io.twinlog.server.runtime;
 
 import io.twinlog.core.cluster.ClusterSettings;
+import io.twinlog.server.security.RootHashes;
 import io.twinlog.server.security.Tls;
 import io.twinlog.server.storage.DiskFaults;
 import java.net.InetSocketAddress;
@@ -11,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * The settings of one process, checked.
  *
  * @param data null on a read replica
- * @param rootHash the hash of the root token; null if clients need no credentials
+ * @param rootHashes null if clients need no credentials
  */
 public record ServerSettings(
         ClusterSettings cluster,
@@ -21,5 +22,5 @@ public record ServerSettings(
         MemoryBudget memory,
         int maxClients,
         @Nullable Tls tls,
-        @Nullable String rootHash,
+        @Nullable RootHashes rootHashes,
         DiskFaults diskFaults) {}

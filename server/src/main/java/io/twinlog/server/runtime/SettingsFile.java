@@ -2,8 +2,11 @@ package io.twinlog.server.runtime;
 
 import io.twinlog.protocol.Failure;
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Stack;
@@ -17,6 +20,8 @@ import picocli.CommandLine.ParameterException;
 final class SettingsFile implements IParameterPreprocessor {
     static final String OPTION = "--config";
 
+    private static final int MOST_BYTES = 64 << 10;
+
     @Override
     public boolean preprocess(Stack<String> arguments, CommandSpec command, ArgSpec option, Map<String, Object> info) {
         if (arguments.isEmpty()) {
@@ -24,31 +29,55 @@ final class SettingsFile implements IParameterPreprocessor {
         }
         String file = arguments.pop();
         List<String> lines;
-        try {
-            lines = Files.readAllLines(Path.of(file));
+        try (InputStream in = Files.newInputStream(Path.of(file))) {
+            byte[] bytes = in.readNBytes(MOST_BYTES + 1);
+            if (bytes.length > MOST_BYTES) {
+                throw new ParameterException(
+                        command.commandLine(), file + " is over 64 KiB, so it is no settings file");
+            }
+            lines = new String(bytes, StandardCharsets.UTF_8).lines().toList();
         } catch (IOException e) {
             throw new ParameterException(command.commandLine(), "cannot read the settings file " + file, e);
         }
-        for (int number = lines.size(); number > 0; number--) {
-            String line = lines.get(number - 1).strip();
-            if (!line.isEmpty() && !line.startsWith("#")) {
-                arguments.push(flag(line, command, file + ", line " + number));
+        Map<String, String> flags = new LinkedHashMap<>();
+        for (int number = 1; number <= lines.size(); number++) {
+            try {
+                SettingLine.parse(lines.get(number - 1)).ifPresent(line -> add(line, Path.of(file), command, flags));
+            } catch (IllegalArgumentException e) {
+                throw new ParameterException(
+                        command.commandLine(), file + ", line " + number + ": " + e.getMessage(), e);
             }
         }
+        flags.forEach((flag, value) -> arguments.push(flag + "=" + value));
         arguments.push(file);
         return false;
     }
 
-    private static String flag(String line, CommandSpec command, String where) {
-        String[] parts = line.split("\\s*=\\s*", 2);
-        String name = "--" + parts[0];
-        if (parts.length < 2) {
-            throw new ParameterException(command.commandLine(), where + ": a setting is written NAME = VALUE");
+    private static void add(SettingLine line, Path file, CommandSpec command, Map<String, String> flags) {
+        String flag = "--" + line.name();
+        if (flag.equals(OPTION) || !command.optionsMap().containsKey(flag)) {
+            throw new IllegalArgumentException("there is no setting " + Failure.quote(line.name()));
         }
-        if (name.equals(OPTION) || !command.optionsMap().containsKey(name)) {
-            throw new ParameterException(
-                    command.commandLine(), where + ": there is no setting " + Failure.quote(parts[0]));
+        if (flags.put(flag, line.value()) != null) {
+            throw new IllegalArgumentException(line.name() + " is set twice");
         }
-        return name + "=" + parts[1];
+        if (line.name().equals("data")) {
+            checkFolder(line, file);
+        }
+    }
+
+    private static void checkFolder(SettingLine line, Path file) {
+        // Release 0.2.0 took quotes and comments for part of the name, and may have kept this node's data there.
+        if (!line.written().equals(line.value()) && Files.isDirectory(Path.of(line.written()))) {
+            throw new IllegalArgumentException("there is a folder named " + Failure.quote(line.written())
+                    + ". If it holds this node's data, move it to " + Failure.quote(line.value())
+                    + "; otherwise remove it");
+        }
+        Path folder = Path.of(line.value()).toAbsolutePath().normalize();
+        Path besideFile = file.toAbsolutePath().resolveSibling(line.value()).normalize();
+        if (!folder.equals(besideFile) && !Files.isDirectory(folder)) {
+            throw new IllegalArgumentException(Failure.quote(line.value()) + " could mean " + folder + " or "
+                    + besideFile + "; write the whole path");
+        }
     }
 }

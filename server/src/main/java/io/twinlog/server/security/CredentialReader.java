@@ -8,16 +8,12 @@ import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Request;
 import io.twinlog.protocol.Results;
 import io.twinlog.protocol.StepResult;
-import io.twinlog.protocol.StoredRow;
-import io.twinlog.protocol.Value;
 import io.twinlog.protocol.program.Expression;
 import io.twinlog.protocol.program.Program;
 import io.twinlog.protocol.program.Step;
 import io.twinlog.protocol.wire.Wire;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.Executor;
 
 /** Reads the table of credentials from the node's own copy, as a client inside the process. It lives on the loop. */
@@ -30,7 +26,7 @@ public final class CredentialReader implements ClientConnection {
     private final Listener node;
     private final Executor loop;
     private final Credentials credentials;
-    private final List<Credential> found = new ArrayList<>();
+    private CredentialRows found = new CredentialRows();
     private long sequence;
     private int refreshesWaited;
     private boolean reading;
@@ -46,7 +42,7 @@ public final class CredentialReader implements ClientConnection {
             node.onRequests(this, List.of(new Request.Hello(Wire.LOWEST_VERSION, Wire.HIGHEST_VERSION, 0, "")));
         }
         if (!reading || ++refreshesWaited * REFRESH_MILLIS > TIMEOUT_MILLIS) {
-            found.clear();
+            found = new CredentialRows();
             readPage(Map.of());
         }
     }
@@ -75,30 +71,15 @@ public final class CredentialReader implements ClientConnection {
         } else if (reply instanceof Reply.Done done
                 && done.sequence() == sequence
                 && Results.read(done.result()).getFirst() instanceof StepResult.Rows page) {
-            page.rows().forEach(row -> parse(row).ifPresent(found::add));
+            page.rows().forEach(found::add);
             if (page.more()) {
                 readPage(Map.of(
                         "name",
                         new Expression.Literal(page.rows().getLast().columns().getFirst())));
             } else {
                 reading = false;
-                credentials.replace(found);
+                credentials.replace(found.accepted());
             }
-        }
-    }
-
-    /** An administrator can write anything into the table. A row that makes no sense grants nothing. */
-    private static Optional<Credential> parse(StoredRow row) {
-        List<Value> columns = row.columns();
-        try {
-            return columns.size() == 3
-                            && columns.get(0) instanceof Value.Text(String name)
-                            && columns.get(1) instanceof Value.Text(String hash)
-                            && columns.get(2) instanceof Value.Text(String rights)
-                    ? Optional.of(new Credential(name, hash, Rights.parse(rights)))
-                    : Optional.empty();
-        } catch (IllegalArgumentException e) {
-            return Optional.empty();
         }
     }
 

@@ -10,14 +10,14 @@ import java.util.Map;
  * settings, so it works while the cluster does not.
  */
 public final class Credentials implements Authenticator {
-    private final Credential root;
     private final Map<GrantedAccess, Runnable> revocations = new HashMap<>();
-    private Map<String, Credential> byHash;
+    private List<String> rootHashes = List.of();
+    private List<Credential> stored = List.of();
+    private Map<String, Credential> byHash = Map.of();
     private boolean loaded;
 
-    public Credentials(String rootHash) {
-        root = new Credential(Credential.ROOT, rootHash, Rights.ALL);
-        byHash = Map.of(rootHash, root);
+    public Credentials(List<String> rootHashes) {
+        replaceRoot(rootHashes);
     }
 
     /** The look-up's timing can tell only about hashes, which give no token away. */
@@ -44,14 +44,24 @@ public final class Credentials implements Authenticator {
         revocations.remove(access);
     }
 
-    /** Ends every connection whose credential has gone or changed. */
     public synchronized void replace(List<Credential> credentials) {
+        stored = List.copyOf(credentials);
+        loaded = true;
+        update();
+    }
+
+    public synchronized void replaceRoot(List<String> hashes) {
+        rootHashes = hashes;
+        update();
+    }
+
+    /** Ends every connection whose credential has gone or changed. */
+    private void update() {
         Map<String, Credential> next = new HashMap<>();
-        credentials.stream()
+        stored.stream()
                 .filter(credential -> !credential.name().equals(Credential.ROOT))
                 .forEach(credential -> next.put(credential.hash(), credential));
-        next.put(root.hash(), root);
-        loaded = true;
+        rootHashes.forEach(hash -> next.put(hash, new Credential(Credential.ROOT, hash, Rights.ALL)));
         if (next.equals(byHash)) {
             return;
         }

@@ -1,80 +1,90 @@
 package io.twinlog.server.security;
 
-import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
-import io.netty.channel.embedded.EmbeddedChannel;
-import io.netty.handler.codec.DecoderException;
-import io.netty.handler.ssl.ClientAuth;
+import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
-import io.twinlog.client.Authority;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.security.cert.Certificate;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateExpiredException;
 import java.security.cert.X509Certificate;
-import java.util.List;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import javax.naming.InvalidNameException;
 import javax.naming.ldap.LdapName;
 import javax.naming.ldap.Rdn;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
+import javax.net.ssl.TrustManager;
+import javax.net.ssl.X509TrustManager;
 
 /** A node's side of TLS. One certificate serves it as a server, and as a client of other nodes. */
 public final class Tls {
     /** Only a certificate with this organizational unit is a node's, whatever else the authority has signed. */
     public static final String NODE_UNIT = "twinlog-node";
 
-    private static final String PROTOCOL = "TLSv1.3";
-    private static final List<String> CIPHERS =
-            List.of("TLS_AES_128_GCM_SHA256", "TLS_AES_256_GCM_SHA384", "TLS_CHACHA20_POLY1305_SHA256");
-
+    private final Path certificate;
+    private final Path key;
+    private final Path authority;
     private final SSLContext clients;
-    private final SslContext seat;
-    private final SslContext http;
-    private final SslContext dialer;
+    private final Map<Channel, SSLSession> nodeConnections = new ConcurrentHashMap<>();
+    private volatile TlsContexts current;
 
     /** All three files are PEM, the key in PKCS #8. */
     public Tls(Path certificate, Path key, Path authority) throws IOException {
-        clients = Authority.trusting(authority);
-        seat = build(SslContextBuilder.forServer(certificate.toFile(), key.toFile())
-                .trustManager(authority.toFile())
-                .clientAuth(ClientAuth.OPTIONAL));
-        // HTTP asks for no certificate, or browsers would prompt for one.
-        http = build(SslContextBuilder.forServer(certificate.toFile(), key.toFile()));
-        dialer = build(SslContextBuilder.forClient()
-                .keyManager(certificate.toFile(), key.toFile())
-                .trustManager(authority.toFile())
-                .endpointIdentificationAlgorithm("HTTPS"));
-    }
-
-    private static SslContext build(SslContextBuilder builder) throws IOException {
-        return builder.protocols(PROTOCOL).ciphers(CIPHERS).build();
-    }
-
-    /** Shakes hands with itself, so that a wrong key, authority, host name or date stops the start and is named. */
-    public void checkFor(String host) throws IOException {
-        SslHandler caller = dial(ByteBufAllocator.DEFAULT, host, 0);
-        EmbeddedChannel server = new EmbeddedChannel(accept(ByteBufAllocator.DEFAULT));
-        EmbeddedChannel client = new EmbeddedChannel(caller);
+        this.certificate = certificate;
+        this.key = key;
+        this.authority = authority;
+        current = TlsContexts.of(TlsContexts.Pem.read(certificate, key, authority));
         try {
-            while (carry(client, server) || carry(server, client)) {}
-        } catch (DecoderException e) {
-            throw new IOException(
-                    "other nodes would not accept --tls-cert and --tls-key for " + host + ": " + e.getMessage(), e);
-        }
-        if (!isNode(caller.engine().getSession())) {
-            throw new IOException("--tls-cert is no node's certificate: its subject lacks OU=" + NODE_UNIT);
+            clients = SSLContext.getInstance("TLS");
+            clients.init(null, new TrustManager[] {new CurrentTrust()}, null);
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("every JDK has TLS", e);
         }
     }
 
-    private static boolean carry(EmbeddedChannel from, EmbeddedChannel to) {
-        ByteBuf bytes = from.readOutbound();
-        if (bytes != null) {
-            to.writeInbound(bytes);
+    /** Throws, with the cause, unless other nodes would accept this one at the host. */
+    public void checkFor(String host) throws IOException {
+        current.checkFor(host);
+    }
+
+    /** Uses the files as they now are for new connections, and returns whether they had changed. Bad ones change nothing. */
+    public boolean reload(String host) throws IOException {
+        TlsContexts before = current;
+        TlsContexts.Pem pem = TlsContexts.Pem.read(certificate, key, authority);
+        if (pem.equals(before.pem())) {
+            return false;
         }
-        return bytes != null;
+        TlsContexts next = TlsContexts.of(pem);
+        next.checkFor(host);
+        current = next;
+        if (!pem.authority().equals(before.pem().authority())) {
+            nodeConnections.forEach(this::closeUnlessTrusted);
+        }
+        return true;
+    }
+
+    /** An authority is dropped because a key has leaked, and whoever holds that key may be connected. */
+    private void closeUnlessTrusted(Channel channel, SSLSession session) {
+        try {
+            X509Certificate[] chain = peerChain(session);
+            current.trust().checkClientTrusted(chain, chain[0].getPublicKey().getAlgorithm());
+        } catch (CertificateException | SSLPeerUnverifiedException distrusted) {
+            var _ = channel.close();
+        }
+    }
+
+    /** When the certificate that is in use stops being accepted. */
+    public Instant expires() {
+        return current.expires();
     }
 
     public SSLContext forClients() {
@@ -82,15 +92,69 @@ public final class Tls {
     }
 
     public SslContext forHttp() {
-        return http;
+        return current.http();
     }
 
     public SslHandler accept(ByteBufAllocator allocator) {
-        return seat.newHandler(allocator);
+        return tracked(current.seat().newHandler(allocator));
     }
 
     public SslHandler dial(ByteBufAllocator allocator, String host, int port) {
-        return dialer.newHandler(allocator, host, port);
+        return tracked(current.dialer().newHandler(allocator, host, port));
+    }
+
+    private SslHandler tracked(SslHandler handler) {
+        handler.handshakeFuture().addListener(handshake -> {
+            SSLSession session = handler.engine().getSession();
+            if (handshake.isSuccess() && isNode(session)) {
+                Channel channel = handler.handshakeFuture().getNow();
+                nodeConnections.put(channel, session);
+                channel.closeFuture().addListener(_ -> nodeConnections.remove(channel));
+            }
+        });
+        return handler;
+    }
+
+    public static Instant peerExpiry(SSLSession session) throws SSLPeerUnverifiedException {
+        return Arrays.stream(peerChain(session))
+                .map(TlsContexts::expiry)
+                .min(Comparator.naturalOrder())
+                .orElseThrow();
+    }
+
+    private static X509Certificate[] peerChain(SSLSession session) throws SSLPeerUnverifiedException {
+        return Arrays.stream(session.getPeerCertificates())
+                .map(X509Certificate.class::cast)
+                .toArray(X509Certificate[]::new);
+    }
+
+    /** Why a handshake failed. The JDK puts the date of an expired certificate only in the innermost cause. */
+    public static String reason(Throwable failure) {
+        Throwable cause = failure.getCause();
+        if (cause == null) {
+            return String.valueOf(failure.getMessage());
+        }
+        return cause instanceof CertificateExpiredException expired
+                ? "the certificate has expired (" + expired.getMessage() + ")"
+                : reason(cause);
+    }
+
+    /** Lets the node's own clients follow a change of authority. The JDK adds the check of the host's name. */
+    private final class CurrentTrust implements X509TrustManager {
+        @Override
+        public void checkClientTrusted(X509Certificate[] chain, String type) throws CertificateException {
+            current.trust().checkClientTrusted(chain, type);
+        }
+
+        @Override
+        public void checkServerTrusted(X509Certificate[] chain, String type) throws CertificateException {
+            current.trust().checkServerTrusted(chain, type);
+        }
+
+        @Override
+        public X509Certificate[] getAcceptedIssuers() {
+            return current.trust().getAcceptedIssuers();
+        }
     }
 
     /** Whether the other side proved that it holds a node's certificate. */

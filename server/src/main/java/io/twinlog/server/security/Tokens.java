@@ -1,9 +1,6 @@
 package io.twinlog.server.security;
 
-import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.security.SecureRandom;
@@ -32,12 +29,7 @@ public final class Tokens {
         }
     }
 
-    public static String readHash(Path file) throws IOException {
-        String hash = Files.readString(file).strip();
-        if (!hash.matches(HASH_PREFIX + "[0-9a-f]{64}")) {
-            // The text stays out of the message: it may be the token itself.
-            throw new IOException(file + " does not hold the hash of a token");
-        }
-        return hash;
+    static boolean isHash(String text) {
+        return text.matches(HASH_PREFIX + "[0-9a-f]{64}");
     }
 }

@@ -4,6 +4,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.ssl.SslHandler;
 import io.twinlog.core.port.PeerNetwork;
 import io.twinlog.protocol.MalformedException;
 import io.twinlog.protocol.wire.Wire;
@@ -60,15 +61,26 @@ final class IncomingPeer extends FrameReader {
 
     private void greet(PeerHello received) {
         hello = received;
+        PeerAdmission admission = peers.admission();
+        PeerHello.Pass pass = received.pass();
         if (!received.compatible()) {
-            channel.writeAndFlush(Unpooled.wrappedBuffer(new byte[] {0})).addListener(ChannelFutureListener.CLOSE);
-            return;
+            answerAndClose(0);
+        } else if (!admission.admits(received, channel.pipeline().get(SslHandler.class) != null)) {
+            answerAndClose(PeerHello.TURNED_AWAY);
+        } else if (pass != null && pass.onlyAsks()) {
+            answerAndClose(admission.couldRestart().getAsBoolean() ? PeerHello.VERSION : PeerHello.COULD_NOT_RESTART);
+        } else {
+            onOpen.run();
+            Sockets.move(channel, loop.events(), () -> {
+                peers.adopt(received.link(), channel);
+                sendReceipt();
+            });
         }
-        onOpen.run();
-        Sockets.move(channel, loop.events(), () -> {
-            peers.adopt(received.link(), channel);
-            sendReceipt();
-        });
+    }
+
+    private void answerAndClose(int answer) {
+        channel.writeAndFlush(Unpooled.wrappedBuffer(new byte[] {(byte) answer}))
+                .addListener(ChannelFutureListener.CLOSE);
     }
 
     @Override

@@ -77,7 +77,11 @@ final class OutgoingPeer extends SimpleChannelInboundHandler<ByteBuf> {
         if (tls != null && !Tls.isNode(tls.engine().getSession())) {
             throw new MalformedException("its certificate lacks OU=" + Tls.NODE_UNIT);
         }
-        if (receipts.readByte() != PeerHello.VERSION) {
+        int answer = receipts.readUnsignedByte();
+        if (answer == PeerHello.TURNED_AWAY) {
+            throw new MalformedException(SeatProbe.TURNED_AWAY);
+        }
+        if (answer != PeerHello.VERSION) {
             throw new MalformedException("it does not speak version " + PeerHello.VERSION + " of the nodes' protocol");
         }
         greeted = true;

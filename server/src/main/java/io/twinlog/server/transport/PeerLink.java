@@ -19,7 +19,8 @@ final class PeerLink {
     private static final int QUEUE_BYTES = 24 << 20;
 
     /** What every link of a node shares. A connection is made on {@code dialThread}, then moves to its writer's. */
-    record Shared(Loop loop, Dialer dialer, EventLoop dialThread, PeerNetwork.Listener listener) {}
+    record Shared(
+            Loop loop, Dialer dialer, EventLoop dialThread, PeerNetwork.Listener listener, PeerAdmission admission) {}
 
     private final Shared shared;
     private final String address;
@@ -77,7 +78,8 @@ final class PeerLink {
                     .dial(
                             address,
                             shared.dialThread(),
-                            channel -> new OutgoingPeer(channel, hello, writer.thread(), attempt),
+                            channel -> new OutgoingPeer(
+                                    channel, hello.showing(shared.admission().pass(false)), writer.thread(), attempt),
                             attempt::onDialed);
         }
     }

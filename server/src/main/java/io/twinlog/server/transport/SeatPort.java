@@ -18,15 +18,15 @@ import java.net.InetSocketAddress;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** Listens on a seat's address, and tells nodes from clients by the first four bytes that they send. */
 public final class SeatPort implements AutoCloseable {
     private static final long HELLO_SECONDS = 10;
-    /** Connections that have not yet said who they are. Past this the oldest goes, so strangers lock nobody out. */
-    private static final int UNKNOWN_CONNECTIONS = 2048;
 
     /** Who may come in. */
     public record Guard(@Nullable Tls tls, Authenticator authenticator, int maxClients) {}
@@ -38,6 +38,11 @@ public final class SeatPort implements AutoCloseable {
     private final CloseOnError errors = new CloseOnError();
     private final AtomicInteger clientCount = new AtomicInteger();
     private final SequencedSet<Channel> unknown = new LinkedHashSet<>();
+    /** Connections that have not yet said who they are. Past this the oldest goes, so strangers lock nobody out. */
+    private final int mostUnknown = OpenFileBudget.ofThisProcess().strangers();
+    /** Also counts those that have no thread yet, or are being closed. */
+    private final Semaphore unknownPlaces = new Semaphore(2 * mostUnknown);
+
     private @Nullable Channel listener;
 
     public SeatPort(Loop loop, TcpPeerNetwork peers, Clients clients, Guard guard) {
@@ -53,6 +58,7 @@ public final class SeatPort implements AutoCloseable {
                 .group(ioThreads.group())
                 .channel(Sockets.serverChannel())
                 .option(ChannelOption.SO_REUSEADDR, true)
+                .handler(new AcceptLimit(_ -> unknownPlaces.tryAcquire()))
                 .childOption(ChannelOption.SO_KEEPALIVE, true)
                 .childHandler(new ChannelInitializer<>() {
                     @Override
@@ -76,13 +82,17 @@ public final class SeatPort implements AutoCloseable {
     private void accept(Channel channel) {
         synchronized (unknown) {
             unknown.add(channel);
-            if (unknown.size() > UNKNOWN_CONNECTIONS) {
+            if (unknown.size() > mostUnknown) {
                 Sockets.close(unknown.removeFirst());
             }
         }
         var timeout = channel.eventLoop().schedule(() -> Sockets.close(channel), HELLO_SECONDS, TimeUnit.SECONDS);
+        AtomicBoolean holdsPlace = new AtomicBoolean(true);
         Runnable settled = () -> {
             timeout.cancel(false);
+            if (holdsPlace.getAndSet(false)) {
+                unknownPlaces.release();
+            }
             synchronized (unknown) {
                 unknown.remove(channel);
             }

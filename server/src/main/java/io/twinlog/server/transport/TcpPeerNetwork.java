@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,7 @@ public final class TcpPeerNetwork implements PeerNetwork, AutoCloseable {
 
     private final Loop loop;
     private final Dialer dialer;
+    private final PeerAdmission admission;
     private final EventLoopGroup threads;
     private final PeerWriter controlWriter;
     private final PeerWriter diskWriter;
@@ -33,7 +35,8 @@ public final class TcpPeerNetwork implements PeerNetwork, AutoCloseable {
     private final Map<Long, Channel> incoming = new HashMap<>();
     private PeerLink.@Nullable Shared shared;
 
-    public TcpPeerNetwork(Loop loop, @Nullable Tls tls) {
+    public TcpPeerNetwork(Loop loop, @Nullable Tls tls, PeerAdmission admission) {
+        this.admission = admission;
         this.loop = loop;
         this.dialer = new Dialer(tls);
         int memoryThreads = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, tls == null ? 2 : 4);
@@ -51,7 +54,16 @@ public final class TcpPeerNetwork implements PeerNetwork, AutoCloseable {
 
     /** Comes before the loop starts. */
     public void deliverTo(Listener listener) {
-        shared = new PeerLink.Shared(loop, dialer, bulkWriter.thread(), listener);
+        shared = new PeerLink.Shared(loop, dialer, bulkWriter.thread(), listener, admission);
+    }
+
+    PeerAdmission admission() {
+        return admission;
+    }
+
+    /** From any thread: tries a new connection, as this node would after a restart. */
+    public CompletableFuture<SeatProbe.Finding> probe(String address) {
+        return SeatProbe.run(dialer, bulkWriter.thread(), address, admission.pass(true));
     }
 
     Listener listener() {

@@ -8,6 +8,14 @@ servers: [{url: /}]
 security: [{}, {token: []}]
 
 paths:
+  /v1/live:
+    get:
+      operationId: live
+      summary: 200 while this process works, whatever the cluster does
+      security: []
+      responses:
+        "200": {description: Live, content: {application/json: {schema: {$ref: "#/components/schemas/Live"}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/ready:
     get:
       operationId: ready
@@ -170,6 +178,10 @@ components:
     Version: {type: string, pattern: "^[0-9]+\\.[0-9]+$", description: EPOCH.POSITION. Compare the two as integers}
     Count: {type: integer, format: int64, minimum: 0}
     Names: {type: array, items: {type: string}}
+    Live:
+      type: object
+      required: [epoch, live]
+      properties: {epoch: {$ref: "#/components/schemas/Count"}, live: {const: true}}
     Ready:
       type: object
       required: [epoch, ready]
@@ -401,6 +413,8 @@ components:
         counts: {$ref: "#/components/schemas/Counts"}
         activity: {$ref: "#/components/schemas/Activity"}
         features: {$ref: "#/components/schemas/Features"}
+        certificateExpiresAt: {type: [string, "null"], format: date-time, description: Null without TLS}
+        restartObstacle: {type: [string, "null"], description: Why a node that is up could not rejoin after a restart}
     Features:
       type: object
       required: [level, highest, heldBackBy]
@@ -475,6 +489,8 @@ components:
         cacheMisses: {$ref: "#/components/schemas/Count"}
         failures: {type: object, additionalProperties: {$ref: "#/components/schemas/Count"}}
         latency: {$ref: "#/components/schemas/Latency"}
+        memoryLatency: {oneOf: [{$ref: "#/components/schemas/Latency"}, {type: "null"}]}
+        diskLatency: {oneOf: [{$ref: "#/components/schemas/Latency"}, {type: "null"}]}
     Latency:
       type: object
       required: [boundsMicros, counts, sumMicros]

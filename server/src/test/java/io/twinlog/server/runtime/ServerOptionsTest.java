@@ -98,7 +98,7 @@ class ServerOptionsTest {
             name = n2      | '--name' (SEAT) should be specified only once
             """)
     void aWrongLineIsNamed(String line, String message) throws IOException {
-        String file = file("data = d\n" + line);
+        String file = file("data = /d\n" + line);
         assertThatThrownBy(() -> parse(USUAL + "--config " + file)).hasMessageContaining(message);
     }
 }

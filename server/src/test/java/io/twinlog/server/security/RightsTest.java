@@ -25,7 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RightsTest {
     private static final Columns KEY = Columns.with("k", "a");
 
-    private final Credentials credentials = new Credentials(Tokens.hash("root"));
+    private final Credentials credentials = new Credentials(List.of(Tokens.hash("root")));
 
     private static Credential credential(String name, String rights) {
         return new Credential(name, Tokens.hash(name + "'s token"), Rights.parse(rights));

@@ -37,7 +37,7 @@ class SecuredPortTest {
     @TempDir
     Path folder;
 
-    private final Credentials credentials = new Credentials(Tokens.hash("root-token"));
+    private final Credentials credentials = new Credentials(List.of(Tokens.hash("root-token")));
     private Certificates ours;
     private Certificates theirs;
     private TestEndpoint node;

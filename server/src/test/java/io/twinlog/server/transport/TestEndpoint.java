@@ -39,7 +39,7 @@ final class TestEndpoint implements PeerNetwork.Listener, ClientConnection.Liste
     }
 
     TestEndpoint(int wantedPort, SeatPort.Guard guard) throws IOException {
-        peers = new TcpPeerNetwork(loop, guard.tls());
+        peers = new TcpPeerNetwork(loop, guard.tls(), PeerAdmission.OPEN);
         peers.deliverTo(this);
         Clients clients = new Clients(loop, this);
         seat = new SeatPort(loop, peers, clients, guard);

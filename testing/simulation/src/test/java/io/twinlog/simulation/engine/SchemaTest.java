@@ -9,9 +9,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twinlog.client.Result;
 import io.twinlog.client.Row;
 import io.twinlog.client.Scan;
+import io.twinlog.client.Twinlog;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Index;
 import io.twinlog.protocol.IndexDefinition;
+import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.Table;
 import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Version;
@@ -180,7 +182,26 @@ class SchemaTest extends EngineScenario {
                                 .getFirst()
                                 .state()
                         != Index.State.BUILDING);
-        assertThat(indexOf(table).problem()).contains("bytes in an index entry");
+        assertFails(
+                db.reads().scanAsync(Scan.of(table).index("by_data")),
+                ErrorCode.NO_SUCH_INDEX,
+                "bytes in an index entry");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {MEMORY, DISK})
+    void theSchemaDoesNotQuoteTheRowThatFailedAnIndex(String table) {
+        run(steps -> List.of("a", "b").forEach(id -> steps.put(table, row(id, 8675309))));
+        assertFails(db.tables().createIndexAsync(table, UNIQUE), ErrorCode.UNIQUE_VIOLATION, "8675309");
+
+        Twinlog newcomer = connectWithoutRetries();
+        await(increment(newcomer, "c", table));
+        for (Schema schema : List.of(
+                newcomer.tables().lastKnownSchema(), await(newcomer.tables().schemaAsync()))) {
+            Index index = schema.table(table).indexes().getFirst();
+            assertThat(index.state()).isEqualTo(Index.State.FAILED);
+            assertThat(index.problem()).isNotEmpty().doesNotContain("8675309");
+        }
     }
 
     @Test

@@ -1,0 +1,172 @@
+package io.twinlog.server.runtime;
+
+import io.twinlog.core.cluster.ClusterStatus;
+import io.twinlog.core.port.FeatureLevel;
+import io.twinlog.server.admin.SecurityStatus;
+import io.twinlog.server.security.RootHashes;
+import io.twinlog.server.security.Tls;
+import io.twinlog.server.transport.Address;
+import io.twinlog.server.transport.SeatProbe.Finding;
+import java.io.IOException;
+import java.nio.file.FileSystemException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Reloads a node's certificate, key, authority and root hashes when their files change, and keeps checking that a
+ * restarted node could rejoin: that those files are good, and that each seat takes a new connection.
+ */
+final class SecurityWatch implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(SecurityWatch.class);
+    private static final int SECONDS_BETWEEN_PROBES = 5;
+    private static final int SECONDS_BETWEEN_WARNINGS = 3600;
+    private static final Duration NOTICE = Duration.ofDays(30);
+
+    private final ServerSettings settings;
+    private final @Nullable Tls tls;
+    private final @Nullable RootHashes rootHashes;
+    private final Map<String, Finding> findings = new ConcurrentHashMap<>();
+    private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("security").daemon().factory());
+    private volatile String fileProblem = "";
+    private volatile int featureLevel;
+    private long seconds;
+
+    /** What it needs of the running node. */
+    record Hooks(
+            NodeHandle handle,
+            Function<String, CompletableFuture<Finding>> probe,
+            Consumer<List<String>> onRootHashes) {}
+
+    SecurityWatch(ServerSettings settings) {
+        this.settings = settings;
+        tls = settings.tls();
+        rootHashes = settings.rootHashes();
+    }
+
+    void start(Hooks node) {
+        var _ = thread.scheduleWithFixedDelay(() -> look(node), 0, 1, TimeUnit.SECONDS);
+    }
+
+    List<String> rootHashes() {
+        return rootHashes == null ? List.of() : rootHashes.current();
+    }
+
+    boolean admitsOldNodes() {
+        return featureLevel < FeatureLevel.RELEASE_0_3;
+    }
+
+    boolean couldRestart() {
+        return fileProblem.isEmpty() && !status().hasExpired();
+    }
+
+    private void look(Hooks node) {
+        var _ = node.handle.onLoop(running -> featureLevel = running.cluster().featureLevel());
+        boolean renewed = reload();
+        node.onRootHashes.accept(rootHashes());
+        if (renewed
+                || seconds % SECONDS_BETWEEN_PROBES == 0
+                || !status().troubleBySeat().isEmpty()) {
+            var _ = node.handle
+                    .onLoop(running -> running.cluster().status())
+                    .thenAcceptAsync(cluster -> probe(cluster, node), thread);
+        }
+        if (tls != null
+                && seconds % SECONDS_BETWEEN_WARNINGS == 0
+                && tls.expires().isBefore(Instant.now().plus(NOTICE))) {
+            LOG.warn(
+                    "This node's certificate is good only until {}; renew it with 'twinlog certs --renew'",
+                    tls.expires());
+        }
+        seconds++;
+    }
+
+    /** Returns whether the node has taken up new TLS files. */
+    private boolean reload() {
+        boolean renewed = false;
+        String problem = "";
+        try {
+            if (rootHashes != null) {
+                rootHashes.reload();
+            }
+        } catch (IOException e) {
+            problem = describe(e);
+        }
+        try {
+            if (tls != null
+                    && tls.reload(
+                            Address.parse(settings.cluster().self().address()).host())) {
+                LOG.info("Took up new TLS files, which are good until {}", tls.expires());
+                renewed = true;
+            }
+        } catch (IOException e) {
+            problem = describe(e);
+        }
+        if (!problem.isEmpty() && !problem.equals(fileProblem)) {
+            LOG.warn("The node goes on with the files that it last read, and could not start again: {}", problem);
+        }
+        fileProblem = problem;
+        return renewed;
+    }
+
+    private static String describe(IOException error) {
+        return error instanceof FileSystemException unreadable
+                ? "cannot read " + unreadable.getFile()
+                : Objects.requireNonNullElse(error.getMessage(), error.toString());
+    }
+
+    private void probe(ClusterStatus cluster, Hooks node) {
+        Map<String, String> addresses = new TreeMap<>();
+        cluster.seats().forEach(seat -> addresses.put(seat.name(), seat.address()));
+        if (addresses.isEmpty()) {
+            settings.cluster().seats().forEach(seat -> addresses.put(seat.name(), seat.address()));
+        }
+        addresses.remove(cluster.node());
+        // A node with no such files has nothing that can go bad. It asks only to learn why it is not ready.
+        if (tls == null && rootHashes == null && cluster.ready()) {
+            addresses.clear();
+        }
+        findings.keySet().retainAll(addresses.keySet());
+        addresses.forEach((seat, address) -> {
+            var _ = node.probe.apply(address).thenAccept(finding -> {
+                // Silence does not show that an earlier trouble is over.
+                if (!(finding instanceof Finding.NoAnswer)) {
+                    findings.put(seat, finding);
+                }
+            });
+        });
+    }
+
+    SecurityStatus status() {
+        Instant now = Instant.now();
+        Map<String, String> trouble = new TreeMap<>();
+        findings.forEach((seat, finding) -> {
+            if (finding instanceof Finding.Trouble(String reason)) {
+                trouble.put(seat, reason);
+            } else if (finding instanceof Finding.Welcome(Instant expires) && expires.isBefore(now)) {
+                trouble.put(seat, "its certificate expired at " + expires);
+            }
+        });
+        Instant expires = tls == null ? null : tls.expires();
+        return new SecurityStatus(expires, expires != null && expires.isBefore(now), fileProblem, trouble);
+    }
+
+    @Override
+    public void close() {
+        thread.shutdownNow();
+    }
+}

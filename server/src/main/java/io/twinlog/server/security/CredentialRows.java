@@ -1,0 +1,56 @@
+package io.twinlog.server.security;
+
+import io.twinlog.protocol.StoredRow;
+import io.twinlog.protocol.Value;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Gives meaning to the rows of the table of credentials. A token that has been replaced but not yet retired has a row
+ * of its own, named {@code NAME/HASH}, and has whatever rights its credential has now.
+ */
+public final class CredentialRows {
+    public static final char OLD_TOKEN_MARK = '/';
+
+    private final Map<String, Credential> byName = new HashMap<>();
+    private final List<Credential> accepted = new ArrayList<>();
+
+    /** Takes rows in the order of their names. An administrator can write anything, and nonsense grants nothing. */
+    void add(StoredRow row) {
+        List<Value> columns = row.columns();
+        if (columns.size() == 3
+                && columns.get(0) instanceof Value.Text(String name)
+                && columns.get(1) instanceof Value.Text(String hash)) {
+            int mark = name.indexOf(OLD_TOKEN_MARK);
+            if (mark >= 0) {
+                addOldToken(name.substring(0, mark), hash);
+            } else if (columns.get(2) instanceof Value.Text(String rights)) {
+                addCredential(name, hash, rights);
+            }
+        }
+    }
+
+    private void addCredential(String name, String hash, String rights) {
+        try {
+            Credential credential = new Credential(name, hash, Rights.parse(rights));
+            byName.put(name, credential);
+            accepted.add(credential);
+        } catch (IllegalArgumentException nonsense) {
+            // It grants nothing.
+        }
+    }
+
+    private void addOldToken(String name, String hash) {
+        Credential current = byName.get(name);
+        if (current != null) {
+            accepted.add(new Credential(name, hash, current.rights()));
+        }
+    }
+
+    /** One for each token that is good. */
+    List<Credential> accepted() {
+        return accepted;
+    }
+}

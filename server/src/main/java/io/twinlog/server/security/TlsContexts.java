@@ -1,0 +1,159 @@
+package io.twinlog.server.security;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509TrustManager;
+
+/**
+ * What one reading of a node's certificate, key and authority gives.
+ *
+ * @param expires when the certificate does, or the authority that signed it if that is sooner
+ */
+record TlsContexts(
+        Pem pem, SslContext seat, SslContext http, SslContext dialer, X509TrustManager trust, Instant expires) {
+    private static final String PROTOCOL = "TLSv1.3";
+    private static final List<String> CIPHERS =
+            List.of("TLS_AES_128_GCM_SHA256", "TLS_AES_256_GCM_SHA384", "TLS_CHACHA20_POLY1305_SHA256");
+
+    /** The text of the three files. */
+    record Pem(String certificate, String key, String authority) {
+        static Pem read(Path certificate, Path key, Path authority) throws IOException {
+            return new Pem(text(certificate), text(key), text(authority));
+        }
+
+        private static String text(Path file) throws IOException {
+            return Files.readString(file, StandardCharsets.ISO_8859_1);
+        }
+
+        @Override
+        public String toString() {
+            return "a certificate, its key and its authority";
+        }
+    }
+
+    static TlsContexts of(Pem pem) throws IOException {
+        List<X509Certificate> chain = certificates(pem.certificate, "--tls-cert");
+        List<X509Certificate> authorities = certificates(pem.authority, "--tls-ca");
+        try {
+            X509TrustManager trust = trusting(authorities);
+            return new TlsContexts(
+                    pem,
+                    build(forServer(pem).trustManager(trust).clientAuth(ClientAuth.OPTIONAL)),
+                    // HTTP asks for no certificate, or browsers would prompt for one.
+                    build(forServer(pem)),
+                    build(SslContextBuilder.forClient()
+                            .keyManager(stream(pem.certificate), stream(pem.key))
+                            .trustManager(trust)
+                            .endpointIdentificationAlgorithm("HTTPS")),
+                    trust,
+                    expiry(chain, authorities));
+        } catch (GeneralSecurityException | IllegalArgumentException e) {
+            throw new IOException("--tls-key is no unencrypted PKCS #8 key in PEM: " + e.getMessage(), e);
+        }
+    }
+
+    private static SslContextBuilder forServer(Pem pem) {
+        return SslContextBuilder.forServer(stream(pem.certificate), stream(pem.key));
+    }
+
+    private static SslContext build(SslContextBuilder builder) throws IOException {
+        return builder.protocols(PROTOCOL).ciphers(CIPHERS).build();
+    }
+
+    private static InputStream stream(String text) {
+        return new ByteArrayInputStream(text.getBytes(StandardCharsets.ISO_8859_1));
+    }
+
+    private static List<X509Certificate> certificates(String pem, String flag) throws IOException {
+        try {
+            List<X509Certificate> all =
+                    CertificateFactory.getInstance("X.509").generateCertificates(stream(pem)).stream()
+                            .map(X509Certificate.class::cast)
+                            .toList();
+            if (all.isEmpty()) {
+                throw new IOException(flag + " holds no certificate");
+            }
+            return all;
+        } catch (CertificateException e) {
+            throw new IOException(flag + " is not a PEM certificate: " + e.getMessage(), e);
+        }
+    }
+
+    private static X509TrustManager trusting(List<X509Certificate> authorities)
+            throws IOException, GeneralSecurityException {
+        KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
+        trusted.load(null, null);
+        for (X509Certificate authority : authorities) {
+            trusted.setCertificateEntry("authority-" + trusted.size(), authority);
+        }
+        TrustManagerFactory managers = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+        managers.init(trusted);
+        return (X509TrustManager) managers.getTrustManagers()[0];
+    }
+
+    private static Instant expiry(List<X509Certificate> chain, List<X509Certificate> authorities) {
+        Stream<Instant> signer = authorities.stream()
+                .filter(authority -> authority
+                        .getSubjectX500Principal()
+                        .equals(chain.getLast().getIssuerX500Principal()))
+                .map(TlsContexts::expiry)
+                .max(Comparator.naturalOrder())
+                .stream();
+        return Stream.concat(chain.stream().map(TlsContexts::expiry), signer)
+                .min(Comparator.naturalOrder())
+                .orElseThrow();
+    }
+
+    static Instant expiry(X509Certificate certificate) {
+        return certificate.getNotAfter().toInstant();
+    }
+
+    /** Shakes hands with itself, so that a wrong key, authority, host name or date is found and named. */
+    void checkFor(String host) throws IOException {
+        SslHandler caller = dialer.newHandler(ByteBufAllocator.DEFAULT, host, 0);
+        EmbeddedChannel server = new EmbeddedChannel(seat.newHandler(ByteBufAllocator.DEFAULT));
+        EmbeddedChannel client = new EmbeddedChannel(caller);
+        try {
+            while (carry(client, server) || carry(server, client)) {}
+        } catch (DecoderException e) {
+            throw new IOException(
+                    "other nodes would not accept --tls-cert and --tls-key for " + host + ": " + Tls.reason(e), e);
+        } finally {
+            server.releaseOutbound();
+            client.releaseOutbound();
+        }
+        if (!Tls.isNode(caller.engine().getSession())) {
+            throw new IOException("--tls-cert is no node's certificate: its subject lacks OU=" + Tls.NODE_UNIT);
+        }
+    }
+
+    private static boolean carry(EmbeddedChannel from, EmbeddedChannel to) {
+        ByteBuf bytes = from.readOutbound();
+        if (bytes != null) {
+            to.writeInbound(bytes);
+        }
+        return bytes != null;
+    }
+}

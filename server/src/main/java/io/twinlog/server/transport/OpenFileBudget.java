@@ -1,0 +1,52 @@
+package io.twinlog.server.transport;
+
+import com.sun.management.UnixOperatingSystemMXBean;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+
+/**
+ * Shares out the process's limit of open files, so that no number of callers can take those that the stores and the
+ * other nodes need.
+ */
+public record OpenFileBudget(int limit) {
+    /** For jars, threads' selectors, the stores' logs and the connections between nodes. */
+    private static final int OWN = 384;
+
+    private static final int LEAST = 640;
+    private static final int MOST_HTTP = 10_000;
+    private static final int MOST_STRANGERS = 2048;
+
+    public static OpenFileBudget ofThisProcess() {
+        var system = (UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
+        return new OpenFileBudget(Math.clamp(system.getMaxFileDescriptorCount(), 0, 1 << 20));
+    }
+
+    public OpenFileBudget checked() throws IOException {
+        if (limit < LEAST) {
+            throw new IOException("this process may open only " + limit + " files (ulimit -n); a node needs " + LEAST);
+        }
+        return this;
+    }
+
+    /** For the files of each of the two stores. */
+    public int storeFiles() {
+        return limit / 8;
+    }
+
+    private int fifthOfConnections() {
+        return (limit - OWN - 2 * storeFiles()) / 5;
+    }
+
+    public int httpConnections() {
+        return Math.min(MOST_HTTP, 2 * fifthOfConnections());
+    }
+
+    public int clients() {
+        return 2 * fifthOfConnections();
+    }
+
+    /** Connections to the seat's port that have not yet said who they are. As many again may be on their way out. */
+    public int strangers() {
+        return Math.min(MOST_STRANGERS, fifthOfConnections() / 2);
+    }
+}
