@@ -33,6 +33,10 @@ final class DurableState {
         ballot = next;
     }
 
+    long durableTerm() {
+        return durableBallot.term();
+    }
+
     boolean ballotDurable() {
         return ballot.equals(durableBallot);
     }

@@ -29,6 +29,9 @@ final class Election {
     /** Until then a leader is presumed alive, and pre-votes are refused. */
     private long loyalUntil = NEVER_HEARD;
 
+    /** No log behind this gets our vote, even if ours is. */
+    private Position floor = Position.START;
+
     private long standAt;
     private int termsWithoutLeader;
     /** Our vote is cast but not yet sent, because it is not yet durable. */
@@ -45,6 +48,14 @@ final class Election {
 
     long standAt() {
         return standAt;
+    }
+
+    void setFloor(Position position) {
+        floor = position;
+    }
+
+    boolean reachesFloor(Position last) {
+        return last.compareTo(floor) >= 0;
     }
 
     boolean loyal(long now) {
@@ -100,8 +111,12 @@ final class Election {
     void onPreVote(Member from, PreVote request, boolean leading, long now) {
         int order = request.last().compareTo(log.last());
         // A member whose last ballot has not reached the disk could not follow up with a vote.
-        boolean granted =
-                request.term() == state.term() && !leading && !loyal(now) && order >= 0 && state.ballotDurable();
+        boolean granted = request.term() == state.term()
+                && !leading
+                && !loyal(now)
+                && order >= 0
+                && reachesFloor(request.last())
+                && state.ballotDurable();
         host.send(from, new PreVoteReply(state.term(), granted));
         if (granted && (preVotes.isEmpty() || order > 0 || from.compareTo(self) < 0)) {
             // Of two that stand together, exactly one gives way, which avoids most split votes.
@@ -127,7 +142,8 @@ final class Election {
         Member votedFor = state.ballot().votedFor();
         if (!loyal(host.nowNanos())
                 && (votedFor == null || votedFor.equals(candidate))
-                && last.compareTo(log.last()) >= 0) {
+                && last.compareTo(log.last()) >= 0
+                && reachesFloor(last)) {
             state.setBallot(new Ballot(state.term(), candidate));
             voteUnsent = true;
         }

@@ -88,6 +88,10 @@ final class Feed {
         if (reply.attempt() != attempt || copying) {
             return;
         }
+        if (reply.previousIndex() <= acknowledged) {
+            // Its disk has lost what it acknowledged, or this reply was overtaken. Counting less is safe either way.
+            acknowledged = Math.min(acknowledged, reply.hint());
+        }
         if (reply.previousIndex() <= oldest().index()) {
             onCopying();
             heartbeat();

@@ -6,6 +6,8 @@ import io.twinlog.raft.Message.Rejected;
 
 /** Takes the entries of one leader in one term, and acknowledges them once they are durable. */
 final class Follower {
+    private static final long NO_CONFLICT = Long.MAX_VALUE;
+
     final Member leader;
     private final DurableState state;
     private final RaftLog log;
@@ -13,6 +15,10 @@ final class Follower {
     /** Up to here our log is known to equal this leader's. */
     private long matched;
 
+    /** The first entry that is committed here and known to differ from this leader's. */
+    private long conflictIndex = NO_CONFLICT;
+
+    private long leaderCommit;
     private long acknowledged;
     private boolean replyDue;
     private long doubtedUntil = Long.MIN_VALUE;
@@ -35,6 +41,10 @@ final class Follower {
 
     void onAppend(Append append) {
         Position previous = append.previous();
+        if (conflictsAt(previous)) {
+            onCommit(append.commit());
+            return;
+        }
         if (!log.matches(previous)) {
             long hint = previous.index() > log.lastIndex() ? log.lastIndex() : log.commitIndex();
             host.send(leader, new Rejected(state.term(), append.attempt(), previous.index(), hint));
@@ -44,6 +54,10 @@ final class Follower {
             if (entry.index() <= log.lastIndex()) {
                 if (log.matches(entry.position())) {
                     continue;
+                }
+                if (conflictsAt(entry.position())) {
+                    onCommit(append.commit());
+                    return;
                 }
                 state.truncateAfter(entry.index() - 1);
             }
@@ -57,7 +71,29 @@ final class Follower {
     }
 
     void onCommit(long commit) {
-        log.commitUpTo(Math.min(commit, matched));
+        leaderCommit = Math.max(leaderCommit, commit);
+        if (conflictIndex == NO_CONFLICT) {
+            log.commitUpTo(Math.min(commit, matched));
+        }
+    }
+
+    /**
+     * Compares a position of the leader's log with what is committed here. After one conflict nothing more is taken from
+     * this leader, and nothing is acknowledged to it.
+     */
+    boolean conflictsAt(Position position) {
+        if (log.contradicts(position)) {
+            conflictIndex = Math.min(conflictIndex, Math.min(position.index(), log.commitIndex()));
+        }
+        return conflictIndex != NO_CONFLICT;
+    }
+
+    /**
+     * The entry that the leader and this member have committed differently, or zero. A conflict alone is no fork: the
+     * leader may be a deposed one, heard after a crash that lost us the newer term.
+     */
+    long forkIndex() {
+        return leaderCommit >= conflictIndex ? conflictIndex : 0;
     }
 
     /** Tells the leader that our log holds its entries up to the index, or as far as we have committed. */
@@ -67,6 +103,9 @@ final class Follower {
     }
 
     void flush() {
+        if (conflictIndex != NO_CONFLICT) {
+            return;
+        }
         // Until the term is durable, a crash could hand these entries back to an older leader.
         long durable = state.ballotDurable() ? Math.min(matched, state.durableIndex()) : 0;
         if (replyDue || durable > acknowledged) {

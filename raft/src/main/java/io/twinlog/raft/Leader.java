@@ -101,7 +101,7 @@ final class Leader {
 
     void onReply(Member from, Message.Reply reply, long now) {
         Feed feed = feeds.get(from);
-        if (feed == null) {
+        if (feed == null || claimsMoreThanWeHold(reply)) {
             return;
         }
         feed.heard(now);
@@ -114,6 +114,15 @@ final class Leader {
                 feed.onCopying();
             }
         }
+    }
+
+    /** Only a member of another history can. It finds that out from our entries. */
+    private boolean claimsMoreThanWeHold(Message.Reply reply) {
+        return switch (reply) {
+            case Accepted accepted -> accepted.matched() > log.lastIndex();
+            case Copying copying -> copying.commit() > log.lastIndex();
+            case Rejected _ -> false;
+        };
     }
 
     /** Time for which this member was itself stopped says nothing about its followers. */

@@ -31,6 +31,7 @@ public final class Raft {
     private long copiedUpTo;
     private boolean willing = true;
     private long lastActiveAt;
+    private @Nullable String fork;
 
     /** The ballot and the whole log must already be in the storage. */
     public Raft(Member self, Ballot ballot, RaftLog log, LogStorage storage, Host host, Tuning tuning) {
@@ -57,6 +58,18 @@ public final class Raft {
 
     public long term() {
         return state.term();
+    }
+
+    public long durableTerm() {
+        return state.durableTerm();
+    }
+
+    /**
+     * How this member's history was found to differ from a leader's, or null. That takes storage which has forgotten
+     * something. From then on the member does nothing, so its log stays as it is.
+     */
+    public @Nullable String fork() {
+        return fork;
     }
 
     public long durableIndex() {
@@ -146,6 +159,26 @@ public final class Raft {
         election.hurry(host.nowNanos());
     }
 
+    /** Moves on to a later term, which deposes any leader of an earlier one. */
+    public void advanceTerm(long term) {
+        if (term > term()) {
+            enterTerm(term, host.nowNanos());
+        }
+    }
+
+    /** For a member that may have forgotten votes: it casts no new one in this term or any before. */
+    public void abstainThrough(long term) {
+        advanceTerm(term);
+        if (term == term() && state.ballot().votedFor() == null) {
+            state.setBallot(new Ballot(term, new Member("", 0)));
+        }
+    }
+
+    /** For a member that may have forgotten entries: it votes for no log behind this position, not even its own. */
+    public void setVotingFloor(Position floor) {
+        election.setFloor(floor);
+    }
+
     /** An unwilling member still votes and takes entries, but does not stand. */
     public void setWilling(boolean willingToLead) {
         willing = willingToLead;
@@ -185,9 +218,7 @@ public final class Raft {
      * @param sourceTerm a leader of an earlier term may hold another entry at that index, and must not be told
      */
     public void noteCopied(long index, long sourceTerm) {
-        if (sourceTerm > term()) {
-            enterTerm(sourceTerm, host.nowNanos());
-        }
+        advanceTerm(sourceTerm);
         copiedUpTo = index;
     }
 
@@ -222,6 +253,9 @@ public final class Raft {
     }
 
     public void receive(Member from, Message message) {
+        if (fork != null) {
+            return;
+        }
         long now = now();
         if (message.term() > term()) {
             enterTerm(message.term(), now);
@@ -230,6 +264,10 @@ public final class Raft {
             election.onPreVote(from, request, isLeader(), now);
         } else if (message.term() == term()) {
             receiveCurrent(from, message, now);
+            if (following != null && following.forkIndex() != 0) {
+                haltAtFork("entry " + following.forkIndex() + " is committed here, and " + from.seat()
+                        + " has committed another in its place");
+            }
         } else if (message instanceof Append || message instanceof FetchCopy) {
             // Tells a deposed leader of the newer term.
             host.send(from, new PreVoteReply(term(), false));
@@ -238,6 +276,9 @@ public final class Raft {
 
     /** Does everything that has become due: writes, sends, commits and timeouts. */
     public void flush() {
+        if (fork != null) {
+            return;
+        }
         long now = now();
         if (leading == null) {
             campaign(now);
@@ -253,12 +294,21 @@ public final class Raft {
 
     /** When {@link #flush} is next due, if nothing arrives before. */
     public long nextDeadline() {
+        if (fork != null) {
+            return Long.MAX_VALUE;
+        }
         long deadline = leading != null ? leading.nextDeadline() : election.standAt();
         // Being woken regularly is how a member tells its own pauses from others' silence.
         return Math.min(deadline, lastActiveAt + tuning.heartbeatNanos() * 3 / 2);
     }
 
     private void receiveCurrent(Member from, Message message, long now) {
+        Member known = leading != null ? self : following == null ? from : following.leader;
+        if (!known.equals(from)
+                && (message instanceof Append || message instanceof Commit || message instanceof FetchCopy)) {
+            haltAtFork(known.seat() + " and " + from.seat() + " both lead in term " + term());
+            return;
+        }
         switch (message) {
             case Append append -> {
                 Follower follower = follow(from, now);
@@ -276,6 +326,10 @@ public final class Raft {
             }
             case FetchCopy fetch -> {
                 Follower follower = follow(from, now);
+                if (follower.conflictsAt(fetch.windowStart())) {
+                    follower.onCommit(fetch.windowStart().index());
+                    return;
+                }
                 copying |= !log.matches(fetch.windowStart());
                 if (copying) {
                     host.send(from, new Copying(term(), Math.max(log.commitIndex(), copiedUpTo)));
@@ -339,7 +393,11 @@ public final class Raft {
     }
 
     private boolean mayStand() {
-        return willing && !copying && state.ballotDurable() && log.mayStillNeed(self);
+        return willing
+                && !copying
+                && state.ballotDurable()
+                && log.mayStillNeed(self)
+                && election.reachesFloor(log.last());
     }
 
     private void stand(long now) {
@@ -348,9 +406,6 @@ public final class Raft {
     }
 
     private Follower follow(Member leader, long now) {
-        if (leading != null || (following != null && !following.leader.equals(leader))) {
-            throw new IllegalStateException("two leaders in term " + term() + ": " + leader + " and another");
-        }
         if (following == null) {
             following = new Follower(leader, state, host);
         }
@@ -358,6 +413,12 @@ public final class Raft {
             election.heardFrom(leader, now);
         }
         return following;
+    }
+
+    private void haltAtFork(String how) {
+        stopLeading();
+        following = null;
+        fork = how;
     }
 
     private void enterTerm(long term, long now) {

@@ -101,10 +101,22 @@ public final class RaftLog {
         return index == baseIndex ? baseTerm : entry(index).term();
     }
 
-    /** Whether this log agrees with a leader's up to the position. A leader holds everything committed. */
+    /** Whether this log agrees with another up to a position of that one, as far as it can still tell. */
     boolean matches(Position position) {
         return position.index() <= commitIndex
-                || (position.index() <= lastIndex && termAt(position.index()) == position.term());
+                ? !contradicts(position)
+                : position.index() <= lastIndex && termAt(position.index()) == position.term();
+    }
+
+    /**
+     * Whether a log that holds the position must differ from what is committed here. Terms never fall along a log, so
+     * this can be told of some entries that are dropped, and of some that are yet to come.
+     */
+    boolean contradicts(Position position) {
+        if (position.index() > commitIndex) {
+            return position.term() < termAt(commitIndex);
+        }
+        return position.index() < baseIndex ? position.term() > baseTerm : position.term() != termAt(position.index());
     }
 
     void commitUpTo(long index) {

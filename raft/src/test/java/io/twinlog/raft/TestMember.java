@@ -1,5 +1,7 @@
 package io.twinlog.raft;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -58,6 +60,7 @@ final class TestMember implements Host, LogStorage {
         }
         action.run();
         raft.flush();
+        assertThat(raft.fork()).isNull();
         group.check(this);
         long deadline = raft.nextDeadline();
         if (deadline < wakeAt) {
