@@ -27,6 +27,9 @@ public interface Store {
     /** Rows from {@code from} up to but not including {@code to}. Ends after the row that reaches either maximum. */
     void scan(byte[] from, byte[] to, int maxRows, int maxBytes, Consumer<Page> done);
 
+    /** A view of the store with every write before this call and no later one, to be read here while writes go on. */
+    void snapshot(Consumer<Snapshot> done);
+
     /** A frozen image of the store with every write before this call, to stream to another node or a backup. */
     void checkpoint(Consumer<Checkpoint> done);
 
@@ -52,6 +55,14 @@ public interface Store {
     void reopen(Runnable done);
 
     record Page(List<StoredRow> rows, boolean more) {}
+
+    /** Its scans may never finish once it is released, or the store is reopened, replaced or set aside. */
+    interface Snapshot {
+        /** Like {@link Store#scan}. */
+        void scan(byte[] from, byte[] to, int maxRows, int maxBytes, Consumer<Page> done);
+
+        void release();
+    }
 
     interface Checkpoint {
         long totalBytes();

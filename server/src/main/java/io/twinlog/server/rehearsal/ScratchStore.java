@@ -50,6 +50,11 @@ final class ScratchStore implements Store {
     }
 
     @Override
+    public void snapshot(Consumer<Snapshot> done) {
+        throw notRehearsed();
+    }
+
+    @Override
     public void checkpoint(Consumer<Checkpoint> done) {
         throw notRehearsed();
     }

@@ -29,6 +29,11 @@ final class NoStore implements Store {
     }
 
     @Override
+    public void snapshot(Consumer<Snapshot> done) {
+        throw misuse();
+    }
+
+    @Override
     public void checkpoint(Consumer<Checkpoint> done) {
         throw misuse();
     }

@@ -9,6 +9,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.FlushOptions;
@@ -18,6 +20,7 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
+import org.rocksdb.Snapshot;
 import org.rocksdb.WriteOptions;
 
 /** One open RocksDB folder. Every call blocks. One thread writes, and any number read. */
@@ -26,6 +29,7 @@ final class Database implements AutoCloseable {
     private final RocksOptions options;
     private final SyncMark mark;
     private final RocksDB rocks;
+    private final Set<Snapshot> snapshots = ConcurrentHashMap.newKeySet();
     /** The log has none: its files are deleted whole as it is cut. */
     private final @Nullable Reclaimer reclaimer;
 
@@ -125,11 +129,30 @@ final class Database implements AutoCloseable {
         return values;
     }
 
-    Page scan(byte[] from, byte[] to, int maxRows, int maxBytes) throws IOException {
+    Snapshot takeSnapshot() {
+        Snapshot snapshot = rocks.getSnapshot();
+        snapshots.add(snapshot);
+        return snapshot;
+    }
+
+    /** False if it was released, or taken of a database that has since been closed. */
+    boolean holds(Snapshot snapshot) {
+        return snapshots.contains(snapshot);
+    }
+
+    void release(Snapshot snapshot) {
+        if (snapshots.remove(snapshot)) {
+            rocks.releaseSnapshot(snapshot);
+        }
+    }
+
+    /** @param snapshot null for the present. A snapshot is read whole, so its blocks are kept out of the cache. */
+    Page scan(byte[] from, byte[] to, int maxRows, int maxBytes, @Nullable Snapshot snapshot) throws IOException {
         List<StoredRow> rows = new ArrayList<>();
         try (Slice end = new Slice(to);
                 ReadOptions bounded = new ReadOptions();
-                RocksIterator cursor = rocks.newIterator(bounded.setIterateUpperBound(end))) {
+                RocksIterator cursor = rocks.newIterator(
+                        bounded.setIterateUpperBound(end).setSnapshot(snapshot).setFillCache(snapshot == null))) {
             long bytes = 0;
             for (cursor.seek(from); cursor.isValid() && rows.size() < maxRows && bytes < maxBytes; cursor.next()) {
                 StoredRow row = new StoredRow(cursor.key(), cursor.value());
@@ -178,6 +201,7 @@ final class Database implements AutoCloseable {
         if (reclaimer != null) {
             reclaimer.close();
         }
+        snapshots.forEach(this::release);
         rocks.close();
         options.close();
         mark.close();

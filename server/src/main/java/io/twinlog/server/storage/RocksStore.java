@@ -139,7 +139,7 @@ public final class RocksStore implements Store, AutoCloseable {
 
     @Override
     public void scan(byte[] from, byte[] to, int maxRows, int maxBytes, Consumer<Page> done) {
-        read(database -> database.scan(from, to, maxRows, maxBytes), done);
+        read(database -> database.scan(from, to, maxRows, maxBytes, null), done);
     }
 
     private <T> void read(DatabaseSlot.Use<T> read, Consumer<T> done) {
@@ -147,6 +147,46 @@ public final class RocksStore implements Store, AutoCloseable {
             T result = slot.use(read);
             return () -> done.accept(result);
         });
+    }
+
+    @Override
+    public void snapshot(Consumer<Snapshot> done) {
+        onWriter(() -> slot.use(database -> {
+            Snapshot snapshot = new FrozenView(database.takeSnapshot());
+            return () -> done.accept(snapshot);
+        }));
+    }
+
+    /** One thread scans and releases it, so that it is never released under a scan. */
+    private final class FrozenView implements Snapshot {
+        private final org.rocksdb.Snapshot frozen;
+
+        FrozenView(org.rocksdb.Snapshot frozen) {
+            this.frozen = frozen;
+        }
+
+        @Override
+        public void scan(byte[] from, byte[] to, int maxRows, int maxBytes, Consumer<Page> done) {
+            completions.submit(
+                    copier,
+                    () -> slot.use(database -> {
+                        if (!database.holds(frozen)) {
+                            return () -> {};
+                        }
+                        Page page = database.scan(from, to, maxRows, maxBytes, frozen);
+                        return () -> done.accept(page);
+                    }));
+        }
+
+        @Override
+        public void release() {
+            completions.submit(
+                    copier,
+                    () -> slot.use(database -> {
+                        database.release(frozen);
+                        return () -> {};
+                    }));
+        }
     }
 
     @Override

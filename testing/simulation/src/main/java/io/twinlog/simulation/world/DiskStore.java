@@ -113,13 +113,13 @@ public final class DiskStore implements Store {
 
     @Override
     public void scan(byte[] from, byte[] to, int maxRows, int maxBytes, Consumer<Page> done) {
-        read(() -> page(from, to, maxRows, maxBytes), done);
+        read(() -> page(disk.rows(), from, to, maxRows, maxBytes), done);
     }
 
-    private Page page(byte[] from, byte[] to, int maxRows, int maxBytes) {
+    private static Page page(NavigableMap<byte[], byte[]> all, byte[] from, byte[] to, int maxRows, int maxBytes) {
         List<StoredRow> rows = new ArrayList<>();
         long bytes = 0;
-        for (Map.Entry<byte[], byte[]> row : disk.rows().tailMap(from).entrySet()) {
+        for (Map.Entry<byte[], byte[]> row : all.tailMap(from).entrySet()) {
             if (Arrays.compareUnsigned(row.getKey(), to) >= 0) {
                 break;
             }
@@ -140,6 +140,23 @@ public final class DiskStore implements Store {
                 later(disk.accessTime(), disk::readsHung, () -> task.deliver(() -> done.accept(seen)));
             });
         }
+    }
+
+    @Override
+    public void snapshot(Consumer<Snapshot> done) {
+        NavigableMap<byte[], byte[]> frozen = Disk.noRows();
+        Snapshot snapshot = new Snapshot() {
+            @Override
+            public void scan(byte[] from, byte[] to, int maxRows, int maxBytes, Consumer<Page> scanned) {
+                read(() -> page(frozen, from, to, maxRows, maxBytes), scanned);
+            }
+
+            @Override
+            public void release() {
+                frozen.clear();
+            }
+        };
+        submit(new Job(() -> frozen.putAll(disk.rows()), false, () -> done.accept(snapshot)));
     }
 
     @Override
