@@ -6,10 +6,14 @@ import io.twinlog.bench.features.FeaturesCommand;
 import io.twinlog.bench.load.LoadOptions;
 import io.twinlog.bench.load.Workload;
 import io.twinlog.bench.measure.MeasureCommand;
+import io.twinlog.bench.shapes.ShapeOptions;
+import io.twinlog.bench.shapes.ShapeResults;
+import io.twinlog.bench.shapes.ShapeSeries;
 import io.twinlog.bench.wave.Wave;
 import io.twinlog.bench.wave.WaveOptions;
 import io.twinlog.server.command.ClientOptions;
 import java.io.PrintStream;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import picocli.CommandLine.Command;
@@ -36,6 +40,21 @@ public final class BenchCommand {
     int claim(@Mixin ClientOptions client, @Mixin RunOptions run, @Mixin LoadOptions options) {
         return execute(
                 client, run, progress -> Claims.load(options, new TwinlogClaims(client::options, options), progress));
+    }
+
+    @Command(
+            description = "Runs other schemas than the wave's, drawn from a seed or named, and compares their rates.",
+            sortOptions = false,
+            abbreviateSynopsis = true)
+    int shapes(
+            @Mixin ClientOptions client,
+            @Mixin ShapeOptions shapes,
+            @Mixin RunOptions run,
+            @Mixin LoadOptions options) {
+        PrintStream progress = client.json() ? System.err : System.out;
+        ShapeResults results = new ShapeSeries(shapes, run, options).run(client::options, List.of(), progress::println);
+        System.out.println(client.json() ? results.toJson().toString() : results.toText());
+        return results.exitCode();
     }
 
     private static int execute(ClientOptions client, RunOptions run, Function<Consumer<String>, Workload> load) {

@@ -4,7 +4,9 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.twinlog.bench.load.Figures;
 import io.twinlog.bench.load.Findings;
+import io.twinlog.bench.load.RateSearch;
 import io.twinlog.bench.load.Workload;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -13,8 +15,10 @@ import java.util.function.Consumer;
  * The end of a benchmark. Failures and wrong answers are those of the whole of it, loading and warm-up included.
  *
  * @param notes further figures, by name
+ * @param searchRuns every run that {@code --find-max} made, if it was given
  */
-public record Report(Figures figures, long failed, long wrongAnswers, Map<String, Number> notes) {
+public record Report(
+        Figures figures, long failed, long wrongAnswers, Map<String, Number> notes, List<RateSearch.Run> searchRuns) {
     private static final ObjectMapper JSON = new ObjectMapper();
 
     /** Checks the tables, and tells the listener the first few of whatever went wrong. */
@@ -27,7 +31,12 @@ public record Report(Figures figures, long failed, long wrongAnswers, Map<String
         Findings failures = workload.driver().failures();
         failures.examples().forEach(example -> progress.accept("failed: " + example));
         workload.wrongAnswers().examples().forEach(example -> progress.accept("WRONG: " + example));
-        return new Report(figures, failures.count(), workload.wrongAnswers().count(), new TreeMap<>(workload.notes()));
+        return new Report(
+                figures,
+                failures.count(),
+                workload.wrongAnswers().count(),
+                new TreeMap<>(workload.notes()),
+                workload.driver().searchRuns());
     }
 
     public int exitCode() {
@@ -52,6 +61,14 @@ public record Report(Figures figures, long failed, long wrongAnswers, Map<String
                     .put("diskMaxGapMs", figures.besideMaxGapMs());
         }
         notes.forEach(json::putPOJO);
+        for (RateSearch.Run run : searchRuns) {
+            json.withArrayProperty("runs")
+                    .addObject()
+                    .put("rate", Math.round(run.figures().rate()))
+                    .put("held", run.held())
+                    .put("p99Ms", run.figures().p99Ms())
+                    .put("worstSecondP99Ms", run.worstSecondP99Ms());
+        }
         return json;
     }
 

@@ -3,7 +3,6 @@ package io.twinlog.bench;
 import io.twinlog.bench.load.Driver;
 import io.twinlog.bench.load.Figures;
 import io.twinlog.bench.load.LoadOptions;
-import io.twinlog.bench.load.RateSearch;
 import io.twinlog.bench.load.Workload;
 import java.time.Duration;
 import java.util.function.Consumer;
@@ -30,7 +29,7 @@ public final class RunOptions {
     @Option(
             names = "--seconds",
             paramLabel = "N",
-            description = "Of the run (default 30), or of each that --find-max tries (default 10).")
+            description = "Of the run (default 30), or of each that --find-max tries (default 20).")
     public @Nullable Integer seconds;
 
     @Option(
@@ -50,7 +49,7 @@ public final class RunOptions {
     }
 
     public Duration length() {
-        return Duration.ofSeconds(seconds != null ? seconds : findMax ? 10 : 30);
+        return Duration.ofSeconds(seconds != null ? seconds : findMax ? 20 : 30);
     }
 
     public double offeredRate() {
@@ -70,8 +69,7 @@ public final class RunOptions {
         if (findMax) {
             Figures flatOut = driver.run(Driver.FLAT_OUT, PEAK_PROBE, _ -> {});
             progress.accept("flat out:     " + flatOut.summary());
-            return RateSearch.find(driver, flatOut.committedPerSecond(), p99Ms, length(), progress)
-                    .orElse(Figures.NONE);
+            return driver.findMax(flatOut.committedPerSecond(), p99Ms, length(), progress);
         }
         long start = System.nanoTime();
         return driver.run(

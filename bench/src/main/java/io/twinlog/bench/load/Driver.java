@@ -24,6 +24,7 @@ public final class Driver implements AutoCloseable {
     private final Duration deadline;
     private final List<Lane> lanes;
     private volatile boolean stopping;
+    private RateSearch lastSearch = new RateSearch(List.of());
 
     /** The lanes start on their backlog at once. */
     public Driver(List<? extends Traffic> traffic, LoadOptions options, Findings wrongAnswers) {
@@ -55,6 +56,17 @@ public final class Driver implements AutoCloseable {
     /** Returns once every call has its final answer. The listener gets each second's figures, on this thread. */
     public Figures run(double rate, Duration length, Consumer<Figures> eachSecond) {
         return run(rate, length, eachSecond, _ -> false);
+    }
+
+    /** The figures of the fastest whole run with p99 within the limit, or those of no run if none was. */
+    public Figures findMax(double peakRate, double p99LimitMs, Duration length, Consumer<String> progress) {
+        lastSearch = RateSearch.find(this, peakRate, p99LimitMs, length, progress);
+        return lastSearch.best();
+    }
+
+    /** Every run of the last {@link #findMax}. */
+    public List<RateSearch.Run> searchRuns() {
+        return lastSearch.runs();
     }
 
     /** Like {@link #run}, for a rate past the store's capacity: what is still unsent at the end is dropped. */

@@ -5,11 +5,12 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** What every workload lets its user choose. */
-public class LoadOptions {
+public class LoadOptions implements Cloneable {
+    public static final int USUAL_DEVICES = 2_000_000;
     public static final int MOST_DEVICES = 50_000_000;
 
     @Option(names = "--devices", paramLabel = "N", description = "Live devices. Default: ${DEFAULT-VALUE}.")
-    public int devices = 2_000_000;
+    public int devices = USUAL_DEVICES;
 
     @Option(names = "--seed", paramLabel = "N", description = "Seeds the keys and choices. Default: a new one.")
     public long seed = ThreadLocalRandom.current().nextLong(1L << 48);
@@ -84,7 +85,7 @@ public class LoadOptions {
     @Option(
             names = "--table-prefix",
             paramLabel = "TEXT",
-            description = "Of the tables, which are emptied first. Default: wave_ or claim_.")
+            description = "Of the tables, which are emptied first. Default: wave_, claim_ or shape_.")
     public @Nullable String tablePrefix;
 
     /** Throws an {@link IllegalArgumentException} that names the first option out of its range. */
@@ -102,6 +103,14 @@ public class LoadOptions {
         require("--peak-in-flight", peakInFlight, threads, 2_000_000);
         require("--deadline-ms", deadlineMs, 100, 600_000);
         require("--retry-ms", retryMs, 0, 10_000);
+    }
+
+    public LoadOptions copy() {
+        try {
+            return (LoadOptions) clone();
+        } catch (CloneNotSupportedException e) {
+            throw new AssertionError(e);
+        }
     }
 
     public static void require(String option, double value, long least, long most) {

@@ -6,7 +6,11 @@ import io.twinlog.bench.RunOptions;
 import io.twinlog.bench.Scratch;
 import io.twinlog.bench.load.Figures;
 import io.twinlog.bench.load.LoadOptions;
+import io.twinlog.bench.shapes.ShapeOptions;
+import io.twinlog.bench.shapes.ShapeResults;
+import io.twinlog.bench.shapes.ShapeSeries;
 import io.twinlog.bench.wave.WaveOptions;
+import io.twinlog.client.Twinlog;
 import io.twinlog.launcher.LocalCluster;
 import io.twinlog.launcher.NodeSpec;
 import java.nio.file.Path;
@@ -15,6 +19,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -70,6 +75,9 @@ public final class MeasureCommand implements Callable<Integer> {
     @Mixin
     WaveOptions options = new WaveOptions();
 
+    @Mixin
+    ShapeOptions shapes = new ShapeOptions();
+
     @Spec
     @Nullable
     CommandSpec spec;
@@ -99,6 +107,7 @@ public final class MeasureCommand implements Callable<Integer> {
         }
         run.validate();
         options.validate();
+        ToIntFunction<LocalCluster> work = measurement == Measurement.SHAPES ? series() : this::measure;
         if (memory != null) {
             serverFlags.add("--memory=" + memory);
         }
@@ -109,7 +118,7 @@ public final class MeasureCommand implements Callable<Integer> {
             }
             int exitCode = 1;
             try {
-                exitCode = measure(scratch.startCluster(specs.stream()
+                exitCode = work.applyAsInt(scratch.startCluster(specs.stream()
                         .map(node -> node.withFlags(serverFlags).withJvmFlags(jvmFlags))
                         .toList()));
                 return exitCode;
@@ -121,11 +130,27 @@ public final class MeasureCommand implements Callable<Integer> {
         }
     }
 
+    private ToIntFunction<LocalCluster> series() {
+        ShapeSeries series = new ShapeSeries(shapes, run, options);
+        return cluster -> {
+            ShapeResults results =
+                    series.run(() -> Twinlog.options(cluster.seatAddresses()), cluster.handles(), System.out::println);
+            System.out.println(results.toText());
+            print(results.toJson());
+            return results.exitCode();
+        };
+    }
+
+    private void print(ObjectNode json) {
+        System.out.println(json);
+        System.out.println(measurement + " " + measurement.figure + " " + json.path(measurement.figure));
+    }
+
     private int measure(LocalCluster cluster) {
         Consumer<String> progress = System.out::println;
         try (Trial trial = new Trial(cluster, run, options, progress)) {
             long registration = trial.registration();
-            Figures figures = measurement.scenario.apply(trial);
+            Figures figures = Objects.requireNonNull(measurement.scenario).apply(trial);
             Report report = Report.afterChecking(trial.workload(), figures, progress);
             trial.note("failovers", (double) (trial.registration() - registration));
             trial.note("nodesRunning", trial.cluster.handles().size());
@@ -135,8 +160,7 @@ public final class MeasureCommand implements Callable<Integer> {
                     .orElseThrow());
             ObjectNode json = report.toJson();
             trial.notes().forEach(json::putPOJO);
-            System.out.println(json);
-            System.out.println(measurement + " " + measurement.figure + " " + json.path(measurement.figure));
+            print(json);
             return report.exitCode();
         }
     }

@@ -4,6 +4,7 @@ import io.twinlog.bench.load.Figures;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Each measurement: the field of the report that is its figure, its options, and what it does. */
 @SuppressWarnings("ImmutableEnumChecker") // The functions hold no state.
@@ -37,13 +38,16 @@ enum Measurement {
     BROKER_DEATH("backInMs", "", Recoveries::killBroker),
     LEASE("goneMs", "", Recoveries::endLease),
     OVERLOAD("shareOfPeak", "--seconds 10 --in-flight 500000 --retry-ms 0", Pressures::overload),
-    GREEDY("p99Ms", "--seconds 15", Pressures::greedyClient);
+    GREEDY("p99Ms", "--seconds 15", Pressures::greedyClient),
+    SHAPES("worstRatio", "", null);
 
     final String figure;
     final List<String> options;
-    final Function<Trial, Figures> scenario;
 
-    Measurement(String figure, String options, Function<Trial, Figures> scenario) {
+    /** Null for the shapes, which are a series of workloads. */
+    final @Nullable Function<Trial, Figures> scenario;
+
+    Measurement(String figure, String options, @Nullable Function<Trial, Figures> scenario) {
         this.figure = figure;
         this.options = options.isEmpty() ? List.of() : List.of(options.split(" "));
         this.scenario = scenario;

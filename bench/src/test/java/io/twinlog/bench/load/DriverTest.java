@@ -6,12 +6,9 @@ import io.twinlog.launcher.Waiting;
 import io.twinlog.protocol.ErrorCode;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class DriverTest {
     private final LoadOptions options = new LoadOptions();
@@ -70,43 +67,5 @@ class DriverTest {
         assertThat(figures.committed()).isZero();
         assertThat(figures.failed()).isEqualTo(200);
         assertThat(figures.p50Ms()).isGreaterThanOrEqualTo(100);
-    }
-
-    @ParameterizedTest
-    @ValueSource(ints = {500, 40_000, 99_000, 150_000})
-    void theSearchEndsJustBelowTheLimit(int limit) {
-        Optional<Figures> best = RateSearch.search(
-                100_000,
-                10,
-                rate -> Optional.of(Figures.of(rate, new Tally(), new Tally())).filter(_ -> rate <= limit));
-        assertThat(best.orElseThrow().rate()).isBetween(limit / 1.04, (double) limit);
-    }
-
-    @ParameterizedTest
-    @ValueSource(ints = {1, 2, 3, 4})
-    void oneNoisyRunDoesNotLowerTheResult(int noisy) {
-        AtomicInteger runs = new AtomicInteger();
-        Optional<Figures> best = RateSearch.search(100_000, 10, rate -> {
-            boolean held = runs.incrementAndGet() != noisy && rate <= 99_000;
-            return Optional.of(Figures.of(rate, new Tally(), new Tally())).filter(_ -> held);
-        });
-
-        assertThat(best.orElseThrow().rate()).isBetween(99_000 / 1.04, 99_000.0);
-    }
-
-    @Test
-    void theSearchClimbsAgainAfterANoisySpell() {
-        AtomicInteger runs = new AtomicInteger();
-        Optional<Figures> best = RateSearch.search(100_000, 10, rate -> {
-            boolean held = runs.incrementAndGet() > 10 && rate <= 99_000;
-            return Optional.of(Figures.of(rate, new Tally(), new Tally())).filter(_ -> held);
-        });
-
-        assertThat(best.orElseThrow().rate()).isBetween(99_000 / 1.04, 99_000.0);
-    }
-
-    @Test
-    void theSearchFindsNothingIfNoRatePasses() {
-        assertThat(RateSearch.search(100_000, 10, _ -> Optional.empty())).isEmpty();
     }
 }

@@ -8,7 +8,6 @@ import io.twinlog.bench.claim.Claims;
 import io.twinlog.bench.load.Driver;
 import io.twinlog.bench.load.Figures;
 import io.twinlog.bench.load.LoadOptions;
-import io.twinlog.bench.load.RateSearch;
 import io.twinlog.bench.measure.Usage;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -130,9 +129,7 @@ public final class Comparison implements Callable<Integer> {
                         .put("cpuSecondsPer100k", Math.round(cpu * 100) / 100.0);
                 curves.put(peer, curve(driver, peak, length, json));
                 if (findMax) {
-                    Figures best = RateSearch.find(
-                                    driver, peak.committedPerSecond(), P99_LIMIT_MS, length, System.out::println)
-                            .orElse(Figures.NONE);
+                    Figures best = driver.findMax(peak.committedPerSecond(), P99_LIMIT_MS, length, progress);
                     json.put("maxPerSecond", Math.round(best.committedPerSecond()));
                 }
                 Report report = Report.afterChecking(claims, peak, System.out::println);

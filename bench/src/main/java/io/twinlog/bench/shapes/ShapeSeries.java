@@ -1,0 +1,88 @@
+package io.twinlog.bench.shapes;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.twinlog.bench.Report;
+import io.twinlog.bench.RunOptions;
+import io.twinlog.bench.load.Figures;
+import io.twinlog.bench.load.LoadOptions;
+import io.twinlog.bench.measure.Usage;
+import io.twinlog.bench.shapes.ShapeOptions.Choice;
+import io.twinlog.client.Options;
+import io.twinlog.client.Twinlog;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** Runs the chosen shapes in turn on one cluster: flat out, unless the options give another pace. */
+public final class ShapeSeries {
+    private static final int USUAL_SECONDS = 20;
+    private static final ObjectMapper JSON = new ObjectMapper();
+
+    private final Map<String, Choice> chosen;
+    private final int rounds;
+    private final RunOptions run;
+    private final LoadOptions options;
+
+    /** The first shape is the base of the others, and would be slow, and flatter them, on JVMs that are still cold. */
+    private int warmUps = 4;
+
+    /** Throws an {@link IllegalArgumentException} that names a bad option. */
+    public ShapeSeries(ShapeOptions shapes, RunOptions run, LoadOptions options) {
+        this.run = run;
+        this.options = options;
+        chosen = shapes.choose(options.seed);
+        rounds = shapes.rounds;
+        run.peak |= run.rate == null && !run.findMax;
+        run.seconds = run.seconds == null ? USUAL_SECONDS : run.seconds;
+        run.validate();
+        options.validate();
+    }
+
+    /** @param nodes the cluster's processes, for their CPU time, or none if they are not this machine's */
+    public ShapeResults run(Supplier<Options> cluster, List<ProcessHandle> nodes, Consumer<String> progress) {
+        ShapeResults results = new ShapeResults(chosen, options.seed);
+        for (int round = 0; round < rounds; round++) {
+            chosen.forEach((name, choice) -> {
+                progress.accept("== " + name + ": " + choice.shape());
+                results.add(name, runOne(choice.shape(), cluster, nodes, progress));
+            });
+        }
+        return results;
+    }
+
+    private Report runOne(
+            Shape shape, Supplier<Options> cluster, List<ProcessHandle> nodes, Consumer<String> progress) {
+        try (ShapeWorkload workload = ShapeWorkload.load(cluster, shape, options, progress)) {
+            for (; warmUps > 1; warmUps--) {
+                run.warmUp(workload, progress);
+            }
+            run.warmUp(workload, progress);
+            double cpuBefore = Usage.cpuSeconds(nodes);
+            Figures figures = run.measure(workload, run.findMax ? progress : _ -> {});
+            double cpuSeconds = Usage.cpuSeconds(nodes) - cpuBefore;
+            progress.accept("timed   " + figures.summary());
+            Report report = Report.afterChecking(workload, figures, progress);
+            if (!nodes.isEmpty() && !run.findMax && figures.committed() > 0) {
+                report.notes().put("cpuSecondsPer100k", Math.round(cpuSeconds * 1e7 / figures.committed()) / 100.0);
+            }
+            if (!shape.oneKey) {
+                report.notes().put("bytesPerItem", tableBytes(workload.operator()) / Math.max(1, workload.liveItems()));
+            }
+            return report;
+        }
+    }
+
+    /** Of all the memory tables on one node. */
+    static long tableBytes(Twinlog db) {
+        try {
+            return JSON.readTree(db.admin("status", "{}"))
+                    .requiredAt("/memory/tableBytes")
+                    .asLong();
+        } catch (JsonProcessingException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}
