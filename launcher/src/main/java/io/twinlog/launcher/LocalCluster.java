@@ -227,7 +227,7 @@ public final class LocalCluster implements AutoCloseable {
         Map<NodeSpec, ProcessHandle> running = running(targets);
         running.values().forEach(signal);
         running.forEach((node, handle) -> {
-            if (!process(node).awaitEnd(handle, STOP_LIMIT)) {
+            if (!Waiting.until(() -> NodeProcess.hasEnded(handle), STOP_LIMIT)) {
                 throw new LaunchException(node.name() + " is still running after " + STOP_LIMIT.toSeconds() + " s");
             }
         });

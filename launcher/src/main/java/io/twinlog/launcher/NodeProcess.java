@@ -6,7 +6,6 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -15,11 +14,10 @@ import org.jspecify.annotations.Nullable;
 /** One node's folder, and its process, which this program or an earlier one may have started. */
 final class NodeProcess {
     private static final String MAIN_CLASS = "io.twinlog.server.runtime.ServerMain";
-    private static final Duration REAPING = Duration.ofSeconds(2);
     private static final int EXCERPT_LINES = 8;
 
     private final Path folder;
-    private volatile @Nullable Process child;
+    private volatile @Nullable ProcessHandle child;
     private volatile long logStart;
 
     NodeProcess(Path folder) {
@@ -58,7 +56,7 @@ final class NodeProcess {
                     .redirectErrorStream(true)
                     .redirectOutput(ProcessBuilder.Redirect.appendTo(log().toFile()))
                     .start();
-            child = process;
+            child = process.toHandle();
             Files.writeString(pidFile(), Long.toString(process.pid()));
         } catch (IOException e) {
             throw new LaunchException("cannot start " + spec.name(), e);
@@ -67,9 +65,9 @@ final class NodeProcess {
 
     /** The running process. A pid from the file counts only if that process still names this node's data folder. */
     Optional<ProcessHandle> handle() {
-        Process own = child;
-        if (own != null && own.isAlive()) {
-            return Optional.of(own.toHandle());
+        ProcessHandle own = child;
+        if (own != null && !hasEnded(own)) {
+            return Optional.of(own);
         }
         try {
             return ProcessHandle.of(Long.parseLong(Files.readString(pidFile()).strip()))
@@ -84,13 +82,19 @@ final class NodeProcess {
         }
     }
 
-    boolean awaitEnd(ProcessHandle process, Duration limit) {
-        boolean ended = Waiting.until(() -> handle().isEmpty(), limit);
-        // A dying process loses its command line before it closes its files, and an orphan may never be reaped.
-        if (ended) {
-            Waiting.until(() -> !process.isAlive(), REAPING);
+    /**
+     * Asks the system, so that every program gets the same answer at the same moment. A dying process loses its command
+     * line long before it closes its files. Java takes it for alive until it is reaped, which an orphan may never be.
+     */
+    static boolean hasEnded(ProcessHandle process) {
+        try {
+            List<String> status = Files.readAllLines(Path.of("/proc/" + process.pid() + "/status"));
+            return (status.stream().anyMatch(line -> line.matches("State:\\s+[ZX].*"))
+                            && status.stream().anyMatch(line -> line.matches("Threads:\\s+[01]")))
+                    || !process.isAlive();
+        } catch (IOException goneOrNotLinux) {
+            return !process.isAlive();
         }
-        return ended;
     }
 
     /** The first and last lines since this program started the node. A bad flag is named first, and a crash last. */

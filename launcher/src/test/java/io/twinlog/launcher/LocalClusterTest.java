@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -33,6 +34,22 @@ class LocalClusterTest {
 
             later.stop("n1");
             assertThat(first.handles()).hasSize(2);
+        }
+    }
+
+    /** The stand-in for a node is like one on a busy machine: it has no command line for its last seconds. */
+    @Test
+    void stopReturnsOnlyOnceEveryProgramSeesThatTheNodeHasEnded() {
+        String slowToEnd = "trap 'exec sleep 3' TERM; touch \"$0\"; while sleep 0.1; do :; done";
+        Path started = folder.resolve("started");
+        NodeSpec node =
+                NodeSpec.onLoopback(1).getFirst().withPrefix(List.of("sh", "-c", slowToEnd, started.toString()));
+        try (LocalCluster first = LocalCluster.create(folder, List.of(node))) {
+            first.start();
+            assertThat(Waiting.until(() -> Files.exists(started), Duration.ofMinutes(1)))
+                    .isTrue();
+            LocalCluster.open(folder).stop();
+            assertThat(first.handles()).isEmpty();
         }
     }
 
