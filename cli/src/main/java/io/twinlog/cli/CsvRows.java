@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.commons.csv.CSVException;
+import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
 import org.jspecify.annotations.Nullable;
@@ -46,8 +47,10 @@ final class CsvRows implements RowSource {
         String firstLine = file.peekFirstLine();
         startsWithHint = DELIMITER_HINT.matcher(firstLine).matches();
         Matcher delimiter = (startsWithHint ? DELIMITER_HINT : USUAL_DELIMITER).matcher(firstLine);
-        parser = format.csv(delimiter.find() ? delimiter.group(1).charAt(0) : ',')
-                .parse(file.reader());
+        CSVFormat csv = format.csv(delimiter.find() ? delimiter.group(1).charAt(0) : ',');
+        // No name starts with a space, so one in the header shows that spaces are layout and no part of the values.
+        boolean spaced = firstLine.contains(csv.getDelimiterString() + " ");
+        parser = csv.builder().setIgnoreSurroundingSpaces(spaced).get().parse(file.reader());
         records = parser.iterator();
     }
 
@@ -99,7 +102,6 @@ final class CsvRows implements RowSource {
         }
     }
 
-    /** A space before a name is refused: the cells below probably have one too, and in a string it would be kept. */
     private Column column(String name) {
         List<String> columns = TextValues.columnNames(table);
         List<String> alike = columns.contains(name)

@@ -21,12 +21,15 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Values as they are typed in arguments and CSV cells. They are turned into JSON, whose reader does the checking. */
 final class TextValues {
-    private static final Pattern INTEGER = Pattern.compile("[+-]?[0-9]{1,30}");
+    /** Data frames write 7 as 7.0. Three zeros are refused, since 7.000 is seven thousand in many countries. */
+    private static final Pattern INTEGER = Pattern.compile("([+-]?[0-9]{1,30})(?:\\.00?)?");
+
     private static final Pattern DECIMAL = Pattern.compile("[+-]?([0-9]++\\.?[0-9]*+|\\.[0-9]++)([eE][+-]?[0-9]++)?");
 
     private TextValues() {}
@@ -37,8 +40,9 @@ final class TextValues {
             return TextNode.valueOf(text);
         }
         String word = text.strip();
-        if (type == ColumnType.INT64 && INTEGER.matcher(word).matches()) {
-            return JsonNodeFactory.instance.numberNode(new BigInteger(word));
+        Matcher integer = INTEGER.matcher(word);
+        if (type == ColumnType.INT64 && integer.matches()) {
+            return JsonNodeFactory.instance.numberNode(new BigInteger(integer.group(1)));
         } else if (type == ColumnType.DOUBLE && DECIMAL.matcher(word).matches()) {
             return JsonNodeFactory.instance.numberNode(Double.parseDouble(word));
         } else if (type == ColumnType.BOOL && (word.equalsIgnoreCase("true") || word.equalsIgnoreCase("false"))) {

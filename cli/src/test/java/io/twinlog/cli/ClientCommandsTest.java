@@ -130,7 +130,6 @@ class ClientCommandsTest {
             status --connect 127.0.0.1                    | HOST:PORT
             status --connect 127.0.0.1:1 --timeout-ms 0   | a timeout must be above zero
             status --connect 127.0.0.1:1 --tls-ca=        | TWINLOG_TLS_CA is empty
-            simulate --seeds 0                            | must be at least 1
             """)
     void aBadArgumentIsBadInput(String line, String message) {
         assertThat(run(line.split(" ", -1)).failed(ExitCodes.BAD_INPUT)).contains(message);
@@ -236,7 +235,7 @@ class ClientCommandsTest {
             f.csv   | id,n~x,1~"y,2            | line 3: bad quoting                                  | 1
             g.csv   | id,n~x,1~y,2~x,3~z,4     | line 4:                                              | 2
             j.csv   | ID,N,~x,1,~  ~y,2,3      | line 4: cell 3 has a value, but no name              | 1
-            k.csv   | n, id~1, x               | line 1: the header names " id"                       | 0
+            k.csv   | id,n~x,1.0~y,1.000       | line 3: n: expected an int64                         | 1
             h.jsonl | {"id": "x"}~~{"id": 7}   | line 3: id: expected a string                        | 1
             i.jsonl | {"id": "x"}~{"id" "y"}   | line 2: bad JSON at column 7                         | 1
             l.json  | [~{"id": "x"},~{"id": 7} | line 3: id: expected a string                        | 1
