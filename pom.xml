@@ -20,6 +20,7 @@
     <module>bench</module>
     <module>testing/faults</module>
     <module>cli</module>
+    <module>testing/tools</module>
     <module>examples/broker</module>
     <module>testing/peers</module>
   </modules>
@@ -108,6 +109,11 @@
       <dependency>
         <groupId>io.twinlog</groupId>
         <artifactId>twinlog-faults</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.twinlog</groupId>
+        <artifactId>twinlog-cli</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

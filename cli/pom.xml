@@ -12,11 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>io.twinlog</groupId>
-      <artifactId>twinlog-faults</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.twinlog</groupId>
-      <artifactId>twinlog-simulation</artifactId>
+      <artifactId>twinlog-bench</artifactId>
     </dependency>
     <dependency>
       <groupId>org.apache.commons</groupId>

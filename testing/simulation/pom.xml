@@ -13,16 +13,15 @@
   <dependencies>
     <dependency>
       <groupId>io.twinlog</groupId>
-      <artifactId>twinlog-server</artifactId>
+      <artifactId>twinlog-core</artifactId>
     </dependency>
     <dependency>
       <groupId>io.twinlog</groupId>
       <artifactId>twinlog-workload</artifactId>
     </dependency>
     <dependency>
-      <groupId>com.tngtech.archunit</groupId>
-      <artifactId>archunit</artifactId>
-      <scope>test</scope>
+      <groupId>info.picocli</groupId>
+      <artifactId>picocli</artifactId>
     </dependency>
   </dependencies>
 

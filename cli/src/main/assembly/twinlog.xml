@@ -15,6 +15,7 @@
       <includes>
         <include>twinlog</include>
         <include>scripts/find-jdk</include>
+        <include>scripts/make-start-cache</include>
       </includes>
       <fileMode>0755</fileMode>
     </fileSet>

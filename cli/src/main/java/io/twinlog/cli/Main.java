@@ -9,10 +9,8 @@ import io.twinlog.cli.operate.CertsCommand;
 import io.twinlog.cli.operate.CredentialsCommand;
 import io.twinlog.cli.operate.RecoverCommand;
 import io.twinlog.cli.operate.RestoreCommand;
-import io.twinlog.faults.FaultsCommand;
 import io.twinlog.launcher.ClusterCommand;
 import io.twinlog.server.runtime.ServerCommand;
-import io.twinlog.simulation.run.SimulateCommand;
 import java.io.PrintWriter;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -40,7 +38,7 @@ public final class Main {
     boolean version;
 
     /** In the order of the help. */
-    private static Map<String, Supplier<CommandLine>> subcommands() {
+    public static Map<String, Supplier<CommandLine>> subcommands() {
         Map<String, Supplier<CommandLine>> all = new LinkedHashMap<>();
         // Running a cluster.
         all.put("demo", () -> new CommandLine(new DemoCommand()));
@@ -68,24 +66,28 @@ public final class Main {
         all.put("import", () -> new CommandLine(new ImportCommand()));
         all.put("seats", () -> new CommandLine(new SeatsCommand()));
 
-        // Measuring and testing.
+        // Measuring one.
         all.put("bench", () -> new CommandLine(new BenchCommand()));
-        all.put("simulate", () -> new CommandLine(new SimulateCommand()));
-        all.put("faults", () -> new CommandLine(new FaultsCommand(Main.class)));
 
         return all;
     }
 
     public static void main(String[] arguments) {
-        CommandLine command = commandFor(arguments)
-                .setOut(new PrintWriter(System.out, true, UTF_8))
-                .setErr(new PrintWriter(System.err, true, UTF_8));
+        runAndExit(commandFor(arguments), arguments);
+    }
+
+    public static void runAndExit(CommandLine command, String[] arguments) {
+        command.setOut(new PrintWriter(System.out, true, UTF_8)).setErr(new PrintWriter(System.err, true, UTF_8));
         System.exit(command.execute(arguments));
     }
 
-    /** Builds only the subcommand that was named, since reading the annotations of all of them slows every start. */
     static CommandLine commandFor(String... arguments) {
-        Map<String, Supplier<CommandLine>> wanted = subcommands();
+        return commandFor(subcommands(), arguments);
+    }
+
+    /** Builds only the subcommand that was named, since reading the annotations of all of them slows every start. */
+    public static CommandLine commandFor(Map<String, Supplier<CommandLine>> subcommands, String... arguments) {
+        Map<String, Supplier<CommandLine>> wanted = new LinkedHashMap<>(subcommands);
         if (arguments.length > 0 && wanted.containsKey(arguments[0])) {
             wanted.keySet().removeIf(name -> !name.equals(arguments[0]));
         }

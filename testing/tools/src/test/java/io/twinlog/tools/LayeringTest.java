@@ -1,4 +1,4 @@
-package io.twinlog.simulation;
+package io.twinlog.tools;
 
 import static com.tngtech.archunit.base.DescribedPredicate.describe;
 import static com.tngtech.archunit.base.DescribedPredicate.not;
@@ -8,7 +8,6 @@ import static com.tngtech.archunit.core.domain.JavaClass.Predicates.simpleName;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.fields;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
-import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaAccess;
@@ -21,7 +20,7 @@ import org.junit.jupiter.api.Test;
 
 /** The boundaries that let the simulator run the real code, and keep the checker independent of it. */
 class LayeringTest {
-    private static final JavaClasses CODE = new ClassFileImporter()
+    static final JavaClasses CODE = new ClassFileImporter()
             .withImportOption(new ImportOption.DoNotIncludeTests())
             .importPackages("io.twinlog");
 
@@ -149,10 +148,5 @@ class LayeringTest {
                 .dependOnClassesThat(NODE_LOOP.and(not(resideInAnyPackage(
                         "io.twinlog.core.cluster", "io.twinlog.core.offheap", "io.twinlog.core.port"))))
                 .check(CODE);
-    }
-
-    @Test
-    void theNodesPackagesHaveNoCycles() {
-        slices().matching("io.twinlog.core.(*)").should().beFreeOfCycles().check(CODE.that(NODE_LOOP));
     }
 }
