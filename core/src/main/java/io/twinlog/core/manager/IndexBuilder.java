@@ -13,13 +13,14 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Fills the indexes that are being built, one at a time and a page at a time. A new lock manager starts them over. */
+/** Fills the indexes that are being built, one at a time and a page at a time. A new lock manager goes on from the last note. */
 final class IndexBuilder {
     private static final Logger LOG = LoggerFactory.getLogger(IndexBuilder.class);
     private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     private final EngineContext context;
     private final Scheduler scheduler;
+    private final Notes progress;
     private long idleAtRevision = -1;
     private boolean running;
     private long notBeforeNanos;
@@ -28,7 +29,8 @@ final class IndexBuilder {
     /** Null while pages are left; then empty, or why the build failed. */
     private @Nullable String verdict;
 
-    IndexBuilder(EngineContext context, Scheduler scheduler) {
+    IndexBuilder(EngineContext context, Sequencer sequencer, Scheduler scheduler) {
+        this.progress = new Notes(context, sequencer, Notes.Topic.INDEX_BUILD);
         this.context = context;
         this.scheduler = scheduler;
     }
@@ -52,6 +54,7 @@ final class IndexBuilder {
                 }
             }
         }
+        progress.subjects().forEach(progress::erase);
         idleAtRevision = schema.revision();
     }
 
@@ -59,8 +62,11 @@ final class IndexBuilder {
         if (index.id() != indexId) {
             LOG.info("Building index {} of table {}", index.definition().name(), table.name());
             indexId = index.id();
-            after = null;
+            after = progress.read(indexId);
             verdict = null;
+        }
+        if (after != null) {
+            progress.write(indexId, after);
         }
         running = true;
         if (verdict != null) {

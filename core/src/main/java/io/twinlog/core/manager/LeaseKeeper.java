@@ -18,8 +18,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
- * Ends the leases that are not renewed. Deadlines are this lock manager's alone, and err on the late side: each lease
- * gets a whole TTL and more after a failover, and time in which this node was not running does not count.
+ * Ends the leases that are not renewed. Deadlines are this lock manager's alone, and err on the late side. After a failover
+ * a lease gets its TTL, less the silence that earlier lock managers noted, and a grace. Time in which this node was not
+ * running does not count.
  */
 final class LeaseKeeper {
     private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
@@ -40,6 +41,7 @@ final class LeaseKeeper {
     private final Sequencer sequencer;
     private final Scheduler scheduler;
     private final LeaseSweeper sweeper;
+    private final Silences silences;
     /** Of every open lease, by its number. */
     private final Map<Long, Deadline> deadlines = new HashMap<>();
     /** The same, but for those of the leases that are being closed. */
@@ -56,18 +58,23 @@ final class LeaseKeeper {
         this.scheduler = scheduler;
         this.sweeper = new LeaseSweeper(context, scheduler);
         this.lastTickNanos = context.clock().nowNanos();
-        for (Lease lease : Lease.all(context.memory())) {
+        List<Lease> leases = Lease.all(context.memory());
+        this.silences = new Silences(
+                new Notes(context, sequencer, Notes.Topic.LEASE_SILENCE),
+                leases.stream().filter(lease -> !lease.closed()).map(Lease::number).toList());
+        for (Lease lease : leases) {
             if (lease.closed()) {
                 sweeper.add(lease.number());
             } else {
-                extend(lease.number(), lease.ttlMs(), GRACE_NANOS);
+                long leftNanos = TimeUnit.MILLISECONDS.toNanos(lease.ttlMs()) - silences.inheritedNanos(lease.number());
+                extend(lease.number(), Math.max(0, leftNanos) + GRACE_NANOS);
             }
         }
     }
 
     /** A lease's time starts when its grant is answered. */
     Consumer<Reply> onGrant(int ttlMs, Consumer<Reply> caller) {
-        return onDone(caller, done -> extend(done.position(), ttlMs, 0));
+        return onDone(caller, done -> extend(done.position(), TimeUnit.MILLISECONDS.toNanos(ttlMs)));
     }
 
     Consumer<Reply> onClose(long number, Consumer<Reply> caller) {
@@ -84,7 +91,8 @@ final class LeaseKeeper {
     }
 
     void renewed(Lease lease) {
-        extend(lease.number(), lease.ttlMs(), 0);
+        silences.heard(lease.number());
+        extend(lease.number(), TimeUnit.MILLISECONDS.toNanos(lease.ttlMs()));
     }
 
     /** Zero if the lease is closed or overdue. */
@@ -97,9 +105,9 @@ final class LeaseKeeper {
         return deadline == null ? 0 : Math.max(0, deadline.atNanos - runningNanos);
     }
 
-    private void extend(long number, int ttlMs, long graceNanos) {
+    private void extend(long number, long nanos) {
         // The next tick also counts the time before now, up to its cap.
-        postpone(number, 2 * TICK_NANOS + TimeUnit.MILLISECONDS.toNanos(ttlMs) + graceNanos, 0);
+        postpone(number, 2 * TICK_NANOS + nanos, 0);
     }
 
     private void postpone(long number, long nanos, int graces) {
@@ -118,11 +126,12 @@ final class LeaseKeeper {
 
     private void closed(long number) {
         forget(number);
+        silences.ended(number);
         sweeper.add(number);
     }
 
     boolean hasWork() {
-        return !toClose.isEmpty() || sweeper.hasWork();
+        return !toClose.isEmpty() || sweeper.hasWork() || silences.hasWork();
     }
 
     /** Returns the nanoseconds until it has more to do. */
@@ -140,6 +149,7 @@ final class LeaseKeeper {
         toClose.forEach(this::close);
         toClose.clear();
         sweeper.poll();
+        silences.poll(runningNanos);
         return deadlines.isEmpty() ? Long.MAX_VALUE : lastTickNanos + TICK_NANOS - nowNanos;
     }
 

@@ -61,7 +61,7 @@ public final class LockManager {
         sessions = new SessionKeeper(context, registration, sequencer, scheduler);
         resends = new Resends(context, sequencer, diskCommits);
         leases = new LeaseKeeper(context, sequencer, scheduler);
-        indexes = new IndexBuilder(context, scheduler);
+        indexes = new IndexBuilder(context, sequencer, scheduler);
     }
 
     public long registration() {

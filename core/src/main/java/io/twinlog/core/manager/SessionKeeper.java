@@ -29,6 +29,8 @@ final class SessionKeeper {
     private final Sequencer sequencer;
     private final Scheduler scheduler;
     private final Map<Long, Client> clients = new LinkedHashMap<>();
+    private final Silences silences;
+    private final long startNanos;
     private long nextSweepNanos;
 
     SessionKeeper(EngineContext context, long registration, Sequencer sequencer, Scheduler scheduler) {
@@ -37,6 +39,8 @@ final class SessionKeeper {
         this.sequencer = sequencer;
         this.scheduler = scheduler;
         context.memory().outcomes().clientIds().forEach(id -> clients.put(id, new Client(id)));
+        this.silences = new Silences(new Notes(context, sequencer, Notes.Topic.SESSION_SILENCE), clients.keySet());
+        this.startNanos = context.clock().nowNanos();
     }
 
     /**
@@ -70,6 +74,7 @@ final class SessionKeeper {
         client.link = link;
         link.client = client;
         link.lastSequence = 0;
+        silences.heard(client.id);
         MemoryEntry.openSession(sequencer.entry(), client.id, principal);
         context.memory().takePosition();
         sequencer.afterCommit(() -> answer(client, attach.attempt()));
@@ -147,7 +152,8 @@ final class SessionKeeper {
             nextSweepNanos = nowNanos + SWEEP_PERIOD_NANOS;
             clients.values().removeIf(client -> sweep(client, nowNanos));
         }
-        return nextSweepNanos - nowNanos;
+        silences.poll(nowNanos - startNanos);
+        return silences.hasWork() ? 0 : nextSweepNanos - nowNanos;
     }
 
     /** Returns true if the session is over. */
@@ -157,7 +163,7 @@ final class SessionKeeper {
             client.heard = false;
             client.lastHeardNanos = nowNanos;
         }
-        if (nowNanos - client.lastHeardNanos
+        if (nowNanos - client.lastHeardNanos + silences.inheritedNanos(client.id)
                 <= context.settings().sessionTimeout().toNanos()) {
             // A client that is too busy to ping must still know that its calls are newer than any abandoned outcome.
             if (link != null && client.diskPositionSent != context.disk().applied()) {
@@ -167,6 +173,7 @@ final class SessionKeeper {
             return false;
         }
         LOG.debug("Dropping the session of a silent client");
+        silences.ended(client.id);
         MemoryEntry.closeSession(sequencer.entry(), client.id);
         if (link != null) {
             unbind(link);

@@ -31,6 +31,7 @@ public final class MemoryTables {
     MemoryTables(long hashSeed) {
         store = new MemoryStore(hashSeed);
         add(TableRef.LEASES.id(), store.createOrdered());
+        add(TableRef.NOTES.id(), store.createOrdered());
     }
 
     public MemoryStore store() {

@@ -15,6 +15,9 @@ public record TableRef(int id, boolean onDisk) {
     /** Has no rows. Schema changes lock it, so that they happen one at a time. */
     public static final TableRef CATALOG = new TableRef(1, true);
 
+    /** What a lock manager has noted for the next one. It has rows only from {@code FeatureLevel.RELEASE_0_3} on. */
+    public static final TableRef NOTES = new TableRef(2, false);
+
     public static TableRef of(Table table) {
         return new TableRef(table.id(), table.definition().storage() == Storage.DISK);
     }
