@@ -30,7 +30,8 @@ final class WatchCommand extends ClientCommand {
                 ? null
                 : TextValues.toObject(prefix, db.tables().schema().table(table));
         try (WatchLines lines = WatchLines.open(db, table, key, after == null ? null : Version.parse(after))
-                .join()) {
+                .join()
+                .waitingOutOutages()) {
             while (lines.writeNext(out)) {
                 flush();
             }

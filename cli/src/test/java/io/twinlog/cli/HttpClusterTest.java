@@ -75,6 +75,43 @@ class HttpClusterTest {
     }
 
     @Test
+    void aScanDoesNotGoOnInANewTableOfTheSameName() {
+        String scan = "{\"op\": \"scan\", \"table\": \"paged\", \"limit\": 1, \"after\": %s}";
+        String rows =
+                PUT.formatted("paged", 1) + "," + PUT.formatted("paged", 1).replace("\"a\"", "\"b\"");
+        http.send("PUT", "/v1/tables/paged", TABLE.formatted("int64")).ok();
+        String rest =
+                scan.formatted(http.tx(rows + "," + scan.formatted("{}")).ok().at("/results/2/next"));
+        assertThat(http.tx(rest).ok().at("/results/0/rows/0/id").asText()).isEqualTo("b");
+
+        Http other = new Http(cluster.node(third).http());
+        other.send("DELETE", "/v1/tables/paged", "").ok();
+        other.send("PUT", "/v1/tables/paged", TABLE.formatted("int64")).ok();
+
+        assertThat(http.tx(rest).refused(404, "no_such_table")).contains("made again");
+    }
+
+    @Test
+    void aWatchedDeleteNamesItsCause() {
+        http.send("PUT", "/v1/tables/leased", TABLE.formatted("int64")).ok();
+        String lease = http.send("POST", "/v1/leases", "{\"ttlMs\": 60000}")
+                .ok()
+                .get("lease")
+                .asText();
+        String put = "{\"op\": \"put\", \"table\": \"leased\", \"row\": {\"id\": \"a\"}, \"lease\": \"" + lease + "\"}";
+        try (Stream<JsonNode> watch = http.watch("table=leased")) {
+            http.tx(put).ok();
+            http.tx("{\"op\": \"delete\", \"table\": \"leased\", \"key\": {\"id\": \"a\"}}")
+                    .ok();
+            http.tx(put).ok();
+            http.send("DELETE", "/v1/leases/" + lease, "").ok();
+
+            assertThat(watch.limit(4).map(event -> event.path("cause").asText()))
+                    .containsExactly("", "delete", "", "lease");
+        }
+    }
+
+    @Test
     void aRequestAndAWatchOutliveTheLockManager() {
         http.send("PUT", "/v1/tables/kept", TABLE.formatted("int64")).ok();
         try (Stream<JsonNode> watch = http.watch("table=kept")) {
@@ -127,15 +164,25 @@ class HttpClusterTest {
             http.get("/v1/ready").refused(503, "unavailable");
             assertThat(http.get("/v1/status").ok().get("lockManager").isNull()).isTrue();
             http.tx(PUT.formatted("lost", 2)).refused(503, "unavailable");
-            // Its rows may be of an epoch that has ended.
-            http.send("POST", "/v1/tx", "{\"read\": \"stale\", \"steps\": [" + scan + "]}")
-                    .refused(503, "unavailable");
+            JsonNode stale = http.send("POST", "/v1/tx", "{\"read\": \"stale\", \"steps\": [" + scan + "]}")
+                    .ok();
+            assertThat(stale.get("epoch").asLong()).isEqualTo(epoch);
+            assertThat(stale.at("/results/0/rows")).hasSize(1);
+
+            // The node cannot tell dead peers from peers that go on without it, so its reader must look elsewhere.
+            JsonNode end = events.next();
+            assertThat(end.get("type").asText()).isEqualTo("error");
+            assertThat(end.get("retryable").asBoolean()).isTrue();
+            assertThat(events.hasNext()).isFalse();
 
             cluster.start();
             cluster.awaitReady();
-            JsonNode reset = events.next();
-            assertThat(reset.get("type").asText()).isEqualTo("reset");
-            assertThat(reset.get("epoch").asLong()).isGreaterThan(epoch);
+            try (Stream<JsonNode> resumed =
+                    http.watch("table=lost&after=" + end.get("version").asText())) {
+                JsonNode reset = resumed.iterator().next();
+                assertThat(reset.get("type").asText()).isEqualTo("reset");
+                assertThat(reset.get("epoch").asLong()).isGreaterThan(epoch);
+            }
             assertThat(http.tx(scan).ok().at("/results/0/rows")).isEmpty();
         }
     }

@@ -99,6 +99,30 @@ class HttpWireTest {
         assertThat(responses).doesNotContain("\"ready\"");
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "http://localhost:1/v1/tables/t, 200",
+        "HTTP://127.0.0.1/v1/tables/t, 200",
+        "http://localhost, 200",
+        "http://localhost/v1/watch?table=none, 404",
+        "http://other.test/v1/tables/t, 403"
+    })
+    void aWholeUrlIsTakenWithItsHost(String url, String status) throws IOException {
+        assertThat(statuses(exchange("GET " + url + " HTTP/1.1\r\nHost: localhost\r\n\r\n")))
+                .containsExactly(status);
+    }
+
+    @Test
+    void theHeadOfAWatchHasNoBody() throws IOException {
+        try (Socket socket = connect()) {
+            socket.getOutputStream().write("HEAD /v1/watch?table=t HTTP/1.1\r\n\r\n".getBytes(UTF_8));
+            String response = new String(socket.getInputStream().readNBytes(200), UTF_8);
+
+            assertThat(statuses(response)).containsExactly("200");
+            assertThat(response.substring(response.indexOf("\r\n\r\n"))).isEqualTo("\r\n\r\n");
+        }
+    }
+
     @Test
     void aSenderThatWaitsIsToldWhetherToGoOn() throws IOException {
         String head = "POST /v1/tx HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: %d\r\n\r\n";

@@ -1,80 +1,63 @@
 package io.twinlog.client;
 
+import io.twinlog.client.core.Timing;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Keys;
-import io.twinlog.protocol.Storage;
 import io.twinlog.protocol.Table;
 import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Version;
+import java.time.Duration;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A local copy of a table, for look-ups that may be a moment old. It never goes back in time. Changes arrive in commit
- * order, row by row, so a reader can see part of a transaction. After a reset or a gap it lists the table again.
+ * order, row by row, so a reader can see part of a transaction. If the table is dropped the copy is emptied, and fills
+ * again from the next table of that name.
+ *
+ * <p>A look-up throws {@link TwinlogException.Refused} while the copy's {@link #age} is over the client's timeout.
  */
 public final class Mirror implements AutoCloseable {
-    private static final int PAGE_ROWS = 5000;
+    private static final long CHECK_PERIOD_NANOS = 500 * Timing.MS;
+    private static final long FOLLOWING_AGE_NANOS = 2000 * Timing.MS;
 
     private final Calls calls;
-    private final Table table;
-    private final Scan scan;
+    private final String name;
+    private final List<Value> prefix;
     private final Mailbox mailbox;
+    private final Currency currency;
     private final CompletableFuture<Mirror> firstFilled;
 
-    private volatile RowMap rows;
+    /** Null while the table is known to be empty, or gone. */
+    private volatile @Nullable RowMap rows;
+
     private volatile Version version = Version.ZERO;
-    private volatile boolean following;
+    private volatile boolean whole;
     private volatile boolean closed;
-    private volatile @Nullable Watch watch;
-    // The rest belongs to the mailbox.
-    private Version watchedThrough = Version.ZERO;
-    private @Nullable Listing listing;
+    private volatile @Nullable TwinlogException failure;
 
-    /** A new copy, made of pages from different moments, and whole once the watch has passed the last of them. */
-    private final class Listing {
-        final RowMap rows = new RowMap(table);
-        /** The watch has the last word on these keys, whatever a page says. */
-        final Set<RowMap.Key> changed = new HashSet<>();
+    /** It belongs to the mailbox. Null between one table of this name and the next. */
+    private @Nullable MirrorFeed feed;
 
-        Version newestPage = Version.ZERO;
-        boolean listed;
-    }
-
-    private Mirror(Calls calls, Table table, List<Value> prefix) {
+    private Mirror(Calls calls, String name, List<Value> prefix) {
         this.calls = calls;
-        this.table = table;
-        this.rows = new RowMap(table);
-        this.listing = new Listing();
+        this.name = name;
+        this.prefix = List.copyOf(prefix);
         this.mailbox = new Mailbox(calls.driver());
+        this.currency = new Currency(calls, mailbox);
         this.firstFilled = calls.promise();
-        if (prefix.size() > table.keyColumns()) {
-            throw TwinlogException.of(ErrorCode.BAD_REQUEST, "the prefix is longer than the key of " + table.name());
-        }
-        Columns leading = Columns.NONE;
-        for (int slot = 0; slot < prefix.size(); slot++) {
-            leading = leading.and(table.columnAt(slot).name(), prefix.get(slot));
-        }
-        this.scan = Scan.of(table.name()).prefix(leading).limit(PAGE_ROWS);
     }
 
     static CompletableFuture<Mirror> open(Calls calls, String name, List<Value> prefix) {
         return new Tables(calls).schemaAsync().thenCompose(schema -> {
-            Mirror mirror = new Mirror(calls, TwinlogException.translating(() -> schema.table(name)), prefix);
-            return Watch.open(calls, name, prefix, null, mirror.mailbox, mirror::onEvent)
-                    .thenCompose(mirror::follow);
+            Table table = TwinlogException.translating(() -> schema.table(name));
+            Mirror mirror = new Mirror(calls, name, prefix);
+            mirror.mailbox.execute(() -> mirror.follow(table));
+            return mirror.firstFilled;
         });
-    }
-
-    private CompletableFuture<Mirror> follow(Watch started) {
-        watch = started;
-        mailbox.execute(() -> listAgain(latest(watchedThrough, started.start())));
-        return firstFilled;
     }
 
     public Optional<Row> get(String key) {
@@ -82,12 +65,12 @@ public final class Mirror implements AutoCloseable {
     }
 
     public Optional<Row> get(List<Value> key) {
-        return Optional.ofNullable(rows.get(Keys.encode(key)));
+        return usableRows().map(copy -> copy.get(Keys.encode(key)));
     }
 
     /** The rows whose leading key columns have these values, in no promised order. */
-    public Collection<Row> withPrefix(List<Value> prefix) {
-        return rows.withPrefix(Keys.encode(prefix));
+    public Collection<Row> withPrefix(List<Value> leading) {
+        return usableRows().map(copy -> copy.withPrefix(Keys.encode(leading))).orElse(List.of());
     }
 
     public Collection<Row> rows() {
@@ -99,111 +82,120 @@ public final class Mirror implements AutoCloseable {
         return version;
     }
 
-    /** False while it lists the table again, and for good once it is closed or the table is dropped. */
+    /** The copy holds every change that was acknowledged this long ago. It is under a second when all is well. */
+    public Duration age() {
+        return Duration.ofNanos(currency.ageNanos());
+    }
+
+    /** Whether the copy is whole, and its {@link #age} at most two seconds. */
     public boolean isFollowing() {
-        return following && !closed;
+        return whole && !closed && currency.ageNanos() <= FOLLOWING_AGE_NANOS;
     }
 
     @Override
     public void close() {
         closed = true;
-        Watch open = watch;
-        if (open != null) {
-            open.close();
-        }
-    }
-
-    private void onEvent(WatchEvent event) {
-        if (event instanceof WatchEvent.Changes batch) {
-            batch.changes().forEach(this::apply);
-            watchedThrough = batch.through();
-            publish();
-        } else if (event instanceof WatchEvent.Reset reset) {
-            listAgain(reset.start());
-            if (table.definition().storage() == Storage.MEMORY) {
-                rows = new RowMap(table);
-                version = reset.start();
+        mailbox.execute(() -> {
+            if (feed != null) {
+                feed.close();
             }
-        } else if (event instanceof WatchEvent.Gap gap) {
-            listAgain(gap.resumesAfter());
-        } else if (event instanceof WatchEvent.Ended ended) {
-            fail(ended.cause());
+        });
+    }
+
+    private Optional<RowMap> usableRows() {
+        TwinlogException cause = failure;
+        if (cause != null) {
+            throw TwinlogException.of(cause.code(), "the mirror of " + name + " has ended: " + cause.detail());
+        } else if (currency.ageNanos() > Math.max(calls.timeoutNanos(), FOLLOWING_AGE_NANOS)) {
+            throw TwinlogException.of(
+                    ErrorCode.UNAVAILABLE,
+                    "the mirror of " + name + " was last known to be current " + age().toMillis() + " ms ago: "
+                            + whyBehind());
+        }
+        return Optional.ofNullable(rows);
+    }
+
+    private String whyBehind() {
+        if (closed) {
+            return "it is closed";
+        } else if (calls.core().catalog().newest().find(name).isEmpty()) {
+            return "the table was dropped";
+        }
+        return whole ? "the cluster is out of reach, or changes come too slowly" : "it is listing the table again";
+    }
+
+    private void follow(Table table) {
+        Updates updates = new Updates();
+        try {
+            feed = new MirrorFeed(calls, table, prefix, mailbox, currency, updates);
+        } catch (TwinlogException unfit) {
+            updates.onEnded(unfit);
         }
     }
 
-    private void apply(WatchEvent.Change change) {
-        RowMap target = listing == null ? rows : listing.rows;
-        if (change.newRow() == null) {
-            target.remove(change.row());
+    private void checkLater() {
+        var unused = calls.after(CHECK_PERIOD_NANOS).thenRunAsync(this::check, mailbox);
+    }
+
+    private void check() {
+        if (closed || calls.core().isClosed()) {
+            return;
+        }
+        checkLater();
+        if (feed != null) {
+            currency.measure();
         } else {
-            target.put(change.row());
-        }
-        if (listing != null && !listing.listed) {
-            listing.changed.add(RowMap.Key.of(change.row()));
+            calls.core().catalog().newest().find(name).ifPresent(this::follow);
         }
     }
 
-    private void listAgain(Version watchedFrom) {
-        following = false;
-        watchedThrough = watchedFrom;
-        listing = new Listing();
-        fetch(listing, scan);
-    }
-
-    private void fetch(Listing into, Scan next) {
-        if (into == listing && !closed) {
-            var unused = new Reads(calls, false)
-                    .scanAsync(next)
-                    .whenCompleteAsync((page, error) -> onPage(into, next, page, error), mailbox);
-        }
-    }
-
-    /** A page from a newer epoch does no harm: the watch reports the reset before it can pass that page. */
-    private void onPage(Listing into, Scan asked, Page page, @Nullable Throwable error) {
-        if (into != listing) {
-            return;
-        }
-        if (error != null) {
-            Throwable cause = TwinlogException.unwrap(error);
-            if (cause instanceof TwinlogException.Refused && firstFilled.isDone()) {
-                var unused =
-                        calls.after(calls.timing().longestBackoff()).thenRunAsync(() -> fetch(into, asked), mailbox);
-            } else {
-                fail(cause);
-            }
-            return;
-        }
-        if (page.more()) {
-            fetch(into, page.next(scan));
-        }
-        for (Row row : page.rows()) {
-            if (!into.changed.contains(RowMap.Key.of(row))) {
-                into.rows.put(row);
+    private final class Updates implements MirrorFeed.Listener {
+        @Override
+        public void onWhole(RowMap wholeRows, Version through) {
+            rows = wholeRows;
+            version = through;
+            currency.reach(through);
+            whole = true;
+            if (!firstFilled.isDone()) {
+                checkLater();
+                firstFilled.complete(Mirror.this);
             }
         }
-        into.newestPage = latest(into.newestPage, page.version());
-        into.listed = !page.more();
-        publish();
-    }
 
-    private void publish() {
-        if (listing == null) {
-            version = watchedThrough;
-        } else if (listing.listed && watchedThrough.compareTo(listing.newestPage) >= 0) {
-            rows = listing.rows;
-            version = watchedThrough;
-            listing = null;
-            following = true;
-            firstFilled.complete(this);
+        @Override
+        public void onListing() {
+            whole = false;
         }
-    }
 
-    private void fail(Throwable cause) {
-        close();
-        firstFilled.completeExceptionally(cause);
-    }
+        @Override
+        public void onEmptied(Version epochStart) {
+            rows = null;
+            version = epochStart;
+        }
 
-    private static Version latest(Version one, Version other) {
-        return one.compareTo(other) >= 0 ? one : other;
+        @Override
+        public void onEnded(Throwable cause) {
+            whole = false;
+            feed = null;
+            TwinlogException error = cause instanceof TwinlogException known
+                    ? known
+                    : TwinlogException.of(ErrorCode.INTERNAL, cause.toString());
+            if (firstFilled.completeExceptionally(cause)
+                    || !mayPass(error)
+                    || calls.core().isClosed()) {
+                failure = error;
+                closed = true;
+            }
+            rows = null;
+        }
+
+        /** The errors about columns come from a new table that has taken the name. */
+        private static boolean mayPass(TwinlogException error) {
+            ErrorCode code = error.code();
+            return code.retryable()
+                    || code == ErrorCode.NO_SUCH_TABLE
+                    || code == ErrorCode.NO_SUCH_COLUMN
+                    || code == ErrorCode.WRONG_TYPE;
+        }
     }
 }

@@ -2,6 +2,7 @@ package io.twinlog.client;
 
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.StepResult;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -54,13 +55,23 @@ public final class Reads {
     public CompletableFuture<Page> scanAsync(Scan scan) {
         Steps steps = new Steps();
         RangeStep step = steps.scan(scan);
-        return runOnce(steps).thenApply(result -> result.page(step));
+        return runOnce(steps).thenApply(result -> {
+            Scan.Origin origin = scan.origin();
+            if (origin != null) {
+                TwinlogException.translating(() -> {
+                    origin.check(scan.table(), ((StepResult.Rows) result.steps().get(0)).tableId(), result.epoch());
+                    return origin;
+                });
+            }
+            return result.page(step);
+        });
     }
 
     /**
      * Every row, fetched a page at a time as the stream is used. Each page is a transaction of its own: a row that is
      * there throughout comes exactly once, and one that is added or deleted meanwhile may or may not. (By an index, that
-     * holds for rows whose indexed columns do not change.) A reset ends it with {@link TwinlogException.WrongEpoch}.
+     * holds for rows whose indexed columns do not change.) A reset ends it with {@link TwinlogException.WrongEpoch},
+     * and a drop with {@link ErrorCode#NO_SUCH_TABLE}, even if a new table has taken the name.
      */
     public Stream<Row> list(Scan scan) {
         Page first = scan(scan);

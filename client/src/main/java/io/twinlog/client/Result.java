@@ -86,7 +86,7 @@ public final class Result {
     }
 
     public Row toRow(int tableId, StoredRow stored) {
-        return new Row(table(tableId), stored);
+        return new Row(tableId, catalog, stored);
     }
 
     /** The result as it was sent, in the form of {@link Results}. Do not change it. */

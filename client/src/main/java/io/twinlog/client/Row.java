@@ -1,5 +1,6 @@
 package io.twinlog.client;
 
+import io.twinlog.client.core.Catalog;
 import io.twinlog.protocol.Column;
 import io.twinlog.protocol.ColumnType;
 import io.twinlog.protocol.ErrorCode;
@@ -13,18 +14,25 @@ import org.jspecify.annotations.Nullable;
 
 /** One row. A typed getter throws a {@link TwinlogException} if the column is unknown, of another type, or null. */
 public final class Row {
-    private final Table table;
+    private final int tableId;
+    private final Catalog catalog;
     private final StoredRow stored;
     /** Decoded on first use. Threads may race to do it, and get equal immutable lists. */
     private @Nullable List<Value> columns;
 
-    Row(Table table, StoredRow stored) {
-        this.table = table;
+    Row(int tableId, Catalog catalog, StoredRow stored) {
+        this.tableId = tableId;
+        this.catalog = catalog;
         this.stored = stored;
     }
 
+    /**
+     * It is looked up only when it is needed, so that a write which has committed never throws for want of it.
+     *
+     * @throws IllegalStateException if it was both made and dropped while this client heard from no node
+     */
     public Table table() {
-        return table;
+        return catalog.table(tableId);
     }
 
     public StoredRow stored() {
@@ -32,7 +40,7 @@ public final class Row {
     }
 
     public Value value(String column) {
-        return columns().get(TwinlogException.translating(() -> table.slotOf(column)));
+        return columns().get(TwinlogException.translating(() -> table().slotOf(column)));
     }
 
     public boolean isNull(String column) {
@@ -62,7 +70,7 @@ public final class Row {
     /** The key columns, as a get or a delete takes them. */
     public Columns key() {
         Columns key = Columns.NONE;
-        for (String column : table.definition().key()) {
+        for (String column : table().definition().key()) {
             key = key.and(column, value(column));
         }
         return key;
@@ -82,9 +90,9 @@ public final class Row {
         if (!kind.isInstance(value)) {
             String found = value instanceof Value.Null
                     ? "null"
-                    : table.definition().column(column).type().label();
+                    : table().definition().column(column).type().label();
             throw TwinlogException.of(
-                    ErrorCode.WRONG_TYPE, table.name() + "." + column + " is " + found + ", not " + wanted.label());
+                    ErrorCode.WRONG_TYPE, table().name() + "." + column + " is " + found + ", not " + wanted.label());
         }
         return kind.cast(value);
     }
@@ -92,7 +100,7 @@ public final class Row {
     @Override
     public boolean equals(@Nullable Object other) {
         return other instanceof Row row
-                && table.id() == row.table.id()
+                && tableId == row.tableId
                 && Arrays.equals(stored.key(), row.stored.key())
                 && Arrays.equals(stored.value(), row.stored.value());
     }
@@ -104,8 +112,8 @@ public final class Row {
 
     @Override
     public String toString() {
-        StringJoiner text = new StringJoiner(", ", table.name() + "{", "}");
-        for (Column column : table.definition().columns()) {
+        StringJoiner text = new StringJoiner(", ", table().name() + "{", "}");
+        for (Column column : table().definition().columns()) {
             text.add(column.name() + "=" + value(column.name()));
         }
         return text.toString();

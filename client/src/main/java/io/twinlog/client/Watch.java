@@ -2,9 +2,9 @@ package io.twinlog.client;
 
 import io.twinlog.client.core.Subscription;
 import io.twinlog.protocol.Command;
+import io.twinlog.protocol.DeleteCause;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.StoredRow;
-import io.twinlog.protocol.Table;
 import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Version;
 import java.util.ArrayList;
@@ -53,6 +53,14 @@ public final class Watch implements AutoCloseable {
         return start;
     }
 
+    /**
+     * Whether a node is feeding this watch now. It is false while the watch looks for a node that is in touch with the
+     * cluster, while it is paused for a slow listener, and once it has ended. Silence then does not mean that nothing changes.
+     */
+    public boolean isFollowing() {
+        return !closed && subscription.isFed(calls.timing().now());
+    }
+
     /** The listener gets no more events, except one that it may be handling now. */
     @Override
     public void close() {
@@ -69,17 +77,26 @@ public final class Watch implements AutoCloseable {
     private WatchEvent decode(Reply.Changes batch) {
         List<WatchEvent.Change> changes = new ArrayList<>(batch.changes().size());
         for (Reply.Change change : batch.changes()) {
-            Table table = calls.core().catalog().table(batch.tableId());
             changes.add(new WatchEvent.Change(
                     new Version(batch.through().epoch(), change.position()),
-                    row(table, change.key(), change.oldValue()),
-                    row(table, change.key(), change.newValue())));
+                    row(batch.tableId(), change.key(), change.oldValue()),
+                    row(batch.tableId(), change.key(), change.newValue()),
+                    causeOf(change)));
         }
         return new WatchEvent.Changes(changes, batch.through());
     }
 
-    private static @Nullable Row row(Table table, byte[] key, byte @Nullable [] value) {
-        return value == null ? null : new Row(table, new StoredRow(key, value));
+    /** A node that speaks version 1 of the protocol names no cause, but a row with no lease can only have been deleted. */
+    private static @Nullable DeleteCause causeOf(Reply.Change change) {
+        byte[] old = change.oldValue();
+        if (change.cause() != null || change.newValue() != null || old == null) {
+            return change.cause();
+        }
+        return new StoredRow(change.key(), old).leaseNumber() == 0 ? DeleteCause.DELETE : DeleteCause.UNKNOWN;
+    }
+
+    private @Nullable Row row(int tableId, byte[] key, byte @Nullable [] value) {
+        return value == null ? null : new Row(tableId, calls.core().catalog(), new StoredRow(key, value));
     }
 
     private final class Feed implements Subscription.Listener {

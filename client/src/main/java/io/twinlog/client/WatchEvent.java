@@ -1,5 +1,6 @@
 package io.twinlog.client;
 
+import io.twinlog.protocol.DeleteCause;
 import io.twinlog.protocol.Version;
 import java.util.List;
 import java.util.Objects;
@@ -26,9 +27,16 @@ public sealed interface WatchEvent {
     /** The watch cannot go on: its table was dropped, its rights were taken away, or the client was closed. */
     record Ended(TwinlogException cause) implements WatchEvent {}
 
-    /** One row's change. There is no old row for an insert, and no new one for a delete. */
+    /**
+     * One row's change. There is no old row for an insert, and no new one for a delete.
+     *
+     * @param cause why the row went; null unless it is a delete
+     */
     record Change(
-            Version version, @Nullable Row oldRow, @Nullable Row newRow) {
+            Version version,
+            @Nullable Row oldRow,
+            @Nullable Row newRow,
+            @Nullable DeleteCause cause) {
         /** The new row, or for a delete the old one. */
         public Row row() {
             return newRow != null ? newRow : Objects.requireNonNull(oldRow);

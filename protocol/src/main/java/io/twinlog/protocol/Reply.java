@@ -42,7 +42,21 @@ public sealed interface Reply {
      */
     record Changes(long sequence, int tableId, List<Change> changes, Version through) implements Reply {}
 
-    record Change(long position, byte[] key, byte @Nullable [] oldValue, byte @Nullable [] newValue) {}
+    /** @param cause null unless it is a delete, and always null in version 1 of the protocol */
+    record Change(
+            long position,
+            byte[] key,
+            byte @Nullable [] oldValue,
+            byte @Nullable [] newValue,
+            @Nullable DeleteCause cause) {
+        public Change(long position, byte[] key, byte @Nullable [] oldValue, byte @Nullable [] newValue) {
+            this(position, key, oldValue, newValue, null);
+        }
+
+        public Change withoutCause() {
+            return cause == null ? this : new Change(position, key, oldValue, newValue);
+        }
+    }
 
     /** A watch is over. The version is the node's own at that moment. */
     record WatchEnded(long sequence, WatchEnd why, Version version) implements Reply {}

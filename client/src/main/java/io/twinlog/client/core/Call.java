@@ -5,6 +5,11 @@ import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Request;
+import io.twinlog.protocol.Schema;
+import io.twinlog.protocol.Storage;
+import io.twinlog.protocol.Table;
+import io.twinlog.protocol.program.Footprint;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** One command, from its submission to its one answer, through any number of sends. */
@@ -37,6 +42,9 @@ public final class Call {
     Command command;
     /** Set while a lock manager may have it. */
     Request.@Nullable FirstSent firstSent;
+
+    /** The schema that the client knew when it sent the call. */
+    Schema sentUnder = Schema.EMPTY;
 
     Reply.@Nullable Failed lastRefusal;
     /** In the queue for the lock manager, lowest first. Zero until it has joined. */
@@ -89,6 +97,23 @@ public final class Call {
         Command.Part part = (Command.Part) command;
         return new Command.Part(
                 part.transactionId(), part.age(), part.first(), part.ending(), program, part.arguments());
+    }
+
+    /**
+     * Whether a one-shot call that left no record on disk cannot have committed at all. After any memory table is dropped a
+     * node no longer knows which tables were on disk when the call ran, but a table that has kept its id has kept its kind.
+     */
+    boolean commitsOnlyOnDisk(Schema now) {
+        return command instanceof Command.Run
+                && statement != null
+                && !new Footprint().add(statement.program()).mayCommitInMemory(name -> isOnDiskThroughout(name, now));
+    }
+
+    private boolean isOnDiskThroughout(String name, Schema now) {
+        Optional<Integer> idThen = sentUnder.find(name).map(Table::id);
+        return now.find(name)
+                .filter(table -> table.definition().storage() == Storage.DISK && idThen.equals(Optional.of(table.id())))
+                .isPresent();
     }
 
     void fail(ErrorCode code, String message) {

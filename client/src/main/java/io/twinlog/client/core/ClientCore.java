@@ -51,7 +51,7 @@ public final class ClientCore {
         timing = new Timing(driver);
         nodes = new Nodes(driver, timing, settings, new Replies());
         locator = new Locator(nodes, driver.randomLong() | 1);
-        session = new Session(timing, locator, this::nextSequence, this::onRefused);
+        session = new Session(timing, locator, catalog, this::nextSequence, this::onRefused);
         localCalls = new LocalCalls(timing, nodes, this::nextSequence, session::submit, this::onRefused);
         watches = new Watches(timing, nodes, this::nextSequence);
         ticker = new Alarm(driver, timing, this::tick);

@@ -112,6 +112,10 @@ final class Connection implements Link.Listener {
         }
     }
 
+    long lastHeard() {
+        return lastHeard;
+    }
+
     boolean pingUnanswered() {
         return pingUnanswered;
     }

@@ -44,7 +44,7 @@ final class LocalCalls {
     void submit(Call call) {
         long now = timing.now();
         String chosen = call.terms.node();
-        Connection connection = chosen != null ? nodes.connect(nodes.at(chosen)) : nodes.reader(now);
+        Connection connection = chosen != null ? nodes.connect(nodes.at(chosen)) : anyNodeFor(call, now);
         if (connection == null) {
             Reply.Rejected rejection = nodes.finalRejection();
             goElsewhere(
@@ -61,6 +61,10 @@ final class LocalCalls {
             connection.localCalls++;
             connection.lastUsed = now;
         }
+    }
+
+    private @Nullable Connection anyNodeFor(Call call, long now) {
+        return call.command instanceof Command.Read read && read.stale() ? nodes.staleReader(now) : nodes.reader(now);
     }
 
     private static boolean canMove(Call call) {

@@ -83,6 +83,19 @@ final class Nodes {
         return preferred != null ? preferred : firstWell(byAddress.values(), now);
     }
 
+    /** A node that has lost its leader is avoided, but if no other is well it can still serve a stale read. */
+    @Nullable
+    Connection staleReader(long now) {
+        Connection well = reader(now);
+        if (well != null) {
+            return well;
+        }
+        return connections().stream()
+                .filter(connection -> connection.founded() && !connection.suspect(now))
+                .findFirst()
+                .orElse(null);
+    }
+
     /** A node that has failed gets no reads until it has welcomed a new connection, which is started here. */
     private @Nullable Connection firstWell(Iterable<Node> candidates, long now) {
         for (Node node : candidates) {

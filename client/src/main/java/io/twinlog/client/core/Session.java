@@ -28,6 +28,7 @@ final class Session {
 
     private final Timing timing;
     private final Locator locator;
+    private final Catalog catalog;
     private final LongSupplier sequences;
     private final BiConsumer<Call, Reply.Failed> onRefused;
     private final UnsentCalls unsent = new UnsentCalls();
@@ -42,9 +43,15 @@ final class Session {
     private long lastConfirmed = -Timing.CONFIRM;
     private int confirmAfter = CONFIRM_EVERY;
 
-    Session(Timing timing, Locator locator, LongSupplier sequences, BiConsumer<Call, Reply.Failed> onRefused) {
+    Session(
+            Timing timing,
+            Locator locator,
+            Catalog catalog,
+            LongSupplier sequences,
+            BiConsumer<Call, Reply.Failed> onRefused) {
         this.timing = timing;
         this.locator = locator;
+        this.catalog = catalog;
         this.sequences = sequences;
         this.onRefused = onRefused;
     }
@@ -79,6 +86,7 @@ final class Session {
             long sequence = sequences.getAsLong();
             call.sendOn(manager, sequence, now, Timing.NEVER);
             call.firstSent = known;
+            call.sentUnder = catalog.newest();
             inFlight.put(sequence, call);
             bytesInFlight += call.bytes;
         }
@@ -130,7 +138,11 @@ final class Session {
         Call call = failed.code() == ErrorCode.OVERLOADED ? remove(failed.sequence()) : settle(failed.sequence());
         if (call != null) {
             call.firstSent = null;
-            onRefused.accept(call, failed);
+            if (failed.code() == ErrorCode.ERASED && call.commitsOnlyOnDisk(catalog.newest())) {
+                unsent.add(call, false);
+            } else {
+                onRefused.accept(call, failed);
+            }
             afterAnswer();
         }
     }

@@ -44,6 +44,9 @@ public final class Subscription {
     int tableId;
     int gapsInARow;
     boolean started;
+
+    /** Until when a node that has taken the watch vouches for it, by having been heard from. Zero if none has taken it. */
+    volatile long fedUntil;
     /** The weight of the batch that there was no room for. Until there is, the watch holds nothing on any node. */
     long declinedBytes;
 
@@ -57,5 +60,10 @@ public final class Subscription {
         this.after = after;
         this.terms = terms;
         this.listener = listener;
+    }
+
+    /** May be called on any thread. */
+    public boolean isFed(long now) {
+        return now < fedUntil;
     }
 }

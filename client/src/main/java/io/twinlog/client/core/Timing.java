@@ -28,6 +28,9 @@ public final class Timing {
     static final long EAGER_SEARCH = 3000 * MS;
 
     static final long CLOSE_UNUSED = 10_000 * MS;
+    /** A watch whose node has said nothing for this long, not even to a ping, is no longer taken to be following. */
+    static final long WATCH_SILENCE = 1500 * MS;
+
     static final long AVOID_READER = 500 * MS;
     /** How long a node may hold a read before the lock manager gets it. */
     static final long READ_PATIENCE = 500 * MS;

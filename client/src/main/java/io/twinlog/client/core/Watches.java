@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.LongSupplier;
 
 /** Keeps each watch flowing from some node, with no change skipped in silence and none repeated. */
@@ -61,9 +62,16 @@ public final class Watches {
             } else if (watch.connection == null && now >= watch.retryAt) {
                 start(watch, now);
             }
+            if (watch.fedUntil != 0) {
+                noteFed(watch);
+            }
             homeless |= !watch.started || watch.connection == null;
         }
         return homeless;
+    }
+
+    private static void noteFed(Subscription watch) {
+        watch.fedUntil = Objects.requireNonNull(watch.connection).lastHeard() + Timing.WATCH_SILENCE;
     }
 
     private void start(Subscription watch, long now) {
@@ -88,6 +96,7 @@ public final class Watches {
             connection.lastUsed = timing.now();
             bySequence.remove(watch.sequence);
             watch.connection = null;
+            watch.fedUntil = 0;
         }
     }
 
@@ -120,6 +129,9 @@ public final class Watches {
 
     boolean onDone(Reply.Done done) {
         Subscription watch = bySequence.isEmpty() ? null : bySequence.get(done.sequence());
+        if (watch != null) {
+            noteFed(watch);
+        }
         if (watch != null && !watch.started) {
             watch.started = true;
             if (watch.after == null) {

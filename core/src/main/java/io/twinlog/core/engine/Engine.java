@@ -55,7 +55,7 @@ public final class Engine implements MemoryMachine, AutoCloseable {
         diskRows = new DiskRows(ports.random().nextLong(), settings.cacheBytes(), settings.recentBytes());
         calls = new PeerCalls(logs, clock, ports.random().nextLong(), this::answerPeer);
         barrier = new ReadBarrier(logs, calls);
-        watches = new Watches(logs, settings.historyBytes());
+        watches = new Watches(logs, settings.historyBytes(), this::whenCurrent);
         diskSource = new DiskSource(logs, clock, ports.tableStore(), disk, diskRows, calls);
         EngineContext context = new EngineContext(
                 settings,
@@ -76,9 +76,15 @@ public final class Engine implements MemoryMachine, AutoCloseable {
         reads.setManager(role.manager());
     }
 
+    private void whenCurrent(Runnable action) {
+        reads.whenCurrent(action);
+    }
+
     /** After the hello. */
-    public void onConnected(ClientConnection connection) {
-        links.of(connection).sendIfNewer(memory().committed().schema());
+    public void onConnected(ClientConnection connection, int protocolVersion) {
+        Link link = links.of(connection);
+        link.agreeOn(protocolVersion);
+        link.sendIfNewer(memory().committed().schema());
     }
 
     /** They are served in order, by the end of the pass. */
@@ -119,7 +125,7 @@ public final class Engine implements MemoryMachine, AutoCloseable {
         LockManager manager = role.manager();
         switch (arrival.request()) {
             case Request.Call call
-            when call.command() instanceof Command.Local -> reads.start(link, call, arrival, isWhole(), nowNanos);
+            when call.command() instanceof Command.Local -> reads.start(link, call, arrival, canServe(call), nowNanos);
             case Request.Call call -> {
                 if (manager != null) {
                     manager.call(link, call, arrival, nowNanos);
@@ -136,6 +142,12 @@ public final class Engine implements MemoryMachine, AutoCloseable {
             case Request.Unwatch unwatch -> watches.cancel(link.connection(), unwatch.sequence());
             case Request.Hello _ -> link.reject(ErrorCode.BAD_REQUEST.failure("a connection has one hello"));
         }
+    }
+
+    /** A stale read needs whole tables, but no leader. */
+    private boolean canServe(Request.Call call) {
+        boolean stale = call.command() instanceof Command.Read read && read.stale();
+        return stale ? applier.isWhole() : isWhole();
     }
 
     private void prepare(Link link, Request.Prepare prepare) {

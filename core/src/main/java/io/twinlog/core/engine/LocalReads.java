@@ -27,6 +27,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -94,18 +95,33 @@ final class LocalReads {
         this.workspace = new Workspace(context.memory(), context.diskRows());
     }
 
-    /** Whatever waits was waiting under other rules, and is refused. */
+    /** Whatever waits was waiting under other rules. A stale read starts over, and the others are refused. */
     void setManager(@Nullable LockManager newManager) {
         manager = newManager;
-        refuseAll();
+        refuseAllBut(read -> read.stale);
+        waiting.forEach(read -> queue.wake(() -> run(read)));
     }
 
     void refuseAll() {
-        List.copyOf(waiting)
+        refuseAllBut(_ -> false);
+    }
+
+    private void refuseAllBut(Predicate<Read> spared) {
+        waiting.stream()
+                .filter(spared.negate())
+                .toList()
                 .forEach(read -> refuse(read, ErrorCode.UNAVAILABLE.failure("this node's role has just changed")));
         barrier.clear();
-
         heldResultBytes = 0;
+    }
+
+    /** Runs the action once this node has applied all that was acknowledged until now, or never. */
+    void whenCurrent(Runnable action) {
+        if (manager == null) {
+            barrier.await(action);
+        } else {
+            manager.afterCommit(action);
+        }
     }
 
     /** Warms the processor's cache for these requests. Reads run soon enough for it to last. */
@@ -248,6 +264,7 @@ final class LocalReads {
                 LockManager.checkEpoch(read.request, context.memory().epoch());
                 watches.start(
                         read.link.connection(),
+                        read.link.protocolVersion(),
                         read.request.sequence(),
                         watch,
                         context.memory().committed().schema());

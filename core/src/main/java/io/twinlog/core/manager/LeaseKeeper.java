@@ -61,7 +61,10 @@ final class LeaseKeeper {
         List<Lease> leases = Lease.all(context.memory());
         this.silences = new Silences(
                 new Notes(context, sequencer, Notes.Topic.LEASE_SILENCE),
-                leases.stream().filter(lease -> !lease.closed()).map(Lease::number).toList());
+                leases.stream()
+                        .filter(lease -> !lease.closed())
+                        .map(Lease::number)
+                        .toList());
         for (Lease lease : leases) {
             if (lease.closed()) {
                 sweeper.add(lease.number());

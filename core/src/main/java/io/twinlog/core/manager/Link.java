@@ -17,6 +17,7 @@ import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.program.Program;
+import io.twinlog.protocol.wire.Wire;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 public final class Link implements Consumer<Reply> {
     private final ClientConnection connection;
     private final PreparedPrograms prepared;
+    private int protocolVersion = Wire.LOWEST_VERSION;
     private long preparedSteps;
     private long preparedBytes;
     private long schemaRevisionSent;
@@ -40,6 +42,15 @@ public final class Link implements Consumer<Reply> {
 
     public ClientConnection connection() {
         return connection;
+    }
+
+    /** The version that was agreed in the hello. Nothing newer may be sent. */
+    public int protocolVersion() {
+        return protocolVersion;
+    }
+
+    public void agreeOn(int version) {
+        protocolVersion = version;
     }
 
     @Override

@@ -64,7 +64,9 @@ final class Notes {
         if (context.logs().featureLevel() >= FeatureLevel.RELEASE_0_3) {
             bySubject.put(subject, note);
             // A row begins with the number of its lease, and a note has none.
-            commit(subject, new ByteSink(1 + note.length).writeByte(0).writeRaw(note).toByteArray());
+            commit(
+                    subject,
+                    new ByteSink(1 + note.length).writeByte(0).writeRaw(note).toByteArray());
         }
     }
 

@@ -71,7 +71,9 @@ final class Silences {
             if (before == null) {
                 notes.erase(subject);
             } else {
-                notes.write(subject, new ByteSink().writeVarLong(before + nanosInOffice).toByteArray());
+                notes.write(
+                        subject,
+                        new ByteSink().writeVarLong(before + nanosInOffice).toByteArray());
             }
         }
     }

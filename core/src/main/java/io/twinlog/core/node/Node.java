@@ -135,7 +135,7 @@ public final class Node implements ClientConnection.Listener, AutoCloseable {
         }
         versions.put(connection, version);
         welcome(connection, version);
-        engine.onConnected(connection);
+        engine.onConnected(connection, version);
         return true;
     }
 

@@ -2,6 +2,7 @@ package io.twinlog.core.state;
 
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
+import io.twinlog.protocol.DeleteCause;
 import io.twinlog.protocol.MalformedException;
 import io.twinlog.protocol.Schema;
 import java.util.Arrays;
@@ -164,6 +165,15 @@ public final class MemoryEntry {
 
     public @Nullable SchemaChange schemaChange() {
         return schemaChange;
+    }
+
+    /**
+     * Why this record deletes the rows that it does. A commit with no client is the store's own work, and the only such
+     * work that deletes users' rows is the sweep after a lease has ended. Its sequence number is always zero, so that
+     * field is free to tell other kinds of work apart.
+     */
+    public DeleteCause deleteCause() {
+        return kind == Kind.COMMIT && clientId == 0 ? DeleteCause.LEASE : DeleteCause.DELETE;
     }
 
     long clientId() {

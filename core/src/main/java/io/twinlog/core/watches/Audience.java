@@ -70,10 +70,7 @@ final class Audience {
                 if (prefixes == null) {
                     writes.skipOldValue(undo);
                 } else {
-                    collect(
-                            new Reply.Change(record.position(), writes.key(), writes.oldValue(undo), writes.value()),
-                            prefixes,
-                            touched);
+                    collect(change(record, writes, undo), prefixes, touched);
                 }
             }
             SchemaChange change = record.schemaChange();
@@ -90,6 +87,16 @@ final class Audience {
             noteDrops(drops, news);
         }
         return news.values();
+    }
+
+    private static Reply.Change change(MemoryEntry record, Writes write, ByteSource undo) {
+        byte[] value = write.value();
+        return new Reply.Change(
+                record.position(),
+                write.key(),
+                write.oldValue(undo),
+                value,
+                value == null ? record.deleteCause() : null);
     }
 
     /** A drop waits until the last write to its table is committed, so the two are never in one entry. */

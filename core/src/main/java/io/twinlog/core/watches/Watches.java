@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /**
  * Every watch on this node. A live watch is fed as entries are applied. One that starts in the past, or whose client
@@ -29,10 +30,9 @@ import java.util.concurrent.TimeUnit;
 public final class Watches implements AutoCloseable {
     private static final long PROGRESS_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long CONGESTED_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
-    private static final long LOST_LOG_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final int CATCH_UP_BYTES_PER_PASS = 512 << 10;
 
-    private final Logs logs;
+    private final Freshness freshness;
     private final History history;
     private final Audience live = new Audience();
     private final SequencedSet<Watch> behind = new LinkedHashSet<>();
@@ -41,10 +41,10 @@ public final class Watches implements AutoCloseable {
     private Version applied = Version.ZERO;
     private long nextProgressNanos;
     private long nextCatchUpNanos;
-    private long followingNanos;
 
-    public Watches(Logs logs, long historyBytes) {
-        this.logs = logs;
+    /** @param whenCurrent runs an action once this node has applied all that was acknowledged until now, or never */
+    public Watches(Logs logs, long historyBytes, Consumer<Runnable> whenCurrent) {
+        this.freshness = new Freshness(whenCurrent);
         this.history = new History(logs, historyBytes);
     }
 
@@ -53,7 +53,8 @@ public final class Watches implements AutoCloseable {
     }
 
     /** Answers the call, or throws a {@link Failure}. This node must have applied all that was acknowledged before it. */
-    public void start(ClientConnection connection, long sequence, Command.Watch command, Schema schema) {
+    public void start(
+            ClientConnection connection, int protocolVersion, long sequence, Command.Watch command, Schema schema) {
         Table table = schema.table(command.table());
         byte[] prefix = encodePrefix(table, command.prefix());
         Version after = command.after() == null ? applied : command.after();
@@ -66,7 +67,7 @@ public final class Watches implements AutoCloseable {
         Map<Long, Watch> siblings = byConnection.computeIfAbsent(connection, _ -> new LinkedHashMap<>());
         Failure.checkLimit(siblings.size() + 1L, Limits.WATCHES_PER_CONNECTION, "watches on a connection");
         cancel(connection, sequence);
-        Watch watch = new Watch(connection, sequence, table, prefix, after);
+        Watch watch = new Watch(connection, protocolVersion, sequence, table, prefix, after);
         siblings.put(sequence, watch);
         connection.send(new Reply.Done(sequence, after.epoch(), after.position(), new byte[0]));
         if (after.epoch() < applied.epoch()) {
@@ -152,9 +153,9 @@ public final class Watches implements AutoCloseable {
 
     /** Returns the nanoseconds until it has more to do. */
     public long poll(long nowNanos) {
-        if (count() == 0 || logs.following()) {
-            followingNanos = nowNanos;
-        } else if (nowNanos - followingNanos > LOST_LOG_NANOS) {
+        if (count() == 0) {
+            freshness.assume(nowNanos);
+        } else if (!freshness.check(nowNanos)) {
             endAll(Reply.WatchEnd.UNAVAILABLE);
         }
         if (count() == 0) {

@@ -2,12 +2,14 @@ package io.twinlog.protocol.wire;
 
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
+import io.twinlog.protocol.DeleteCause;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.MalformedException;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.Version;
+import java.util.Objects;
 
 /** Writes and reads one reply. A frame holds as many as {@link #read} finds before its end. */
 public final class ReplyCodec {
@@ -21,7 +23,9 @@ public final class ReplyCodec {
     private static final int PONG = 8;
     private static final int CHANGES = 9;
     private static final int WATCH_ENDED = 10;
+    private static final int CHANGES_WITH_CAUSES = 11;
     private static final ErrorCode[] CODES = ErrorCode.values();
+    private static final DeleteCause[] CAUSES = DeleteCause.values();
 
     private ReplyCodec() {}
 
@@ -33,8 +37,7 @@ public final class ReplyCodec {
             out.writeByte(FAILED).writeVarLong(failed.sequence()).writeVarLong(failed.epoch());
             out.writeByte(failed.code().ordinal()).writeString(failed.message());
         } else if (reply instanceof Reply.Changes changes) {
-            out.writeByte(CHANGES).writeVarLong(changes.sequence()).writeVarLong(changes.tableId());
-            changes.through().write(out.writeList(changes.changes(), ReplyCodec::writeChange));
+            writeChanges(changes, out);
         } else if (reply instanceof Reply.Pong pong) {
             out.writeByte(PONG).writeVarLong(pong.epoch()).writeVarLong(pong.diskPosition());
         } else if (reply instanceof Reply.Welcome welcome) {
@@ -64,9 +67,8 @@ public final class ReplyCodec {
         return switch (tag) {
             case DONE -> new Reply.Done(in.readVarLong(), in.readVarLong(), in.readVarLong(), in.readBytes());
             case FAILED -> new Reply.Failed(in.readVarLong(), in.readVarLong(), in.readEnum(CODES), in.readString());
-            case CHANGES ->
-                new Reply.Changes(
-                        in.readVarLong(), in.readVarInt(), in.readList(ReplyCodec::readChange), Version.read(in));
+            case CHANGES -> readChanges(in, false);
+            case CHANGES_WITH_CAUSES -> readChanges(in, true);
             case PONG -> new Reply.Pong(in.readVarLong(), in.readVarLong());
             case WELCOME ->
                 new Reply.Welcome(in.readVarInt(), in.readLong(), in.readString(), in.readList(ByteSource::readString));
@@ -88,12 +90,34 @@ public final class ReplyCodec {
         }
     }
 
-    private static void writeChange(Reply.Change change, ByteSink out) {
-        out.writeVarLong(change.position()).writeBytes(change.key());
-        out.writeOptionalBytes(change.oldValue()).writeOptionalBytes(change.newValue());
+    private static void writeChanges(Reply.Changes batch, ByteSink out) {
+        boolean withCauses = batch.changes().stream().anyMatch(change -> change.cause() != null);
+        out.writeByte(withCauses ? CHANGES_WITH_CAUSES : CHANGES);
+        out.writeVarLong(batch.sequence()).writeVarLong(batch.tableId());
+        out.writeList(batch.changes(), (change, to) -> writeChange(change, withCauses, to));
+        batch.through().write(out);
     }
 
-    private static Reply.Change readChange(ByteSource in) {
-        return new Reply.Change(in.readVarLong(), in.readBytes(), in.readOptionalBytes(), in.readOptionalBytes());
+    private static void writeChange(Reply.Change change, boolean withCause, ByteSink out) {
+        out.writeVarLong(change.position()).writeBytes(change.key());
+        out.writeOptionalBytes(change.oldValue()).writeOptionalBytes(change.newValue());
+        if (withCause && change.newValue() == null) {
+            out.writeByte(Objects.requireNonNullElse(change.cause(), DeleteCause.UNKNOWN)
+                    .ordinal());
+        }
+    }
+
+    private static Reply.Changes readChanges(ByteSource in, boolean withCauses) {
+        return new Reply.Changes(
+                in.readVarLong(), in.readVarInt(), in.readList(from -> readChange(from, withCauses)), Version.read(in));
+    }
+
+    private static Reply.Change readChange(ByteSource in, boolean withCause) {
+        long position = in.readVarLong();
+        byte[] key = in.readBytes();
+        byte[] oldValue = in.readOptionalBytes();
+        byte[] newValue = in.readOptionalBytes();
+        DeleteCause cause = withCause && newValue == null ? in.readEnum(CAUSES) : null;
+        return new Reply.Change(position, key, oldValue, newValue, cause);
     }
 }

@@ -12,7 +12,16 @@ public final class Wire {
     public static final int MAGIC = 0x54574C43;
 
     public static final int LOWEST_VERSION = 1;
-    public static final int HIGHEST_VERSION = 1;
+
+    /**
+     * Each side sends only what the version in the welcome allows. Whatever a version adds has a tag of its own, so
+     * that reading a message does not depend on the version.
+     */
+    public static final int HIGHEST_VERSION = 2;
+
+    /** The first version in which a watched delete names its cause. */
+    public static final int DELETE_CAUSES_VERSION = 2;
+
     public static final int LENGTH_BYTES = Integer.BYTES;
 
     /** Every message starts within this many bytes of its frame's start, which bounds the work of one frame. */

@@ -3,6 +3,7 @@ package io.twinlog.protocol.wire;
 import io.twinlog.protocol.Column;
 import io.twinlog.protocol.ColumnType;
 import io.twinlog.protocol.Command;
+import io.twinlog.protocol.DeleteCause;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Index;
 import io.twinlog.protocol.IndexDefinition;
@@ -85,13 +86,19 @@ final class RandomMessages {
             case 5 -> new Reply.Done(number(), number(), number(), bytes());
             case 6 -> new Reply.Failed(number(), number(), one(ErrorCode.values()), text());
             case 7 -> new Reply.Pong(number(), number());
-            case 8 -> new Reply.Changes(number(), count(), some(this::change), version());
+            case 8 -> changes(one(new Boolean[] {false, true}));
             default -> new Reply.WatchEnded(number(), one(Reply.WatchEnd.values()), version());
         };
     }
 
-    private Reply.Change change() {
-        return new Reply.Change(number(), bytes(), maybe(this::bytes), maybe(this::bytes));
+    private Reply.Changes changes(boolean withCauses) {
+        return new Reply.Changes(number(), count(), some(() -> change(withCauses)), version());
+    }
+
+    private Reply.Change change(boolean withCause) {
+        byte[] newValue = maybe(this::bytes);
+        DeleteCause cause = withCause && newValue == null ? one(DeleteCause.values()) : null;
+        return new Reply.Change(number(), bytes(), maybe(this::bytes), newValue, cause);
     }
 
     private Table table() {

@@ -2,9 +2,11 @@ package io.twinlog.server.http;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
@@ -37,6 +39,12 @@ final class LineStream extends OutputStream {
                 .set(HttpHeaderNames.CACHE_CONTROL, "no-store");
         HttpUtil.setKeepAlive(head, false);
         HttpUtil.setTransferEncodingChunked(head, !request.protocolVersion().equals(HttpVersion.HTTP_1_0));
+        if (request.method().equals(HttpMethod.HEAD)) {
+            source.close();
+            head.headers().remove(HttpHeaderNames.TRANSFER_ENCODING);
+            channel.writeAndFlush(head).addListener(ChannelFutureListener.CLOSE);
+            return;
+        }
         Thread writer = Thread.startVirtualThread(() -> new LineStream(channel).stream(head, source));
         channel.closeFuture().addListener(_ -> writer.interrupt());
     }

@@ -70,6 +70,7 @@ final class RequestCollector extends SimpleChannelInboundHandler<HttpObject> {
         boolean awaitsContinue = HttpUtil.is100ContinueExpected(head);
         long length = HttpUtil.getContentLength(head, 0L);
         try {
+            RequestTarget.makeRelative(head);
             checkHead.accept(head);
             Failure.checkLimit(length, Limits.REQUEST_BYTES, "bytes in a request");
         } catch (Failure failure) {

@@ -1,6 +1,8 @@
 package io.twinlog.server.json;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import java.util.ArrayList;
@@ -60,6 +62,16 @@ public final class Input {
     public <T> T optional(String fieldName, Function<Input, T> read, T otherwise) {
         Input field = optional(fieldName);
         return field == null ? otherwise : read.apply(field);
+    }
+
+    /** This object without one of its fields. */
+    Input without(String fieldName) {
+        if (!object().has(fieldName)) {
+            return this;
+        }
+        ObjectNode rest = JsonNodeFactory.instance.objectNode().setAll((ObjectNode) node);
+        rest.remove(fieldName);
+        return new Input(rest, parent, name, index);
     }
 
     public void forEachField(BiConsumer<String, Input> action) {

@@ -1,5 +1,6 @@
 package io.twinlog.server.json;
 
+import io.twinlog.client.Scan;
 import io.twinlog.protocol.ColumnType;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
@@ -21,7 +22,8 @@ import java.util.stream.Stream;
 public final class ProgramReader {
     public static final int DEFAULT_SCAN_LIMIT = 1000;
 
-    public record Parsed(Program program, List<Value> arguments) {}
+    /** @param continued for each scan that goes on from an earlier page, by the number of its step */
+    public record Parsed(Program program, List<Value> arguments, Map<Integer, Scan.Origin> continued) {}
 
     /** The values of {@code op}, each with the fields that it takes. */
     @SuppressWarnings("ImmutableEnumChecker") // List.of and toList give immutable lists.
@@ -54,6 +56,7 @@ public final class ProgramReader {
 
     private final Schema schema;
     private final ExpressionReader expressions = new ExpressionReader();
+    private final Map<Integer, Scan.Origin> continued = new LinkedHashMap<>();
     private int stepCount;
 
     private ProgramReader(Schema schema) {
@@ -63,7 +66,7 @@ public final class ProgramReader {
     /** Throws a {@link Failure} that names the place. See {@link #dependsOnSchema}. */
     public static Parsed read(Input steps, Schema schema) {
         ProgramReader reader = new ProgramReader(schema);
-        return new Parsed(new Program(steps.list(reader::step)), reader.expressions.arguments());
+        return new Parsed(new Program(steps.list(reader::step)), reader.expressions.arguments(), reader.continued);
     }
 
     /** Whether the same JSON could be free of this error under another schema. */
@@ -88,7 +91,7 @@ public final class ProgramReader {
                 Table table = table(step, number);
                 yield new Step.DeletePrefix(table.name(), columns(step.field("prefix"), table), quiet(step));
             }
-            case SCAN -> scan(step, table(step, number));
+            case SCAN -> scan(step, table(step, number), number);
             case IF ->
                 new Step.If(
                         expressions.condition(step.field("condition")),
@@ -133,7 +136,7 @@ public final class ProgramReader {
                 quiet(step));
     }
 
-    private Step scan(Input step, Table table) {
+    private Step scan(Input step, Table table, int number) {
         Input index = step.optional("index");
         long limit = step.optional("limit", given -> given.integer(1, Long.MAX_VALUE), (long) DEFAULT_SCAN_LIMIT);
         return new Step.Scan(
@@ -142,9 +145,19 @@ public final class ProgramReader {
                 bound(step, "prefix", table),
                 bound(step, "from", table),
                 bound(step, "to", table),
-                bound(step, "after", table),
+                step.optional("after", after -> position(after, table, number), Map.of()),
                 (int) Math.min(limit, Limits.SCAN_ROWS),
                 quiet(step));
+    }
+
+    private Map<String, Expression> position(Input after, Table table, int number) {
+        Input mark = after.optional(PageMark.FIELD);
+        if (mark != null) {
+            Scan.Origin origin = PageMark.read(mark);
+            origin.check(table.name(), table.id(), origin.epoch());
+            continued.put(number, origin);
+        }
+        return columns(after.without(PageMark.FIELD), table);
     }
 
     private Map<String, Expression> bound(Input step, String field, Table table) {

@@ -1,6 +1,7 @@
 package io.twinlog.server.json;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import io.twinlog.client.Scan;
 import io.twinlog.protocol.LeaseId;
 import io.twinlog.protocol.StepResult;
 import io.twinlog.protocol.StoredRow;
@@ -124,8 +125,10 @@ public final class ResultWriter {
                         .ifPresent(index -> order.addAll(index.definition().columns()));
             }
             order.addAll(table.definition().key());
-            out.writeFieldName("next");
-            ValueJson.writeColumns(table, order, page.rows().getLast().columns(), out);
+            out.writeObjectFieldStart("next");
+            ValueJson.writeFields(table, order, page.rows().getLast().columns(), out);
+            out.writeStringField(PageMark.FIELD, PageMark.write(Scan.Origin.of(table, version.epoch())));
+            out.writeEndObject();
         }
     }
 }

@@ -3,11 +3,13 @@ package io.twinlog.server.json;
 import io.twinlog.client.Arguments;
 import io.twinlog.client.Prepared;
 import io.twinlog.client.Result;
+import io.twinlog.client.Scan;
 import io.twinlog.client.Twinlog;
 import io.twinlog.client.TwinlogException;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Schema;
+import io.twinlog.protocol.StepResult;
 import io.twinlog.protocol.program.Program;
 import java.time.Duration;
 import java.util.List;
@@ -67,7 +69,7 @@ public final class Transactions {
         Twinlog timed = timeoutMs == null
                 ? client
                 : client.withTimeout(Duration.ofMillis(timeoutMs.integer(1, LONGEST_TIMEOUT_MS)));
-        Twinlog tied = timed.inEpoch(request.optional("epoch", epoch -> epoch.integer(1, Long.MAX_VALUE), 0L));
+        long epoch = request.optional("epoch", given -> given.integer(1, Long.MAX_VALUE), 0L);
         Input readField = request.optional("read");
         Read read = readField == null ? null : readField.choice(List.of(Read.values()));
 
@@ -81,8 +83,11 @@ public final class Transactions {
             return timed.tables().schemaAsync().thenCompose(current -> attempt(source, current, 1));
         }
         Prepared program = source.worthPreparing() ? prepare(parsed.program()) : Prepared.once(parsed.program());
-        return send(tied, read, program, Arguments.of(parsed.arguments()))
-                .thenApply(result -> new Answered(program.program(), result))
+        Map<Integer, Scan.Origin> continued = parsed.continued();
+        long pagesEpoch =
+                continued.values().stream().mapToLong(Scan.Origin::epoch).max().orElse(0);
+        return send(timed.inEpoch(epoch != 0 ? epoch : pagesEpoch), read, program, Arguments.of(parsed.arguments()))
+                .thenApply(result -> new Answered(program.program(), checkPages(program.program(), continued, result)))
                 .exceptionallyCompose(error -> {
                     if (!(TwinlogException.unwrap(error) instanceof TwinlogException refusal)
                             || refusal.code() != ErrorCode.WRONG_TYPE) {
@@ -97,6 +102,19 @@ public final class Transactions {
                         return attempt(source, current, schemaReads + 1);
                     });
                 });
+    }
+
+    /** The table may have been replaced since the request was checked. A write has committed by now, and is not refused. */
+    private static Result checkPages(Program program, Map<Integer, Scan.Origin> continued, Result result) {
+        if (!continued.isEmpty() && !program.mayWrite()) {
+            for (StepResult step : result.steps()) {
+                Scan.Origin origin = continued.get(step.step());
+                if (origin != null && step instanceof StepResult.Rows page) {
+                    origin.check(result.table(page.tableId()).name(), page.tableId(), result.epoch());
+                }
+            }
+        }
+        return result;
     }
 
     private static CompletableFuture<Result> send(

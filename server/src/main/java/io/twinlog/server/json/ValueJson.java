@@ -113,11 +113,16 @@ public final class ValueJson {
     static void writeColumns(Table table, Iterable<String> columns, List<Value> values, JsonGenerator out)
             throws IOException {
         out.writeStartObject();
+        writeFields(table, columns, values, out);
+        out.writeEndObject();
+    }
+
+    static void writeFields(Table table, Iterable<String> columns, List<Value> values, JsonGenerator out)
+            throws IOException {
         for (String column : columns) {
             out.writeFieldName(column);
             write(values.get(table.slotOf(column)), out);
         }
-        out.writeEndObject();
     }
 
     private static ColumnType naturalType(Input input) {

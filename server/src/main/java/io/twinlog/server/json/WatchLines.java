@@ -5,6 +5,7 @@ import io.twinlog.client.Row;
 import io.twinlog.client.Twinlog;
 import io.twinlog.client.Watch;
 import io.twinlog.client.WatchEvent;
+import io.twinlog.protocol.DeleteCause;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Table;
 import io.twinlog.protocol.Value;
@@ -22,6 +23,10 @@ import org.jspecify.annotations.Nullable;
 /** A watch as JSON lines, at the pace of the one thread that asks for them. */
 public final class WatchLines implements AutoCloseable {
     private static final long QUIET_NANOS = TimeUnit.SECONDS.toNanos(5);
+    private static final long CHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    /** How long the watch may look for another node before the stream ends, so that its reader can look too. */
+    private static final long LONGEST_SEARCH_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     /**
      * Keeps the client's listener waiting until its event has been written. The client thus knows of all that a slow
@@ -39,8 +44,10 @@ public final class WatchLines implements AutoCloseable {
 
     private final Watch watch;
     private final HandOver handOver;
+    private boolean endsWhenCutOff = true;
     private Version through;
     private long progressDueAt;
+    private long followingAt = System.nanoTime();
 
     private WatchLines(Watch watch, HandOver handOver, boolean announceStart) {
         this.watch = watch;
@@ -62,25 +69,55 @@ public final class WatchLines implements AutoCloseable {
                 .thenApply(watch -> new WatchLines(watch, handOver, after == null));
     }
 
-    /** Waits at most a few seconds, and writes the lines that there are, if any. False after the last. */
-    public boolean writeNext(OutputStream to) throws IOException, InterruptedException {
-        long wait = progressDueAt - System.nanoTime();
-        WatchEvent event = wait > 0 ? handOver.events.poll(wait, TimeUnit.NANOSECONDS) : null;
-        if (!(event instanceof WatchEvent.Changes batch && batch.changes().isEmpty())) {
-            progressDueAt = System.nanoTime() + QUIET_NANOS;
-        }
-        try (JsonGenerator out = Json.generator(to).setRootValueSeparator(null)) {
-            write(event, out);
-        }
-        if (event != null) {
-            handOver.written.release();
-        }
-        return !(event instanceof WatchEvent.Ended);
+    /** For a reader that has no other node to turn to. While the cluster is out of reach there are no lines at all. */
+    public WatchLines waitingOutOutages() {
+        endsWhenCutOff = false;
+        return this;
     }
 
-    private void write(@Nullable WatchEvent event, JsonGenerator out) throws IOException {
+    /** Waits at most a moment, and writes the lines that there are, if any. False after the last. */
+    public boolean writeNext(OutputStream to) throws IOException, InterruptedException {
+        try (JsonGenerator out = Json.generator(to).setRootValueSeparator(null)) {
+            if (System.nanoTime() - progressDueAt >= 0 && watch.isFollowing()) {
+                progressDueAt = System.nanoTime() + QUIET_NANOS;
+                writeLine("progress", through, _ -> {}, out);
+                return true;
+            }
+            WatchEvent event = handOver.events.poll(CHECK_NANOS, TimeUnit.NANOSECONDS);
+            if (event == null) {
+                return goesOnInSilence(out);
+            }
+            write(event, out);
+            followingAt = System.nanoTime();
+            if (!(event instanceof WatchEvent.Changes batch && batch.changes().isEmpty())) {
+                progressDueAt = followingAt + QUIET_NANOS;
+            }
+            handOver.written.release();
+            return !(event instanceof WatchEvent.Ended);
+        }
+    }
+
+    private boolean goesOnInSilence(JsonGenerator out) throws IOException {
+        if (watch.isFollowing()) {
+            followingAt = System.nanoTime();
+        }
+        if (!endsWhenCutOff || System.nanoTime() - followingAt < LONGEST_SEARCH_NANOS) {
+            return true;
+        }
+        String message = "no node that is in touch with a lock manager can be reached; watch again after this version";
+        writeLine(
+                "error",
+                through,
+                _ -> {
+                    out.writeStringField("message", message);
+                    out.writeBooleanField("retryable", true);
+                },
+                out);
+        return false;
+    }
+
+    private void write(WatchEvent event, JsonGenerator out) throws IOException {
         switch (event) {
-            case null -> writeLine("progress", through, _ -> {}, out);
             case WatchEvent.Changes batch -> writeChanges(batch, out);
             case WatchEvent.Reset reset -> skipTo(reset.start(), "reset", out);
             case WatchEvent.Gap gap -> skipTo(gap.resumesAfter(), "gap", out);
@@ -126,6 +163,10 @@ public final class WatchLines implements AutoCloseable {
             out.writeNull();
         } else {
             ValueJson.writeRow(table, old.stored().columns(), out);
+        }
+        DeleteCause cause = change.cause();
+        if (cause != null) {
+            out.writeStringField("cause", cause.label());
         }
         out.writeBooleanField("last", last);
     }

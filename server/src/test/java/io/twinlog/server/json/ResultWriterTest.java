@@ -35,7 +35,7 @@ class ResultWriterTest {
                   {"row": ROW, "lease": "3.7"},
                   {"then": [{"row": null}, {"deleted": 4}], "else": [null]},
                   null, null, null, null, null,
-                  {"rows": [ROW], "more": true, "next": {"id": "a"}}]}""".replace("ROW", """
+                  {"rows": [ROW], "more": true, "next": {"id": "a", "$of": "8@3"}}]}""".replace("ROW", """
                 {"raw": "AAE=", "id": "a", "n": 9223372036854775807, "x": "NaN", "on": null}""")).node());
     }
 }

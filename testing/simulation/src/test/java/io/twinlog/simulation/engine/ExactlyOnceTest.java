@@ -1,6 +1,7 @@
 package io.twinlog.simulation.engine;
 
 import static io.twinlog.client.TableBuilder.diskTable;
+import static io.twinlog.client.TableBuilder.memoryTable;
 import static io.twinlog.client.Terms.value;
 import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
@@ -9,6 +10,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twinlog.client.Columns;
 import io.twinlog.client.Committed;
 import io.twinlog.client.Result;
+import io.twinlog.client.RowStep;
+import io.twinlog.client.Steps;
 import io.twinlog.client.Twinlog;
 import io.twinlog.client.WatchEvent;
 import io.twinlog.core.manager.EngineSettings;
@@ -239,6 +242,35 @@ class ExactlyOnceTest extends EngineScenario {
 
         assertFails(call, ErrorCode.ERASED);
         assertCounts(MEMORY, 0);
+    }
+
+    @Test
+    void theDropOfAnotherTableDoesNotEraseADiskCall() {
+        cluster.nodes().forEach(SimulatedNode::cutPower);
+        CompletableFuture<Result> call = incrementUnanswered(DISK);
+        reset();
+        await(cluster.connect().tables().dropAsync(MEMORY));
+        thaw();
+
+        assertThat(await(call).epoch()).isEqualTo(2);
+        assertCounts(DISK, 1);
+    }
+
+    @Test
+    void aWriteThatCommittedGivesItsResultEvenIfItsTableWasNeverSeen() {
+        Twinlog other = cluster.connect();
+        await(increment(db, "a", MEMORY));
+        stallReplies(FOR_EVER);
+        await(other.tables().createAsync(counters(memoryTable("brief")).build()));
+        await(increment(other, "a", "brief"));
+        Steps steps = new Steps();
+        RowStep put = steps.put("brief", row("a", 2));
+        CompletableFuture<Result> call = unanswered(() -> db.runAsync(steps));
+        await(other.tables().dropAsync("brief"));
+        failOver();
+        thaw();
+
+        assertThat(await(call).row(put)).isPresent();
     }
 
     @Test

@@ -1,5 +1,7 @@
 package io.twinlog.simulation.engine;
 
+import static io.twinlog.client.TableBuilder.diskTable;
+import static io.twinlog.client.TableBuilder.memoryTable;
 import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -23,6 +25,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reads that nodes other than the lock manager serve. */
@@ -76,6 +79,57 @@ class ReadsTest extends EngineScenario {
                 options -> options.readFrom(List.of(behind.seat().address())));
         assertThat(await(free.reads().getAsync(MEMORY, id("a"))).orElseThrow().getLong("count"))
                 .isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"follower", "replica", "manager"})
+    void staleReadsGoOnHoweverLongANodeIsCutOff(String role) {
+        await(increment(db, "a", MEMORY, DISK));
+        SimulatedNode alone = switch (role) {
+            case "follower" -> follower();
+            case "manager" -> manager();
+            default -> startReplica();
+        };
+        cluster.runFor(SECOND);
+        cluster.isolate(List.of(alone));
+
+        for (int second = 0; second < 30; second++) {
+            for (String table : alone.isReplica() ? List.of(MEMORY) : List.of(MEMORY, DISK)) {
+                assertThat(await(on(alone).staleReads().getAsync(table, id("a"))))
+                        .isPresent();
+            }
+            cluster.runFor(SECOND);
+        }
+        assertFails(on(alone).reads().getAsync(MEMORY, id("a")), ErrorCode.UNAVAILABLE);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"in_memory, 0", "in_memory, 9", "on_disk, 0", "on_disk, 9"})
+    void aListingDoesNotGoOnInANewTableOfTheSameName(String table, int newRows) {
+        load(5, (steps, number) -> steps.put(table, id(numbered(number))));
+        Scan scan = Scan.of(table).limit(2);
+        Page first = await(db.reads().scanAsync(scan));
+
+        await(db.tables().dropAsync(table));
+        create(counters(table.equals(DISK) ? diskTable(table) : memoryTable(table)));
+        load(newRows, (steps, number) -> steps.put(table, id(numbered(number))));
+
+        assertFails(db.reads().scanAsync(first.next(scan)), ErrorCode.NO_SUCH_TABLE, table);
+        assertFails(db.reads().scanAsync(scan.after(first.rows().getLast())), ErrorCode.NO_SUCH_TABLE, table);
+    }
+
+    @Test
+    void aResetEndsThePagesOfAMemoryTableOnly() {
+        load(3, (steps, number) -> List.of(MEMORY, DISK).forEach(table -> steps.put(table, id(numbered(number)))));
+        Scan inMemory = Scan.of(MEMORY).limit(2);
+        Scan onDisk = Scan.of(DISK).limit(2);
+        Scan restInMemory = await(db.reads().scanAsync(inMemory)).next(inMemory);
+        Scan restOnDisk = await(db.reads().scanAsync(onDisk)).next(onDisk);
+
+        reset();
+
+        assertFails(db.reads().scanAsync(restInMemory), ErrorCode.WRONG_EPOCH);
+        assertThat(await(db.reads().scanAsync(restOnDisk)).rows()).hasSize(1);
     }
 
     @Test

@@ -32,7 +32,7 @@ class RepeatedFailoversTest extends EngineScenario {
             steps.put(MEMORY, row("forgotten", 1)).lease(forgotten);
         });
 
-        failOverUntil(() -> count(MEMORY, "forgotten") == 0, secondsInOffice * SECOND, 3 * ttlSeconds * SECOND);
+        failOverUntil(() -> count(MEMORY, "forgotten") == 0, secondsInOffice * SECOND, 3L * ttlSeconds * SECOND);
 
         assertThat(cluster.world().now() - granted).isGreaterThan(ttlSeconds * SECOND);
         assertThat(ids(Scan.of(MEMORY))).containsExactly("healthy");
@@ -71,7 +71,10 @@ class RepeatedFailoversTest extends EngineScenario {
     @Test
     void anIndexBuildGoesOnWhereItStopped() {
         int rows = 30_000;
-        load(rows, (steps, number) -> steps.put(DISK, row(numbered(number), rows - number)).quiet());
+        load(
+                rows,
+                (steps, number) ->
+                        steps.put(DISK, row(numbered(number), rows - number)).quiet());
         long start = cluster.world().now();
         await(db.tables().createIndexAsync(DISK, new IndexDefinition("timed", List.of("count"), false)));
         long undisturbed = cluster.world().now() - start;
@@ -99,7 +102,12 @@ class RepeatedFailoversTest extends EngineScenario {
     private void assertNoNoteIsLeft(long afterNanos) {
         cluster.runFor(afterNanos);
         for (SimulatedNode node : cluster.nodes()) {
-            assertThat(node.node().engine().memory().tables().table(TableRef.NOTES.id()).rowCount())
+            assertThat(node.node()
+                            .engine()
+                            .memory()
+                            .tables()
+                            .table(TableRef.NOTES.id())
+                            .rowCount())
                     .isZero();
         }
     }

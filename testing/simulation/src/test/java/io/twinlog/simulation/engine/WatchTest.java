@@ -14,19 +14,23 @@ import io.twinlog.client.WatchEvent;
 import io.twinlog.core.manager.EngineSettings;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.IndexDefinition;
+import io.twinlog.protocol.LeaseId;
 import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Version;
 import io.twinlog.simulation.SimulatedClient;
 import io.twinlog.simulation.SimulatedNode;
 import io.twinlog.simulation.world.Time;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WatchTest extends EngineScenario {
     /** A watch's events in words: {@code a: 1 to 2}, with {@code none} for no row. */
@@ -62,6 +66,93 @@ class WatchTest extends EngineScenario {
 
         assertHeard("a: 1 to 2", "a: 2 to none", "b: none to 7");
         assertThat(versions).containsExactly(first, second, second);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+    void aDeleteNamesItsCause(boolean onManager, boolean fromHistory) {
+        List<String> causes = new ArrayList<>();
+        Consumer<WatchEvent> listener = event -> ((WatchEvent.Changes) event)
+                .changes()
+                .forEach(change -> causes.add(change.row().getString("id") + " " + change.cause()));
+        Twinlog reader = on(onManager ? manager() : follower());
+        LeaseId lease = await(db.leases().grantAsync(Duration.ofSeconds(1)));
+        Version start = run(steps -> {
+                    List.of("deleted", "mixed", "swept")
+                            .forEach(id -> steps.put(MEMORY, id(id)).lease(lease));
+                })
+                .version();
+        if (!fromHistory) {
+            await(reader.watchAsync(MEMORY, List.of(), start, listener));
+        }
+
+        run(steps -> {
+            steps.delete(MEMORY, id("deleted"));
+            steps.put(MEMORY, id("put"));
+        });
+        run(steps -> {
+            steps.delete(MEMORY, id("mixed"));
+            steps.put(DISK, id("a"));
+        });
+        cluster.runFor(2 * SECOND);
+        if (fromHistory) {
+            await(reader.watchAsync(MEMORY, List.of(), start, listener));
+            cluster.runFor(SECOND);
+        }
+
+        assertThat(causes).containsExactly("deleted DELETE", "put null", "mixed DELETE", "swept LEASE");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"follower", "manager", "replica", "follower and its replica"})
+    void aWatchOnANodeThatIsCutOffMovesOrSaysThatItIsNotFollowing(String role) {
+        SimulatedNode replica = cluster.addReplica();
+        replica.start();
+        cluster.awaitReady(List.of(replica));
+        List<SimulatedNode> side = switch (role) {
+            case "follower" -> List.of(follower());
+            case "manager" -> List.of(manager());
+            case "replica" -> List.of(replica);
+            default -> List.of(replica, sourceOf(replica));
+        };
+        String address = side.getFirst().seat().address();
+        Watch pinned = await(db.onNode(address).watchAsync(MEMORY, List.of(), null, _ -> {}));
+        Watch free = watch(cluster.connect(options -> options.readFrom(List.of(address))), MEMORY, null);
+        for (int turn = 0; turn < 100; turn++) {
+            assertThat(pinned.isFollowing()).isTrue();
+            cluster.runFor(50 * MILLISECOND);
+        }
+
+        cluster.isolate(side);
+        await(increment(db, "a", MEMORY));
+        cluster.runFor(3 * SECOND);
+
+        assertThat(heard).containsExactly("a: none to 1");
+        assertThat(free.isFollowing()).isTrue();
+        assertThat(pinned.isFollowing()).isFalse();
+        cluster.heal();
+        cluster.await("the pinned watch follows again", pinned::isFollowing);
+    }
+
+    @Test
+    void aWatchLeavesANodeThatHearsItsLeaderButCannotProveThatItIsCurrent() {
+        SimulatedNode mute = follower();
+        watch(cluster.connect(options -> options.readFrom(List.of(mute.seat().address()))), MEMORY, null);
+
+        cluster.network().cutOneWay(mute.host(), manager().host());
+        cluster.runFor(3 * SECOND);
+        await(increment(db, "a", MEMORY));
+
+        assertThat(status(mute).watches()).isZero();
+        assertHeard("a: none to 1");
+    }
+
+    private SimulatedNode sourceOf(SimulatedNode replica) {
+        String address = replica.node().cluster().replicaSource();
+        return cluster.nodes().stream()
+                .filter(node -> node.seat().address().equals(address))
+                .findFirst()
+                .orElseThrow();
     }
 
     @Test

@@ -1,0 +1,204 @@
+package io.twinlog.client;
+
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Storage;
+import io.twinlog.protocol.Table;
+import io.twinlog.protocol.Value;
+import io.twinlog.protocol.Version;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a copy of one table, until it is dropped, from a watch and a listing. After a reset or a gap it lists the table
+ * again. Everything here runs in the mailbox.
+ */
+final class MirrorFeed {
+    private static final int PAGE_ROWS = 5000;
+
+    interface Listener {
+        /** These rows hold every change up to this version. */
+        void onWhole(RowMap rows, Version version);
+
+        /** The rows fall behind until they are whole again. */
+        void onListing();
+
+        /** A reset has emptied the table. */
+        void onEmptied(Version epochStart);
+
+        /** Nothing follows. */
+        void onEnded(Throwable cause);
+    }
+
+    /** A new copy, made of pages from different moments, and whole once the watch has passed the last of them. */
+    private final class Listing {
+        final RowMap rows = new RowMap(table);
+
+        /** The watch has the last word on these keys, whatever a page says. */
+        final Set<RowMap.Key> changed = new HashSet<>();
+
+        Version newestPage = Version.ZERO;
+        boolean listed;
+    }
+
+    private final Calls calls;
+    private final Table table;
+    private final Mailbox mailbox;
+    private final Currency currency;
+    private final Listener listener;
+    private final Scan scan;
+    private RowMap rows;
+    private Version watchedThrough = Version.ZERO;
+    private @Nullable Listing listing;
+    private @Nullable Watch watch;
+    private boolean everWhole;
+    private boolean closed;
+
+    MirrorFeed(Calls calls, Table table, List<Value> prefix, Mailbox mailbox, Currency currency, Listener listener) {
+        this.calls = calls;
+        this.table = table;
+        this.mailbox = mailbox;
+        this.currency = currency;
+        this.listener = listener;
+        this.rows = new RowMap(table);
+        this.listing = new Listing();
+        this.scan = Scan.of(table.name()).prefix(leadingColumns(table, prefix)).limit(PAGE_ROWS);
+        var unused = Watch.open(calls, table.name(), prefix, null, mailbox, this::onEvent)
+                .whenCompleteAsync(this::onWatchStarted, mailbox);
+    }
+
+    private static Columns leadingColumns(Table table, List<Value> prefix) {
+        if (prefix.size() > table.keyColumns()) {
+            throw TwinlogException.of(ErrorCode.BAD_REQUEST, "the prefix is longer than the key of " + table.name());
+        }
+        Columns leading = Columns.NONE;
+        for (int slot = 0; slot < prefix.size(); slot++) {
+            leading = leading.and(table.columnAt(slot).name(), prefix.get(slot));
+        }
+        return leading;
+    }
+
+    void close() {
+        closed = true;
+        listing = null;
+        if (watch != null) {
+            watch.close();
+        }
+    }
+
+    private void onWatchStarted(Watch started, @Nullable Throwable error) {
+        watch = started;
+        if (closed) {
+            close();
+        } else if (error != null) {
+            end(TwinlogException.unwrap(error));
+        } else {
+            listAgain(latest(watchedThrough, started.start()));
+        }
+    }
+
+    private void onEvent(WatchEvent event) {
+        if (closed) {
+            return;
+        }
+        if (event instanceof WatchEvent.Changes batch) {
+            batch.changes().forEach(this::apply);
+            watchedThrough = batch.through();
+            publish();
+        } else if (event instanceof WatchEvent.Reset reset) {
+            listAgain(reset.start());
+            if (table.definition().storage() == Storage.MEMORY) {
+                listener.onEmptied(reset.start());
+            }
+        } else if (event instanceof WatchEvent.Gap gap) {
+            listAgain(gap.resumesAfter());
+        } else if (event instanceof WatchEvent.Ended ended) {
+            end(ended.cause());
+        }
+    }
+
+    private void apply(WatchEvent.Change change) {
+        RowMap target = listing == null ? rows : listing.rows;
+        if (change.newRow() == null) {
+            target.remove(change.row());
+        } else {
+            target.put(change.row());
+        }
+        if (listing != null && !listing.listed) {
+            listing.changed.add(RowMap.Key.of(change.row()));
+        }
+    }
+
+    private void listAgain(Version watchedFrom) {
+        listener.onListing();
+        watchedThrough = watchedFrom;
+        listing = new Listing();
+        fetch(listing, scan);
+    }
+
+    /**
+     * Every page must come from the table that this was made for, and then the watch is on that table too. A page from a
+     * newer epoch does no harm, since the watch reports the reset before it can pass that page.
+     */
+    private void fetch(Listing into, Scan next) {
+        if (into == listing) {
+            long askedAt = calls.timing().now();
+            var unused = new Reads(calls, false)
+                    .scanAsync(next.withOrigin(new Scan.Origin(table.id(), 0)))
+                    .whenCompleteAsync(
+                            (page, error) -> {
+                                if (into == listing && error == null) {
+                                    onPage(into, page, askedAt);
+                                } else if (into == listing) {
+                                    onPageFailed(into, next, TwinlogException.unwrap(error));
+                                }
+                            },
+                            mailbox);
+        }
+    }
+
+    private void onPageFailed(Listing into, Scan asked, Throwable cause) {
+        if (cause instanceof TwinlogException.Refused && everWhole) {
+            var unused = calls.after(calls.timing().longestBackoff()).thenRunAsync(() -> fetch(into, asked), mailbox);
+        } else {
+            end(cause);
+        }
+    }
+
+    private void onPage(Listing into, Page page, long askedAt) {
+        if (page.more()) {
+            fetch(into, page.next(scan));
+        } else {
+            currency.mark(page.version(), askedAt);
+        }
+        for (Row row : page.rows()) {
+            if (!into.changed.contains(RowMap.Key.of(row))) {
+                into.rows.put(row);
+            }
+        }
+        into.newestPage = latest(into.newestPage, page.version());
+        into.listed = !page.more();
+        publish();
+    }
+
+    private void publish() {
+        if (listing != null && listing.listed && watchedThrough.compareTo(listing.newestPage) >= 0) {
+            rows = listing.rows;
+            listing = null;
+            everWhole = true;
+        }
+        if (listing == null) {
+            listener.onWhole(rows, watchedThrough);
+        }
+    }
+
+    private void end(Throwable cause) {
+        close();
+        listener.onEnded(cause);
+    }
+
+    private static Version latest(Version one, Version other) {
+        return one.compareTo(other) >= 0 ? one : other;
+    }
+}

@@ -1,0 +1,75 @@
+package io.twinlog.simulation.engine;
+
+import static io.twinlog.simulation.world.Time.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinlog.core.port.ClientConnection;
+import io.twinlog.protocol.ByteSink;
+import io.twinlog.protocol.Command;
+import io.twinlog.protocol.Reply;
+import io.twinlog.protocol.Request;
+import io.twinlog.protocol.wire.ReplyCodec;
+import io.twinlog.simulation.SimulatedNode;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A client is sent nothing that its version of the protocol lacks. */
+class ProtocolVersionTest extends EngineScenario {
+    @ParameterizedTest
+    @CsvSource({"1, 9", "2, 11"})
+    void aWatchedDeleteComesInTheFormThatWasAgreed(int version, byte tag) {
+        await(increment(db, "a", MEMORY));
+        Recorder client = new Recorder();
+        SimulatedNode node = follower();
+        List<Request> requests = List.of(
+                new Request.Hello(1, version, 0, ""),
+                new Request.Call(1, 1000, 0, null, new Command.Watch(MEMORY, List.of(), null)));
+        node.life().task().deliver(() -> node.node().onRequests(client, requests));
+        cluster.runFor(SECOND);
+
+        run(steps -> steps.delete(MEMORY, id("a")));
+        cluster.runFor(SECOND);
+
+        assertThat(((Reply.Welcome) client.replies.getFirst()).version()).isEqualTo(version);
+        assertThat(client.replies)
+                .filteredOn(reply ->
+                        reply instanceof Reply.Changes batch && !batch.changes().isEmpty())
+                .map(ProtocolVersionTest::tagOf)
+                .containsExactly(tag);
+    }
+
+    private static byte tagOf(Reply reply) {
+        ByteSink out = new ByteSink();
+        ReplyCodec.write(reply, out);
+        return out.array()[0];
+    }
+
+    private static final class Recorder implements ClientConnection {
+        final List<Reply> replies = new ArrayList<>();
+
+        @Override
+        public void send(Reply reply) {
+            replies.add(reply);
+        }
+
+        @Override
+        public boolean congested() {
+            return false;
+        }
+
+        @Override
+        public String principal() {
+            return "";
+        }
+
+        @Override
+        public boolean isAdmin() {
+            return false;
+        }
+
+        @Override
+        public void close() {}
+    }
+}
