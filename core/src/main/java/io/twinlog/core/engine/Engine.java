@@ -27,6 +27,7 @@ import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Request;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Routes client requests and committed entries to the parts of the engine, and gives each its turn. */
@@ -257,6 +258,16 @@ public final class Engine implements MemoryMachine, AutoCloseable {
                     new ByteSink().writeVarLong(memory().position() + 1).toByteArray();
             manager.afterCommit(() -> reply.accept(position));
         }
+    }
+
+    /** See {@link LockManager#mark}. Returns false if this node is not the lock manager. */
+    public boolean mark(Supplier<byte[]> mark, Runnable committed) {
+        role.stopIfDeposed();
+        LockManager manager = role.manager();
+        if (manager != null) {
+            manager.mark(mark, committed);
+        }
+        return manager != null;
     }
 
     /** Whether the tables are fit to be read. */

@@ -4,6 +4,7 @@ import io.twinlog.core.locks.LockTable;
 import io.twinlog.core.offheap.Touches;
 import io.twinlog.core.port.Arrival;
 import io.twinlog.core.state.CallId;
+import io.twinlog.core.state.MemoryEntry;
 import io.twinlog.core.state.Session;
 import io.twinlog.core.transactions.Frame;
 import io.twinlog.core.transactions.Lease;
@@ -173,6 +174,14 @@ public final class LockManager {
     /** In the next pass, runs the reader at the tail, and what it returns when exactly that tail is committed. */
     public void atTail(Supplier<Runnable> reader) {
         tailReaders.add(reader);
+    }
+
+    /** In the next pass, ends an entry with a mark that is made at the tail. */
+    public void mark(Supplier<byte[]> mark, Runnable committed) {
+        atTail(() -> {
+            MemoryEntry.mark(sequencer.entry(), mark.get());
+            return committed;
+        });
     }
 
     public void onCommitted(long index, CommitListener listener) {

@@ -25,7 +25,9 @@ public final class MemoryEntry {
         /** A transaction that wrote only memory tables. */
         COMMIT,
         /** Gives a transaction that committed in the disk log its place in the serial order. */
-        PUBLISH
+        PUBLISH,
+        /** Has every node take its checksums. It is the last record of its entry, and needs feature level 2. */
+        MARK
     }
 
     private final ByteSource in;
@@ -91,6 +93,10 @@ public final class MemoryEntry {
         out.writeInt(commit.writes().length).writeRaw(commit.writes());
     }
 
+    public static void mark(ByteSink out, byte[] mark) {
+        out.writeByte(Kind.MARK.ordinal()).writeBytes(mark);
+    }
+
     public boolean next() {
         if (!in.hasRemaining()) {
             return false;
@@ -110,6 +116,7 @@ public final class MemoryEntry {
                 readPayload();
             }
             case CONFIRM -> readCall();
+            case MARK -> readPayload();
             case CLOSE_SESSION -> clientId = in.readLong();
             case COMMIT -> {
                 readWrites();
@@ -197,7 +204,7 @@ public final class MemoryEntry {
         session.record(sequence, position, in.array(), payload, payloadLength);
     }
 
-    /** A confirmation's exceptions, a session's principal or a registration's node. */
+    /** A confirmation's exceptions, a session's principal, a registration's node or a mark. */
     byte[] payload() {
         return Arrays.copyOfRange(in.array(), payload, payload + payloadLength);
     }

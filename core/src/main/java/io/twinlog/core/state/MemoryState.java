@@ -25,6 +25,7 @@ public final class MemoryState {
     private long position;
     private long publishedDiskIndex;
     private Schema schema = Schema.EMPTY;
+    private byte @Nullable [] mark;
 
     public MemoryState(long epoch, long hashSeed, PublishedRows diskRows) {
         this.epoch = epoch;
@@ -93,6 +94,9 @@ public final class MemoryState {
             if (record.hasWrites()) {
                 images.add(record.writes(), undo);
             }
+            if (record.kind() == MemoryEntry.Kind.MARK) {
+                mark = record.payload();
+            }
             outcomes.apply(record);
         }
         images.write(undo);
@@ -100,6 +104,13 @@ public final class MemoryState {
         position = record.position();
         commitThrough(tail());
         return true;
+    }
+
+    /** The mark that ended the entry just {@link #apply applied}, if any. It is given only once. */
+    public byte @Nullable [] takeMark() {
+        byte[] taken = mark;
+        mark = null;
+        return taken;
     }
 
     private boolean register(MemoryEntry record) {

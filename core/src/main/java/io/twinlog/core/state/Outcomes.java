@@ -43,7 +43,7 @@ public final class Outcomes {
 
     void apply(MemoryEntry record) {
         switch (record.kind()) {
-            case REGISTER -> {}
+            case REGISTER, MARK -> {}
             case OPEN_SESSION ->
                 sessions.putIfAbsent(
                         record.clientId(),
