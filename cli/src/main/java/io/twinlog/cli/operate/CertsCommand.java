@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -25,7 +26,8 @@ import picocli.CommandLine.Spec;
         sortOptions = false,
         description = {
             "Make a cluster's certificate authority, node certificates and root token.",
-            "Whatever DIR already holds is kept, so run it again to add seats or replicas."
+            "Whatever DIR already holds is kept, so run it again to add seats or replicas.",
+            "Running nodes take up changed files within a second or two."
         })
 public final class CertsCommand implements Callable<Integer> {
     private static final int MOST_DAYS = 3650;
@@ -53,6 +55,15 @@ public final class CertsCommand implements Callable<Integer> {
     @Option(names = "--days", paramLabel = "N", description = "A node certificate's life. Default: ${DEFAULT-VALUE}.")
     private int days = 825;
 
+    @Option(names = "--renew", description = "Renew the seats' certificates. One that has expired is renewed anyway.")
+    private boolean renew;
+
+    @Option(
+            names = "--rotate-root",
+            description =
+                    "Make a new root token. The old one works until you delete its hash, the later line of root.hash.")
+    private boolean rotateRoot;
+
     @Override
     public Integer call() throws IOException, GeneralSecurityException {
         if (days < 1 || days > MOST_DAYS) {
@@ -69,24 +80,37 @@ public final class CertsCommand implements Callable<Integer> {
         if (!Files.exists(files.rootHash())) {
             files.createRootToken();
             out.println("Made " + files.rootHash() + " for nodes, and " + files.rootToken() + " for you alone.");
+        } else if (rotateRoot) {
+            files.rotateRootToken();
+            out.println("Made a new " + files.rootToken() + ", and put its hash first in " + files.rootHash() + ".");
         }
         for (Seat node : nodes) {
-            boolean exists = Files.exists(files.certificate(node.name()));
-            if (!exists) {
-                Set<String> hosts = new LinkedHashSet<>(
-                        List.of(Address.parse(node.address()).host()));
-                hosts.addAll(moreHosts);
-                files.createNode(node.name(), hosts, Duration.ofDays(days));
-            }
+            String outcome = provide(files, node);
             out.printf(
                     "%s (%s): --tls-cert %s --tls-key %s --tls-ca %s --root-hash %s%n",
                     node.name(),
-                    exists ? "kept" : "new",
+                    outcome,
                     files.certificate(node.name()),
                     files.key(node.name()),
                     files.authority(),
                     files.rootHash());
         }
         return 0;
+    }
+
+    /** Returns what became of the node's certificate. */
+    private String provide(Certificates files, Seat node) throws IOException, GeneralSecurityException {
+        Set<String> hosts =
+                new LinkedHashSet<>(List.of(Address.parse(node.address()).host()));
+        hosts.addAll(moreHosts);
+        if (!Files.exists(files.certificate(node.name()))) {
+            files.createNode(node.name(), hosts, Duration.ofDays(days));
+            return "new";
+        }
+        if (renew || files.expiry(node.name()).isBefore(Instant.now())) {
+            files.renewNode(node.name(), hosts, Duration.ofDays(days));
+            return "renewed";
+        }
+        return "kept";
     }
 }

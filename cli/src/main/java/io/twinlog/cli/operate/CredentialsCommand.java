@@ -13,12 +13,16 @@ import io.twinlog.server.json.Records;
 import io.twinlog.server.security.Credential;
 import io.twinlog.server.security.CredentialReader;
 import io.twinlog.server.security.Rights;
+import io.twinlog.server.security.SecretFiles;
 import io.twinlog.server.security.Tokens;
+import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -32,6 +36,7 @@ public final class CredentialsCommand {
     private static final String TABLE = Credential.TABLE.name();
     private static final String RIGHTS_HELP = "Such as read:users,write:conn*. The right admin:* runs the cluster.";
 
+    private static final String TO_HELP = "Write the token to this file, which if new only its owner can read.";
     private static final int MOST_OLD_TOKENS = 16;
 
     @Spec
@@ -41,8 +46,9 @@ public final class CredentialsCommand {
     void add(
             @Parameters(paramLabel = "NAME") String name,
             @Parameters(paramLabel = "RIGHTS", description = RIGHTS_HELP) String rights,
+            @Option(names = "--to", paramLabel = "FILE", description = TO_HELP) @Nullable Path file,
             @Mixin ClientOptions client)
-            throws InterruptedException {
+            throws InterruptedException, IOException {
         if (name.equals(Credential.ROOT)) {
             throw new IllegalArgumentException("the root credential comes from each node's --root-hash");
         }
@@ -56,7 +62,7 @@ public final class CredentialsCommand {
                             .and("hash", credential.hash())
                             .and("rights", credential.rights().toString()));
         });
-        printToken(client, token);
+        handOut(client, token, file);
     }
 
     @Command(description = "Replace a credential's rights. Its clients reconnect, and keep their leases.")
@@ -76,8 +82,9 @@ public final class CredentialsCommand {
     void rotate(
             @Parameters(paramLabel = "NAME") String name,
             @Option(names = "--retire", description = "End every older token at once, as after a leak.") boolean retire,
+            @Option(names = "--to", paramLabel = "FILE", description = TO_HELP) @Nullable Path file,
             @Mixin ClientOptions client)
-            throws InterruptedException {
+            throws InterruptedException, IOException {
         String token = Tokens.generate();
         change(client, tx -> {
             String oldHash = find(tx, name).getString("hash");
@@ -96,7 +103,7 @@ public final class CredentialsCommand {
             }
             tx.update(TABLE, key(name).and("hash", Tokens.hash(token)));
         });
-        printToken(client, token);
+        handOut(client, token, file);
         if (!retire) {
             spec.commandLine()
                     .getErr()
@@ -186,8 +193,19 @@ public final class CredentialsCommand {
         }
     }
 
-    private void printToken(ClientOptions client, String token) {
-        out().println(client.json() ? Json.text(Records.json(Map.of("token", token))) : token);
+    private void handOut(ClientOptions client, String token, @Nullable Path file) throws IOException {
+        if (file == null) {
+            out().println(client.json() ? Json.text(Records.json(Map.of("token", token))) : token);
+            return;
+        }
+        try {
+            SecretFiles.write(file, token + "\n");
+        } catch (IOException e) {
+            throw new IOException(
+                    "the token is set, but cannot be written to " + file + " (" + e
+                            + "); get another with 'credentials rotate'",
+                    e);
+        }
     }
 
     private PrintWriter out() {

@@ -227,7 +227,9 @@ class SecuredClusterTest {
 
     @Test
     void noTokenReachesALogADiskOrABackup() throws IOException {
-        String token = credentials("add secretive write:clients");
+        Path tokenFile = folder.resolve("secretive.token");
+        assertThat(credentials("add secretive write:clients --to " + tokenFile)).isEmpty();
+        String token = Files.readString(tokenFile).strip();
         awaitEveryNode(token, "clients", 200);
         run(new BackupCommand(), "--to " + folder.resolve("cluster/backup") + asRoot());
         try (Stream<Path> paths = Files.walk(folder.resolve("cluster"))) {
@@ -239,7 +241,8 @@ class SecuredClusterTest {
             assertThat(all.contains(Files.readString(files.rootToken()).substring(4, 20)))
                     .isFalse();
         }
-        for (Path secret : List.of(files.rootToken(), files.authorityKey(), files.key("n1"))) {
+        for (Path secret :
+                List.of(files.rootToken(), files.rootHash(), tokenFile, files.authorityKey(), files.key("n1"))) {
             assertThat(Files.getPosixFilePermissions(secret)).isEqualTo(PosixFilePermissions.fromString("rw-------"));
         }
     }

@@ -86,6 +86,10 @@ public final class SocketDriver implements Driver {
 
     @Override
     public Link connect(String address, Link.Listener listener) {
+        return tls == null ? new PlainLink(inner -> open(address, inner), listener) : open(address, listener);
+    }
+
+    private Link open(String address, Link.Listener listener) {
         SocketLink link = new SocketLink(loop, tls, listener);
         // Looking up a name can block.
         offload(() -> link.resolve(address));

@@ -168,6 +168,7 @@ public final class Server implements NodeHandle, AutoCloseable {
      * and closes every connection. The stores are left alone. They are always ready for a crash, and may be hung.
      */
     public void leave() {
+        StopGuard.awaitSafeMoment(this);
         CompletableFuture<Boolean> done = new CompletableFuture<>();
         loop.execute(() -> node.cluster().handOver(() -> done.complete(true)));
         if (!done.completeOnTimeout(false, HAND_OVER_SECONDS, TimeUnit.SECONDS).join()) {

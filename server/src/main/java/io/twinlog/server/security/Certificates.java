@@ -17,6 +17,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.Date;
+import java.util.List;
+import java.util.stream.Stream;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x500.X500NameBuilder;
@@ -28,10 +30,10 @@ import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.asn1.x509.SubjectPublicKeyInfo;
 import org.bouncycastle.cert.X509CertificateHolder;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
 import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
-import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.openssl.PEMParser;
 import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
 import org.bouncycastle.operator.OperatorCreationException;
@@ -39,7 +41,7 @@ import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.bouncycastle.util.io.pem.PemObject;
 import org.bouncycastle.util.io.pem.PemWriter;
 
-/** A folder with a cluster's certificate authority, its nodes' certificates and its root token. No file is replaced. */
+/** A folder with a cluster's certificate authority, its nodes' certificates and its root token. */
 public record Certificates(Path folder) {
     private static final Duration AUTHORITY_LIFE = Duration.ofDays(20 * 365);
     private static final Duration CLOCK_SKEW = Duration.ofDays(1);
@@ -71,13 +73,26 @@ public record Certificates(Path folder) {
     public void createRootToken() throws IOException {
         String token = Tokens.generate();
         create(rootToken(), token + "\n", true);
-        create(rootHash(), Tokens.hash(token) + "\n", false);
+        // Without TLS, the hash is what nodes know each other by.
+        create(rootHash(), Tokens.hash(token) + "\n", true);
+    }
+
+    /** The old hashes stay in their file, after the new one, so the old token works until they are taken out. */
+    public void rotateRootToken() throws IOException {
+        String token = Tokens.generate();
+        List<String> old = new RootHashes(rootHash()).current();
+        if (old.size() == RootHashes.MOST) {
+            throw new IOException(
+                    rootHash() + " has its limit of " + RootHashes.MOST + " hashes; delete the old ones first");
+        }
+        SecretFiles.write(rootHash(), Tokens.hash(token) + "\n" + String.join("\n", old) + "\n");
+        SecretFiles.write(rootToken(), token + "\n");
     }
 
     public void createAuthority() throws IOException, GeneralSecurityException {
         KeyPair keys = newKeys();
         X500Name name = new X500Name("CN=Twinlog authority " + Long.toHexString(new SecureRandom().nextLong()));
-        X509v3CertificateBuilder certificate = draft(name, name, keys, AUTHORITY_LIFE)
+        X509v3CertificateBuilder certificate = draft(name, name, publicPart(keys), AUTHORITY_LIFE)
                 .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
                 .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign | KeyUsage.cRLSign));
         save(sign(certificate, keys.getPrivate()), authority(), keys, authorityKey());
@@ -86,16 +101,43 @@ public record Certificates(Path folder) {
     /** @param hosts the names and IP addresses by which others reach the node */
     public void createNode(String node, Collection<String> hosts, Duration life)
             throws IOException, GeneralSecurityException {
+        KeyPair keys = newKeys();
+        save(
+                issue(node, publicPart(keys), hosts.stream().map(Certificates::hostName), life),
+                certificate(node),
+                keys,
+                key(node));
+    }
+
+    /** Keeps the key and the names that it has, so that only one file changes. */
+    public void renewNode(String node, Collection<String> moreHosts, Duration life)
+            throws IOException, GeneralSecurityException {
+        X509CertificateHolder old = read(certificate(node), X509CertificateHolder.class);
+        GeneralNames known = GeneralNames.fromExtensions(old.getExtensions(), Extension.subjectAlternativeName);
+        Stream<GeneralName> hosts = Stream.concat(
+                Stream.ofNullable(known).flatMap(names -> Stream.of(names.getNames())),
+                moreHosts.stream().map(Certificates::hostName));
+        X509CertificateHolder renewed = issue(node, old.getSubjectPublicKeyInfo(), hosts, life);
+        SecretFiles.write(certificate(node), pem("CERTIFICATE", renewed.getEncoded()));
+    }
+
+    public Instant expiry(String node) throws IOException {
+        return read(certificate(node), X509CertificateHolder.class)
+                .getNotAfter()
+                .toInstant();
+    }
+
+    private X509CertificateHolder issue(String node, SubjectPublicKeyInfo key, Stream<GeneralName> hosts, Duration life)
+            throws IOException, GeneralSecurityException {
         X509CertificateHolder issuer = read(authority(), X509CertificateHolder.class);
         PrivateKey issuerKey = new JcaPEMKeyConverter().getPrivateKey(read(authorityKey(), PrivateKeyInfo.class));
-        KeyPair keys = newKeys();
         X500Name name = new X500NameBuilder()
                 .addRDN(BCStyle.OU, Tls.NODE_UNIT)
                 .addRDN(BCStyle.CN, node)
                 .build();
         KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
-        GeneralName[] names = hosts.stream().map(Certificates::hostName).toArray(GeneralName[]::new);
-        X509v3CertificateBuilder certificate = draft(issuer.getSubject(), name, keys, life)
+        GeneralName[] names = hosts.distinct().toArray(GeneralName[]::new);
+        X509v3CertificateBuilder certificate = draft(issuer.getSubject(), name, key, life)
                 .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
                 .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
                 .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
@@ -104,7 +146,11 @@ public record Certificates(Path folder) {
                         Extension.authorityKeyIdentifier,
                         false,
                         new JcaX509ExtensionUtils().createAuthorityKeyIdentifier(issuer.getSubjectPublicKeyInfo()));
-        save(sign(certificate, issuerKey), certificate(node), keys, key(node));
+        return sign(certificate, issuerKey);
+    }
+
+    private static SubjectPublicKeyInfo publicPart(KeyPair keys) {
+        return SubjectPublicKeyInfo.getInstance(keys.getPublic().getEncoded());
     }
 
     private static GeneralName hostName(String host) {
@@ -118,20 +164,21 @@ public record Certificates(Path folder) {
         return generator.generateKeyPair();
     }
 
-    private static X509v3CertificateBuilder draft(X500Name issuer, X500Name subject, KeyPair keys, Duration life)
+    private static X509v3CertificateBuilder draft(
+            X500Name issuer, X500Name subject, SubjectPublicKeyInfo key, Duration life)
             throws IOException, GeneralSecurityException {
         Instant now = Instant.now();
-        return new JcaX509v3CertificateBuilder(
+        return new X509v3CertificateBuilder(
                         issuer,
                         new BigInteger(128, new SecureRandom()),
                         Date.from(now.minus(CLOCK_SKEW)),
                         Date.from(now.plus(life)),
                         subject,
-                        keys.getPublic())
+                        key)
                 .addExtension(
                         Extension.subjectKeyIdentifier,
                         false,
-                        new JcaX509ExtensionUtils().createSubjectKeyIdentifier(keys.getPublic()));
+                        new JcaX509ExtensionUtils().createSubjectKeyIdentifier(key));
     }
 
     private static X509CertificateHolder sign(X509v3CertificateBuilder certificate, PrivateKey key)
@@ -169,6 +216,9 @@ public record Certificates(Path folder) {
 
     private void create(Path file, String text, boolean secret) throws IOException {
         Files.createDirectories(folder);
+        if (Files.exists(file)) {
+            throw new IOException(file + " exists without the file that goes with it; bring that back, or delete both");
+        }
         var permissions = PosixFilePermissions.fromString(secret ? "rw-------" : "rw-r--r--");
         Files.writeString(Files.createFile(file, PosixFilePermissions.asFileAttribute(permissions)), text);
     }

@@ -8,7 +8,7 @@ import java.util.List;
 
 /** The file of {@code --root-hash}: one hash a line, so that an old root token and a new one can overlap. */
 public final class RootHashes {
-    private static final int MOST = 8;
+    static final int MOST = 8;
 
     private final Path file;
     private volatile List<String> hashes;

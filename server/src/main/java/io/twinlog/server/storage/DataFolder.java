@@ -5,18 +5,22 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A node's folder, locked for one process. Beside the two stores it holds an empty file whose name gives the format,
  * and a file that names its seat and its cluster's seats. A folder that is refused is left as it was.
  */
 public final class DataFolder implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(DataFolder.class);
     private static final String FORMAT_PREFIX = "twinlog-format-";
     private static final String FORMAT_FILE = FORMAT_PREFIX + 1;
     private static final String SEAT_FILE = "seat";
@@ -35,7 +39,8 @@ public final class DataFolder implements AutoCloseable {
         if (Files.exists(path) && !Files.isDirectory(path)) {
             throw new IOException(path + " is not a folder");
         }
-        Folders.create(path);
+        RocksLibrary.load();
+        Folders.createPrivate(path);
         checkFormat(path);
         FileChannel lock =
                 FileChannel.open(path.resolve(FORMAT_FILE), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
@@ -96,10 +101,30 @@ public final class DataFolder implements AutoCloseable {
             throw new IOException("the data folder " + path + " belongs to another cluster, with the seats "
                     + Failure.quote(String.join(",", earlier.subList(1, earlier.size()))));
         }
+        closeToOthers();
         if (!claim.equals(earlier)) {
             Path draft = Files.write(path.resolve(SEAT_FILE + ".new"), claim);
             Folders.sync(draft);
             Folders.rename(draft, file);
+        }
+    }
+
+    /** RocksDB's files take their mode from the umask, so it is the folders that keep other users out. */
+    private void closeToOthers() throws IOException {
+        for (StoreKind kind : StoreKind.values()) {
+            if (hasStore(kind)) {
+                closeIfOwn(path.resolve(kind.label()));
+            }
+        }
+        closeIfOwn(path);
+    }
+
+    /** A volume's root often belongs to another user, who has let this one write there. */
+    private static void closeIfOwn(Path folder) throws IOException {
+        try {
+            Folders.closeToOthers(folder);
+        } catch (FileSystemException notOurs) {
+            LOG.info("The mode of {} stays as its owner set it", folder);
         }
     }
 
@@ -113,6 +138,7 @@ public final class DataFolder implements AutoCloseable {
 
     /** No node starts on the folder until {@link #endRestore}. */
     void beginRestore() throws IOException {
+        closeToOthers();
         Files.write(path.resolve(RESTORING_FILE), new byte[0]);
         Folders.sync(path);
     }

@@ -2,15 +2,22 @@ package io.twinlog.server.storage;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** File operations that must survive a power cut. */
 public final class Folders {
+    private static final Set<PosixFilePermission> OWNER_ONLY = PosixFilePermissions.fromString("rwx------");
+
     private Folders() {}
 
     /** The entries of a folder, by name. */
@@ -34,17 +41,35 @@ public final class Folders {
     }
 
     /** Each new folder's name is in its parent, so every level that is made needs a sync of its own. */
-    static void create(Path folder) throws IOException {
+    private static void create(Path folder, FileAttribute<?>... attributes) throws IOException {
         Path parent = folder.toAbsolutePath().getParent();
         if (parent != null && Files.notExists(parent)) {
             create(parent);
         }
-        Files.createDirectories(folder);
+        Files.createDirectories(folder, attributes);
         syncParent(folder);
     }
 
+    /** Makes a folder that only its owner can enter, whatever the umask, unless it is there. */
+    public static void createPrivate(Path folder) throws IOException {
+        create(folder, PosixFilePermissions.asFileAttribute(OWNER_ONLY));
+    }
+
+    /** Takes all access to a folder from everyone but its owner. */
+    static void closeToOthers(Path folder) throws IOException {
+        if (!OWNER_ONLY.containsAll(Files.getPosixFilePermissions(folder))) {
+            Files.setPosixFilePermissions(folder, OWNER_ONLY);
+        }
+    }
+
     private static void syncParent(Path path) throws IOException {
-        sync(path.toAbsolutePath().resolve("..").normalize());
+        try {
+            sync(path.toAbsolutePath().resolve("..").normalize());
+        } catch (AccessDeniedException unreadable) {
+            // A folder that may be entered but not listed cannot be opened. Journaling file systems commit a name with
+            // its file.
+            sync(path);
+        }
     }
 
     /** Deletes a file, or a folder with all in it, if it is there. */

@@ -16,11 +16,23 @@ final class RocksLibrary {
         if (loaded) {
             return;
         }
+        try {
+            unpackAndLoad();
+            loaded = true;
+        } catch (IOException | UnsatisfiedLinkError e) {
+            throw new IOException(
+                    "cannot run RocksDB's native code from the temporary folder " + System.getProperty("java.io.tmpdir")
+                            + " (" + e + "). It must be writable, have 32 MiB free and not be mounted noexec."
+                            + " Name another with TWINLOG_JAVA_OPTS=-Djava.io.tmpdir=DIR",
+                    e);
+        }
+    }
+
+    private static void unpackAndLoad() throws IOException {
         Path unpacked = Files.createTempDirectory("twinlog-rocksdb");
         try {
             NativeLibraryLoader.getInstance().loadLibrary(unpacked.toString());
             RocksDB.loadLibrary();
-            loaded = true;
         } finally {
             Folders.delete(unpacked);
         }

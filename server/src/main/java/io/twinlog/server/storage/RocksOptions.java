@@ -1,5 +1,6 @@
 package io.twinlog.server.storage;
 
+import io.twinlog.server.transport.OpenFileBudget;
 import java.util.Properties;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
@@ -57,6 +58,7 @@ final class RocksOptions implements AutoCloseable {
                 .setOptimizeFiltersForHits(true)
                 .setWriteBufferSize(memtableBytes)
                 .setMaxWriteBufferNumber(2)
+                .setMaxOpenFiles(mostOpenFiles())
                 .setMaxBackgroundJobs(kind == StoreKind.TABLES ? 4 : 2)
                 // Without this, a large file's last sync holds up the disk log's on the same device.
                 .setBytesPerSync(1 << 20)
@@ -67,6 +69,12 @@ final class RocksOptions implements AutoCloseable {
                 .setKeepLogFileNum(3)
                 .setStatsDumpPeriodSec(0)
                 .setStatsPersistPeriodSec(0);
+    }
+
+    /** With room for thousands, every file stays open, which spares each read a look-up. */
+    private static int mostOpenFiles() {
+        OpenFileBudget budget = OpenFileBudget.ofThisProcess();
+        return budget.limit() >= 16_384 ? -1 : budget.storeFiles();
     }
 
     /** Otherwise recovery takes an older log file that is missing, or cut between two records, for a whole one. */

@@ -93,7 +93,7 @@ final class StoreFolder {
 
     /** Deletes the scratch folders. It comes before the first {@link #open}. */
     void clean() throws IOException {
-        Folders.create(root);
+        Folders.createPrivate(root);
         for (Path entry : Folders.list(root)) {
             if (entry.getFileName().toString().startsWith(SCRATCH)) {
                 Folders.delete(entry);

@@ -12,6 +12,7 @@ public record OpenFileBudget(int limit) {
     /** For jars, threads' selectors, the stores' logs and the connections between nodes. */
     private static final int OWN = 384;
 
+    private static final int AMPLE_STORE_FILES = 1024;
     private static final int LEAST = 640;
     private static final int MOST_HTTP = 10_000;
     private static final int MOST_STRANGERS = 2048;
@@ -30,23 +31,23 @@ public record OpenFileBudget(int limit) {
 
     /** For the files of each of the two stores. */
     public int storeFiles() {
-        return limit / 8;
+        return Math.min(AMPLE_STORE_FILES, limit / 8);
     }
 
-    private int fifthOfConnections() {
-        return (limit - OWN - 2 * storeFiles()) / 5;
+    private int tenthOfConnections() {
+        return (limit - OWN - 2 * storeFiles()) / 10;
     }
 
     public int httpConnections() {
-        return Math.min(MOST_HTTP, 2 * fifthOfConnections());
+        return Math.min(MOST_HTTP, 3 * tenthOfConnections());
     }
 
     public int clients() {
-        return 2 * fifthOfConnections();
+        return 6 * tenthOfConnections();
     }
 
     /** Connections to the seat's port that have not yet said who they are. As many again may be on their way out. */
     public int strangers() {
-        return Math.min(MOST_STRANGERS, fifthOfConnections() / 2);
+        return Math.min(MOST_STRANGERS, tenthOfConnections() / 2);
     }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -33,6 +34,28 @@ class DataFolderTest {
         List<String> before = content();
         assertThatThrownBy(() -> start(name, seats)).hasMessageContaining(why);
         assertThat(content()).isEqualTo(before);
+    }
+
+    @Test
+    void aNewOneIsItsOwnersAlone() throws IOException {
+        try (DataFolder folder = DataFolder.lock(data.resolve("new"))) {
+            assertThat(Files.getPosixFilePermissions(folder.path()))
+                    .isEqualTo(PosixFilePermissions.fromString("rwx------"));
+        }
+    }
+
+    @Test
+    void oneThatOthersCouldReadIsClosedToThem() throws IOException {
+        start("n1", "n1=a:1");
+        List<Path> folders = List.of(
+                data, Files.createDirectory(data.resolve("tables")), Files.createDirectory(data.resolve("log")));
+        for (Path folder : folders) {
+            Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwxr-xr-x"));
+        }
+        start("n1", "n1=a:1");
+        for (Path folder : folders) {
+            assertThat(Files.getPosixFilePermissions(folder)).isEqualTo(PosixFilePermissions.fromString("rwx------"));
+        }
     }
 
     @Test
