@@ -32,7 +32,8 @@ public final class RecoverCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        Restore.fromSurvivor(data, RestoreMark.batch());
+        Restore.fromSurvivor(data, RestoreMark.batch())
+                .forEach(spec.commandLine().getOut()::println);
         spec.commandLine()
                 .getOut()
                 .println("Marked " + data + ". Start its node with only itself in --seats, then add empty seats.");

@@ -1,6 +1,7 @@
 package io.twinlog.core.cluster;
 
 import io.twinlog.core.port.WriteBatch;
+import io.twinlog.protocol.ByteSource;
 
 /**
  * Tells a node that its folder is to start a new cluster. Written, with sync, to the log store of a stopped node.
@@ -14,5 +15,20 @@ public final class RestoreMark {
 
     public static WriteBatch batch() {
         return new WriteBatch().put(LogKeys.RESTORE_MARK, new byte[] {1});
+    }
+
+    /** Where a table store says how much of the log it holds. */
+    public static byte[] appliedKey() {
+        return DiskTables.APPLIED.clone();
+    }
+
+    /** Reads the value under {@link #appliedKey}. */
+    public static long appliedIndex(byte[] value) {
+        return LogMark.read(new ByteSource(value)).index();
+    }
+
+    /** Where a log store holds an entry. */
+    public static byte[] entryKey(long index) {
+        return LogKeys.entry(index);
     }
 }

@@ -36,11 +36,16 @@ public interface Store {
     /** Starts to receive a checkpoint, beside the present content. Ends any earlier unfinished one. */
     Installation install();
 
-    /** Makes a store that is damaged or out of date usable and empty. Its files are kept aside until an install. */
+    /** Makes a store that is damaged or out of date usable and empty. Its files are kept aside, with any earlier ones. */
     void setAside(Runnable done);
 
     /** Deletes the files that were set aside, once the node has caught up without them. */
     void discardSetAside();
+
+    /** Durably makes the next {@link #discardSetAside} keep the files for good, since no other node may have their content. */
+    default void keepSetAside(Runnable done) {
+        done.run();
+    }
 
     /**
      * Tries a synced write beside the store's own files, and gives the bytes that are free there, or zero if it failed.

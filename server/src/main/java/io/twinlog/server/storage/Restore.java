@@ -32,7 +32,8 @@ public final class Restore {
         }
     }
 
-    public static void fromSurvivor(Path data, WriteBatch mark) throws IOException {
+    /** Returns notes for the operator, on any set-aside files that were used or could not be read. */
+    public static List<String> fromSurvivor(Path data, WriteBatch mark) throws IOException {
         for (StoreKind kind : StoreKind.values()) {
             if (!Files.isDirectory(data.resolve(kind.label()))) {
                 throw new IOException(data + " holds no node's data");
@@ -42,7 +43,9 @@ public final class Restore {
             if (folder.restoring()) {
                 throw new IOException("a restore into " + data + " did not finish: run that again");
             }
+            List<String> notes = Salvage.bringBackNewest(data, MEMORY_BYTES);
             verifyAndMark(folder, mark);
+            return notes;
         }
     }
 

@@ -290,7 +290,6 @@ public final class RocksStore implements Store, AutoCloseable {
                 diskFaults.beforeWrite();
                 folder.replaceWith(files.finish());
                 slot.swap(folder::open);
-                folder.discardSetAside();
                 return done;
             });
         }
@@ -355,6 +354,14 @@ public final class RocksStore implements Store, AutoCloseable {
         onWriter(() -> {
             folder.discardSetAside();
             return () -> {};
+        });
+    }
+
+    @Override
+    public void keepSetAside(Runnable done) {
+        onWriter(() -> {
+            folder.keepSetAside();
+            return done;
         });
     }
 

@@ -3,20 +3,27 @@ package io.twinlog.server.storage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The folders of one store. Its database is {@code current}. A whole replacement is renamed to {@code next}, which
  * decides the matter: from then on a crash only delays the swap. A folder named {@code scratch-*} is worthless once
- * its store has failed or closed.
+ * its store has failed or closed. Databases that were given up are {@code set-aside*} until the node has caught up. Those
+ * that may be the only copy of something then become {@code kept*}, which only an operator deletes.
  */
 final class StoreFolder {
+    private static final Logger LOG = LoggerFactory.getLogger(StoreFolder.class);
     private static final String SCRATCH = "scratch-";
+    private static final String SET_ASIDE = "set-aside";
+    private static final String KEPT = "kept";
     private static final int PROBE_BYTES = 64 << 10;
 
     private final Path root;
     private final Path current;
     private final Path next;
-    private final Path aside;
+    private final Path keepMark;
     private final StoreKind kind;
     private final long memoryBytes;
     private int scratchCount;
@@ -25,7 +32,7 @@ final class StoreFolder {
         this.root = data.resolve(kind.label());
         this.current = root.resolve("current");
         this.next = root.resolve("next");
-        this.aside = root.resolve("set-aside");
+        this.keepMark = root.resolve("do-not-discard");
         this.kind = kind;
         this.memoryBytes = memoryBytes;
     }
@@ -57,13 +64,52 @@ final class StoreFolder {
     /** The next {@link #open} finds an empty database. */
     void setAside() throws IOException {
         if (Files.exists(current)) {
-            discardSetAside();
-            Folders.rename(current, aside);
+            Folders.rename(current, unusedName(SET_ASIDE));
         }
     }
 
+    List<Path> listSetAside() throws IOException {
+        return Folders.list(root).stream()
+                .filter(entry -> entry.getFileName().toString().startsWith(SET_ASIDE))
+                .toList();
+    }
+
+    /** Opens a database that was set aside, where it lies. */
+    Database openSetAside(Path database) throws IOException {
+        return Database.open(database, kind, memoryBytes);
+    }
+
+    /** The next {@link #open} finds a database that was set aside, and the present one is set aside in its turn. */
+    void bringBack(Path database) throws IOException {
+        setAside();
+        replaceWith(database);
+    }
+
+    void keepSetAside() throws IOException {
+        Files.write(keepMark, new byte[0]);
+        Folders.sync(root);
+    }
+
     void discardSetAside() throws IOException {
-        Folders.delete(aside);
+        boolean keep = Files.exists(keepMark);
+        for (Path database : listSetAside()) {
+            if (keep) {
+                Path kept = unusedName(KEPT);
+                Folders.rename(database, kept);
+                LOG.warn("{} may hold data that the cluster lacks. It stays until you delete it", kept);
+            } else {
+                Folders.delete(database);
+            }
+        }
+        Files.deleteIfExists(keepMark);
+    }
+
+    private Path unusedName(String stem) {
+        Path path = root.resolve(stem);
+        for (int number = 2; Files.exists(path); number++) {
+            path = root.resolve(stem + "-" + number);
+        }
+        return path;
     }
 
     /**

@@ -1,0 +1,32 @@
+package io.twinlog.core.port;
+
+/**
+ * A few bytes that belong to one data folder but are kept outside it. They outlive the process where the machine allows,
+ * and never outlive the machine's memory, so no snapshot of a disk holds them. Neither call waits for a disk.
+ */
+public interface TallyStore {
+    int MAX_BYTES = 63;
+
+    /** The last bytes written, or none if they are lost. */
+    byte[] read();
+
+    /** Replaces the bytes whole, even if the process is killed meanwhile. */
+    void write(byte[] content);
+
+    /** One that lasts as long as the object does. */
+    static TallyStore inMemory() {
+        return new TallyStore() {
+            private byte[] kept = new byte[0];
+
+            @Override
+            public byte[] read() {
+                return kept;
+            }
+
+            @Override
+            public void write(byte[] content) {
+                kept = content;
+            }
+        };
+    }
+}

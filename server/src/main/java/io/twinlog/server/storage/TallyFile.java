@@ -1,0 +1,130 @@
+package io.twinlog.server.storage;
+
+import io.twinlog.core.port.TallyStore;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFileAttributes;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.nio.file.attribute.UserPrincipal;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A {@link TallyStore} in a file system that lives in memory, in a folder that only this user can enter. A file on a disk
+ * would not do: a snapshot could bring it back together with the data. Without such a place the bytes last as long as
+ * the process, which is safe, but makes every restart wait as one after a reboot does.
+ */
+public final class TallyFile implements TallyStore, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(TallyFile.class);
+    private static final Set<PosixFilePermission> OWNER_ONLY = PosixFilePermissions.fromString("rwx------");
+
+    private final @Nullable RandomAccessFile file;
+    /** A length and the content. It is always written whole, in one call, to a page that the file already has. */
+    private final byte[] record;
+
+    private TallyFile(@Nullable RandomAccessFile file, byte[] record) {
+        this.file = file;
+        this.record = record;
+    }
+
+    /** @param seat tells apart containers that share the memory, and have their data under the same path */
+    public static TallyFile open(DataFolder data, String seat) throws IOException {
+        return open(List.of(Path.of("/dev/shm"), Path.of(System.getProperty("java.io.tmpdir"))), data.path(), seat);
+    }
+
+    static TallyFile open(List<Path> places, Path data, String seat) throws IOException {
+        UUID name = UUID.nameUUIDFromBytes((seat + "\n" + data.toRealPath()).getBytes(StandardCharsets.UTF_8));
+        List<String> problems = new ArrayList<>();
+        for (Path place : places) {
+            try {
+                return open(privateFolderIn(place).resolve(name.toString()));
+            } catch (IOException unusable) {
+                problems.add(place + " (" + unusable + ")");
+            }
+        }
+        LOG.warn(
+                "After each restart this node needs more than a bare majority to vouch for its disk, because it cannot keep its count of flushes in {}",
+                String.join(" or ", problems));
+        return new TallyFile(null, new byte[1 + MAX_BYTES]);
+    }
+
+    private static TallyFile open(Path path) throws IOException {
+        RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw");
+        try {
+            byte[] record = new byte[1 + MAX_BYTES];
+            if (file.length() == record.length) {
+                file.readFully(record);
+            } else {
+                file.setLength(0);
+                file.write(record);
+            }
+            return new TallyFile(file, record);
+        } catch (IOException e) {
+            file.close();
+            throw e;
+        }
+    }
+
+    private static Path privateFolderIn(Path place) throws IOException {
+        if (!Files.getFileStore(place).type().equals("tmpfs")) {
+            throw new IOException("it is not a tmpfs");
+        }
+        // A container's user may have no name, so a new file is what tells who we are.
+        Path probe = Files.createTempFile(place, "twinlog-", null);
+        UserPrincipal user = Files.getOwner(probe);
+        Files.delete(probe);
+        Path folder = place.resolve("twinlog-" + user.getName());
+        try {
+            Files.createDirectory(folder, PosixFilePermissions.asFileAttribute(OWNER_ONLY));
+        } catch (FileAlreadyExistsException madeEarlier) {
+            // It is checked below.
+        }
+        PosixFileAttributes found = Files.readAttributes(folder, PosixFileAttributes.class, LinkOption.NOFOLLOW_LINKS);
+        if (!found.isDirectory()
+                || !found.owner().equals(user)
+                || !found.permissions().equals(OWNER_ONLY)) {
+            throw new IOException(folder + " is not a folder of this user alone");
+        }
+        return folder;
+    }
+
+    @Override
+    public byte[] read() {
+        return Arrays.copyOfRange(record, 1, 1 + Math.clamp(record[0], 0, MAX_BYTES));
+    }
+
+    @Override
+    public void write(byte[] content) {
+        record[0] = (byte) content.length;
+        System.arraycopy(content, 0, record, 1, content.length);
+        if (file != null) {
+            try {
+                file.seek(0);
+                file.write(record);
+            } catch (IOException e) {
+                // Going on would leave a count that vouches for an older disk than this one.
+                throw new UncheckedIOException("the count of flushes could not be written", e);
+            }
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        if (file != null) {
+            file.close();
+        }
+    }
+}
