@@ -8,6 +8,12 @@ groups:
         labels: {severity: page}
         annotations:
           summary: Transactions are refused. `twinlog status` says what the cluster waits for.
+      - alert: TwinlogWaitsForSeats
+        expr: max by (seat) (twinlog_awaited_seat) == 1
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: The cluster waits for seat {{ $labels.seat }}. Bring it back, or run the `twinlog seats lost` that `twinlog status` gives.
       - alert: TwinlogNoNodeToSpare
         expr: twinlog_may_lose_one == 0 and twinlog_lock_manager == 1
         for: 1m

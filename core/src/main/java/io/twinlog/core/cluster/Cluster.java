@@ -9,6 +9,7 @@ import io.twinlog.core.cluster.PeerMessage.News;
 import io.twinlog.core.cluster.PeerMessage.Order;
 import io.twinlog.core.cluster.PeerMessage.Pull;
 import io.twinlog.core.port.Lane;
+import io.twinlog.core.port.LifelineEnd;
 import io.twinlog.core.port.PeerNetwork;
 import io.twinlog.core.port.Ports;
 import io.twinlog.core.port.Store;
@@ -210,6 +211,11 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
     }
 
     @Override
+    public long process() {
+        return context.process.id();
+    }
+
+    @Override
     public void onMessage(byte[] bytes) {
         PeerCodec.Envelope envelope;
         try {
@@ -251,6 +257,13 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
     @Override
     public void onRefused(String address) {
         participant.onDisconnected(address, true);
+    }
+
+    @Override
+    public void onLifelineEnded(long process, LifelineEnd end) {
+        if (participant instanceof SeatedNode node) {
+            node.deathWatch.onLifelineEnded(process, end);
+        }
     }
 
     @Override

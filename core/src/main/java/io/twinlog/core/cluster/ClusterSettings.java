@@ -32,14 +32,13 @@ public record ClusterSettings(
     }
 
     /**
-     * When an absent seat counts as having lost its memory. Zero means never.
+     * When a silent seat counts as having lost its memory. Zero means never.
      *
-     * @param afterRefusing for how long its host must refuse connections while the memory log has no leader
      * @param afterSilence for how long it must be silent while the memory log has no leader. This is no evidence: it may
      *     wipe memory tables that a cut-off majority still holds.
      */
-    public record Loss(Duration afterRefusing, Duration afterSilence) {
-        public static final Loss DEFAULT = new Loss(Duration.ofSeconds(10), Duration.ZERO);
+    public record Loss(Duration afterSilence) {
+        public static final Loss DEFAULT = new Loss(Duration.ZERO);
     }
 
     /**

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param epoch zero until the first has begun
  * @param resetAtMillis the wall-clock time at which the epoch began
  * @param waitingFor in one line, why this node is not ready; empty if it is
+ * @param awaitedSeats the absent seats that the cluster waits for, if declaring them lost would end the wait
  * @param outgoingSeats while seats change, the names of the old ones; otherwise none
  * @param mayLoseOne whether both groups keep their majority if any one more node goes down
  * @param windowBytes the memory that this node's window of the memory log takes
@@ -23,6 +24,7 @@ public record ClusterStatus(
         long resetAtMillis,
         String resetCause,
         String waitingFor,
+        List<String> awaitedSeats,
         Log disk,
         Log memory,
         List<SeatStatus> seats,
@@ -40,7 +42,7 @@ public record ClusterStatus(
 
     public enum Contact {
         HEARD,
-        /** Its host refuses connections, so its process is gone. */
+        /** Connections to it are refused, by its host or by a firewall. */
         REFUSING,
         /** It may be down, frozen or cut off. */
         SILENT

@@ -18,13 +18,15 @@ final class Gossip {
     private final Context context;
     private final Peers peers;
     private final Witness witness;
+    private final DeathWatch deathWatch;
     private final Supplier<Report> ownReport;
     private @Nullable Standing announced;
 
-    Gossip(Context context, Peers peers, Witness witness, Supplier<Report> ownReport) {
+    Gossip(Context context, Peers peers, Witness witness, DeathWatch deathWatch, Supplier<Report> ownReport) {
         this.context = context;
         this.peers = peers;
         this.witness = witness;
+        this.deathWatch = deathWatch;
         this.ownReport = ownReport;
     }
 
@@ -58,6 +60,7 @@ final class Gossip {
         }
         if (peer.inOurCluster()) {
             context.learn(peer.report().roster());
+            deathWatch.onBeacon(peer, beacon);
         }
         if (newProcess || !calm(peer.standing()) || !peer.standing().equals(stood)) {
             context.requestReview();
@@ -85,6 +88,9 @@ final class Gossip {
         byte[] report = null;
         long next = now + context.pace.calm();
         for (Peer peer : audience) {
+            if (peer.takeSignOfWrongAddress()) {
+                context.ports.network().forget(context.addressOf(peer.seat));
+            }
             boolean hurry = urgent || !calm(standing) || (peer.heard() && !calm(peer.standing()) && seated(peer));
             long period = hurry ? context.pace.urgent() : context.pace.calm();
             if (news || now >= peer.beaconDueAt || peer.beaconDueAt > now + period) {

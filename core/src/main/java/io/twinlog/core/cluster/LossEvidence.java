@@ -5,24 +5,29 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Looks for one instant at which too few seats were up for the memory group to have a majority. Each seat gives a stretch
  * of our own time in which it was certainly not up, and the stretches must overlap: adding up seats that were down at
- * different times would take a rolling restart for a loss. Silence gives no stretch.
+ * different times would take a rolling restart for a loss. Neither silence nor a refused connection gives a stretch.
  */
 final class LossEvidence {
     private record NotUp(String seat, long from, long until, String how) {}
 
     private final Context context;
     private final Peers peers;
+    private final Supplier<Testimony> ownTestimony;
+    private final Vacancies vacancies;
     private long memoryLedAt;
 
-    LossEvidence(Context context, Peers peers) {
+    LossEvidence(Context context, Peers peers, Supplier<Testimony> ownTestimony) {
         this.context = context;
         this.peers = peers;
+        this.ownTestimony = ownTestimony;
+        this.vacancies = new Vacancies(context, peers);
         this.memoryLedAt = context.now();
     }
 
@@ -46,6 +51,9 @@ final class LossEvidence {
         if (!selfUp && !context.roster().names(context.process)) {
             stretches.add(new NotUp(context.name(), context.startedAt, context.now(), "restarted"));
         }
+        for (Vacancies.Vacancy vacancy : vacancies.find(ownTestimony.get())) {
+            stretches.addFirst(new NotUp(vacancy.seat(), vacancy.from(), vacancy.until(), "died"));
+        }
         peers.seated().forEach(peer -> addStretches(peer, declared, stretches));
         for (NotUp candidate : stretches) {
             long instant = candidate.until();
@@ -62,7 +70,6 @@ final class LossEvidence {
 
     private void addStretches(Peer peer, List<String> declared, List<NotUp> stretches) {
         long now = context.now();
-        ClusterSettings.Loss policy = context.settings.loss();
         // A process that is up stays up. So one that we had heard from before we asked was not up at any time between.
         if (peer.lastBeacon() != null
                 && !peer.up()
@@ -74,20 +81,13 @@ final class LossEvidence {
         }
         if (declared.contains(peer.seat)) {
             stretches.add(new NotUp(peer.seat, Peer.NEVER, now, "declared lost"));
-        } else if (peer.refusing() && lasted(peer.refusingSince(), policy.afterRefusing()) && refusesEveryone(peer)) {
-            stretches.add(new NotUp(peer.seat, peer.refusingSince(), peer.refusedAt(), "refused connections"));
-        } else if (lasted(peer.heardAt(), policy.afterSilence())) {
+        } else if (lasted(peer.heardAt(), context.settings.loss().afterSilence())) {
             stretches.add(new NotUp(peer.seat, peer.heardAt(), now, "stayed silent"));
         }
     }
 
     private boolean lasted(long since, Duration required) {
         return !required.isZero() && context.now() - Math.max(since, memoryLedAt) >= required.toNanos();
-    }
-
-    private boolean refusesEveryone(Peer absent) {
-        return peers.present().stream()
-                .allMatch(asker -> asker.report().refusing().contains(absent.seat));
     }
 
     private static String describe(Map<String, String> lost) {

@@ -3,6 +3,7 @@ package io.twinlog.core.cluster;
 import io.twinlog.core.cluster.PeerMessage.Beacon;
 import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.raft.Member;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** What this node knows of the process in another seat. */
 final class Peer {
     static final long NEVER = Long.MIN_VALUE / 2;
+    private static final long SLOWEST_HANDSHAKE = Duration.ofSeconds(3).toNanos();
 
     final String seat;
     private final Context context;
@@ -19,7 +21,7 @@ final class Peer {
     private long heardAt = NEVER;
     private long answeredAfter = NEVER;
     private long disconnectedAt = NEVER;
-    private long refusingSince = NEVER;
+    private long connectedAt = NEVER;
     private long refusedAt = NEVER;
     private long foreignAt = NEVER;
     private long takenByCluster;
@@ -71,18 +73,16 @@ final class Peer {
 
     void connected() {
         disconnectedAt = NEVER;
-        refusingSince = NEVER;
+        connectedAt = context.now();
         refusedAt = NEVER;
     }
 
     void closed() {
         disconnectedAt = context.now();
+        connectedAt = NEVER;
     }
 
     void refused() {
-        if (!refusing()) {
-            refusingSince = context.now();
-        }
         refusedAt = context.now();
         closed();
     }
@@ -105,16 +105,19 @@ final class Peer {
         return takenByCluster == clusterId && foreign() && !heard();
     }
 
+    /** Only a hint that its process is gone, since firewalls refuse connections too. */
     boolean refusing() {
         return context.now() - refusedAt < context.pace.patience();
     }
 
-    long refusingSince() {
-        return refusingSince;
-    }
-
-    long refusedAt() {
-        return refusedAt;
+    /** Says once that our connections were accepted and nothing has answered: another node may have its old address. */
+    boolean takeSignOfWrongAddress() {
+        long unanswered = context.now() - Math.max(connectedAt, answeredAfter);
+        if (connectedAt == NEVER || unanswered < Math.max(SLOWEST_HANDSHAKE, 2 * context.pace.patience())) {
+            return false;
+        }
+        connectedAt = NEVER;
+        return true;
     }
 
     /** The process was running at this time of ours. */

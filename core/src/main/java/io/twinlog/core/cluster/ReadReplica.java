@@ -101,6 +101,7 @@ final class ReadReplica implements Participant {
                 epoch.beganAtMillis(),
                 epoch.cause(),
                 waitingFor(),
+                List.of(),
                 new ClusterStatus.Log(leader, 0, 0, 0, 0),
                 new ClusterStatus.Log(leader, term(), sourceApplied, sourceApplied, tables.applied()),
                 seats,

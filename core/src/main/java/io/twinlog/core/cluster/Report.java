@@ -2,14 +2,12 @@ package io.twinlog.core.cluster;
 
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * All that a node tells every other of itself.
  *
  * @param roster before there is a cluster, just the seats that the node was started with
- * @param refusing the seats whose hosts are refusing this node's connections
  * @param highestLevel the highest feature level that this node can follow
  * @param highestLevelWithPullers the same, counting the read replicas that it feeds
  */
@@ -20,33 +18,42 @@ record Report(
         DiskReport disk,
         long memoryApplied,
         boolean memoryLed,
-        List<String> refusing,
         int highestLevel,
-        int highestLevelWithPullers) {
+        int highestLevelWithPullers,
+        Testimony testimony) {
     byte[] encode() {
         ByteSink out = new ByteSink(2048);
         Optionals.write(charter, Charter::write, out);
         roster.write(out);
         standing.write(out);
         disk.write(out);
-        out.writeVarLong(memoryApplied)
-                .writeBoolean(memoryLed)
-                .writeList(refusing, (seat, sink) -> sink.writeString(seat));
+        out.writeVarLong(memoryApplied).writeBoolean(memoryLed);
+        // Release 0.2 lists the seats that refuse its connections here. An empty list keeps it from counting them as
+        // lost.
+        out.writeVarLong(0);
         out.writeByte(highestLevel).writeByte(highestLevelWithPullers);
+        testimony.write(out);
         return out.toByteArray();
     }
 
     static Report decode(byte[] bytes) {
         ByteSource in = new ByteSource(bytes);
+        Charter charter = Optionals.read(in, Charter::read);
+        Roster roster = Roster.read(in);
+        Standing standing = Standing.read(in);
+        DiskReport disk = DiskReport.read(in);
+        long memoryApplied = in.readVarLong();
+        boolean memoryLed = in.readBoolean();
+        var _ = in.readList(ByteSource::readString);
         return new Report(
-                Optionals.read(in, Charter::read),
-                Roster.read(in),
-                Standing.read(in),
-                DiskReport.read(in),
-                in.readVarLong(),
-                in.readBoolean(),
-                in.readList(ByteSource::readString),
+                charter,
+                roster,
+                standing,
+                disk,
+                memoryApplied,
+                memoryLed,
                 PeerCodec.readAddedLevel(in),
-                PeerCodec.readAddedLevel(in));
+                PeerCodec.readAddedLevel(in),
+                Testimony.read(in));
     }
 }

@@ -9,6 +9,7 @@ import io.twinlog.core.cluster.PeerMessage.Order;
 import io.twinlog.core.cluster.PeerMessage.OrderReply;
 import io.twinlog.core.cluster.PeerMessage.Pulled;
 import io.twinlog.core.port.Lane;
+import io.twinlog.raft.Configuration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -28,6 +29,7 @@ final class SeatedNode implements Participant {
     final DiskSide disk;
     final Orders orders;
     final LevelRaiser levelRaiser;
+    final DeathWatch deathWatch;
     private final Context context;
     private final EpochTables tables;
     private final Gossip gossip;
@@ -49,9 +51,10 @@ final class SeatedNode implements Participant {
         this.peers = new Peers(context);
         Witness witness = new Witness(context, peers);
         this.disk = new DiskSide(context, peers, witness, diskMachine);
-        this.gossip = new Gossip(context, peers, witness, this::report);
+        this.deathWatch = new DeathWatch(context, peers);
+        this.gossip = new Gossip(context, peers, witness, deathWatch, this::report);
         this.voters = new Voters(context, peers);
-        this.evidence = new LossEvidence(context, peers);
+        this.evidence = new LossEvidence(context, peers, this::testimony);
         this.steward = new Steward(context, peers, evidence);
         this.handOvers = new HandOvers(context, peers);
         this.leadership = new Leadership(context);
@@ -273,10 +276,6 @@ final class SeatedNode implements Participant {
     }
 
     Report report() {
-        List<String> refusing = peers.seated().stream()
-                .filter(Peer::refusing)
-                .map(peer -> peer.seat)
-                .toList();
         return new Report(
                 context.charter(),
                 context.roster(),
@@ -284,9 +283,14 @@ final class SeatedNode implements Participant {
                 disk.report(),
                 tables.applied(),
                 memoryLed(),
-                refusing,
                 context.levels.highest(),
-                context.levels.highestWithPullers());
+                context.levels.highestWithPullers(),
+                testimony());
+    }
+
+    private Testimony testimony() {
+        return deathWatch.testimony(
+                memory == null ? Configuration.UNKNOWN : memory.group.raft.log().configuration());
     }
 
     private long runMembers() {

@@ -39,7 +39,7 @@ final class StatusView {
             return "the disk log has no leader" + absentees();
         }
         if (!node.memoryLed()) {
-            return whyNoMemoryLeader(own);
+            return whyNoMemoryLeader();
         }
         if (!node.led()) {
             return "the lead of both logs is moving to one node";
@@ -55,6 +55,10 @@ final class StatusView {
         }
         if (!own.diskCaughtUp() || !disk.isSettledVoter()) {
             return "this node is catching up with the disk log";
+        }
+        List<String> unreachedBy = unreachedBy();
+        if (!unreachedBy.isEmpty()) {
+            return String.join(", ", unreachedBy) + " cannot reach this node yet";
         }
         return own.stopping() ? "this node is stopping" : "";
     }
@@ -85,6 +89,7 @@ final class StatusView {
                 roster.epoch().beganAtMillis(),
                 roster.epoch().cause(),
                 waitingFor,
+                awaitedSeats(),
                 logStatus(node.diskGroup(), disk == null ? 0 : disk.applied()),
                 logStatus(node.memoryGroup(), tables.applied()),
                 seats,
@@ -94,20 +99,46 @@ final class StatusView {
                 null);
     }
 
-    private String whyNoMemoryLeader(Standing own) {
+    private List<String> awaitedSeats() {
+        return awaitedForMemory();
+    }
+
+    /** The absent seats, if the memory log has no leader and the others that are up make no majority. */
+    private List<String> awaitedForMemory() {
+        boolean waits = context.roster().epoch().number() != 0
+                && node.diskLeader() != null
+                && !node.memoryLed()
+                && !context.roster().hasMajority(seatsUp()::contains);
+        return waits ? absent(_ -> true) : List.of();
+    }
+
+    private List<String> seatsUp() {
         List<String> up = new ArrayList<>();
         node.peers.present().stream().filter(Peer::up).forEach(peer -> up.add(peer.seat));
-        if (own.up()) {
+        if (node.up()) {
             up.add(context.name());
         }
-        List<String> absent = absent(_ -> true);
-        if (context.roster().epoch().number() == 0 || context.roster().hasMajority(up::contains) || absent.isEmpty()) {
+        return up;
+    }
+
+    private String whyNoMemoryLeader() {
+        List<String> awaited = awaitedForMemory();
+        if (awaited.isEmpty()) {
             return "the memory log has no leader yet";
         }
-        return "only " + up.size() + " of " + context.roster().allSeats().size()
+        return "only " + seatsUp().size() + " of " + context.roster().allSeats().size()
                 + " seats are known to hold the memory tables"
                 + absentees() + ". Bring them back, or reset the memory tables with: twinlog seats lost "
-                + String.join(" ", absent);
+                + String.join(" ", awaited);
+    }
+
+    /** The seats that others hear, and that have never got through to this process. A failover may need them to. */
+    private List<String> unreachedBy() {
+        List<Peer> present = node.peers.present();
+        return absent(peer -> peer.lastBeacon() == null
+                && present.stream()
+                        .flatMap(other -> other.report().testimony().heard().stream())
+                        .anyMatch(heard -> heard.seat().equals(peer.seat)));
     }
 
     private String absentees() {

@@ -10,11 +10,17 @@ public interface PeerNetwork {
      */
     void send(String address, Lane lane, byte[]... parts);
 
-    /** Closes the connections to an address that is no longer a peer. */
+    /** Closes the connections that carry messages to an address. */
     void forget(String address);
+
+    /** Opens a lifeline to the process at an address, unless there is one. It may fail, so this is asked for regularly. */
+    void watch(String address, long process);
 
     /** What the network tells the node. */
     interface Listener {
+        /** The id by which other nodes know this process. It never changes, and any thread may ask. */
+        long process();
+
         void onMessage(byte[] message);
 
         /** A connection to the address was accepted. */
@@ -23,7 +29,9 @@ public interface PeerNetwork {
         /** An open connection to the address was closed from the other side. */
         void onClosed(String address);
 
-        /** The address's host refused a connection: nothing listens there. Silence is never reported. */
+        /** A connection was refused. Firewalls do that for running nodes too, so it is only a hint. */
         void onRefused(String address);
+
+        void onLifelineEnded(long process, LifelineEnd end);
     }
 }

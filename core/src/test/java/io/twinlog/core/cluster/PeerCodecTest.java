@@ -120,7 +120,8 @@ class PeerCodecTest {
                 new Standing(1, 2, true, false, true, true, false, false, DiskPhase.COPYING, true, true, false, true);
         DiskReport disk = new DiskReport(
                 1, 2, Boots.NONE.attempt(3), POSITION, JOINT, 4, 5, List.of(new Sighting(MEMBER, 6, 7, true, 8)));
-        return new Report(CHARTER, ROSTER, standing, disk, 6, true, List.of("n3"), 3, 2);
+        return new Report(
+                CHARTER, ROSTER, standing, disk, 6, true, 3, 2, new Testimony(JOINT, List.of(MEMBER), List.of()));
     }
 
     private static List<PeerMessage> messages() {

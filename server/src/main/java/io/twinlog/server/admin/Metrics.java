@@ -79,7 +79,10 @@ public final class Metrics {
     private void addSeats() {
         Map<Labels, Long> up = new HashMap<>();
         Map<Labels, Long> lag = new HashMap<>();
+        Map<Labels, Long> awaited = new HashMap<>();
+        List<String> awaitedSeats = Objects.requireNonNullElse(status.awaitedSeats(), List.of());
         for (ClusterStatus.SeatStatus seat : status.seats()) {
+            awaited.put(Labels.of("seat", seat.name()), awaitedSeats.contains(seat.name()) ? 1L : 0L);
             boolean heard = seat.contact() == ClusterStatus.Contact.HEARD;
             Labels disk = Labels.of("seat", seat.name(), "log", "disk");
             Labels memory = Labels.of("seat", seat.name(), "log", "memory");
@@ -89,6 +92,7 @@ public final class Metrics {
             lag.put(memory, seat.memoryLag());
         }
         gauges("seat_up", "Whether the seat votes in the group, as this node sees it", up);
+        gauges("awaited_seat", "Whether the cluster waits for the seat to return or to be declared lost", awaited);
         gauges("seat_lag_entries", "Entries that the seat has yet to apply", lag);
     }
 

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * The answer of {@code GET /v1/status}, field for field, from which the status page, the command and the metrics are
  * all made.
  *
+ * @param awaitedSeats null only from a node of release 0.2
  * @param version the last transaction that this node has applied
  * @param certificateExpiresAt in ISO 8601; null without TLS
  * @param restartObstacle why a node that is up could not rejoin after a restart; null if nothing is known against it
@@ -26,6 +27,7 @@ public record NodeStatus(
         String node,
         boolean ready,
         String waitingFor,
+        @Nullable List<String> awaitedSeats,
         long epoch,
         @Nullable LockManager lockManager,
         @Nullable Reset reset,
@@ -96,6 +98,7 @@ public record NodeStatus(
                 cluster.node(),
                 ready,
                 security.hasExpired() ? security.expiredNotice() : waitingFor,
+                cluster.awaitedSeats(),
                 cluster.epoch(),
                 manager,
                 cluster.epoch() == 0 ? null : new Reset(toSecond(cluster.resetAtMillis()), cluster.resetCause()),

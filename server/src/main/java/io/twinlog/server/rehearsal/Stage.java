@@ -79,6 +79,9 @@ final class Stage implements Clock, AutoCloseable {
         }
 
         @Override
+        public void watch(String address, long process) {}
+
+        @Override
         public void forget(String address) {}
 
         private void tell(Consumer<Listener> news) {

@@ -5,6 +5,7 @@ import io.twinlog.server.rehearsal.Rehearsal;
 import io.twinlog.server.transport.Address;
 import java.io.IOException;
 import java.io.PrintStream;
+import java.security.Security;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import org.slf4j.Logger;
@@ -33,6 +34,9 @@ public final class ServerCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+        // Another node may return at a new address, so this JVM must not repeat what a name stood for before.
+        Security.setProperty("networkaddress.cache.ttl", "0");
+        Security.setProperty("networkaddress.cache.negative.ttl", "0");
         ServerSettings settings = options.toSettings();
         Thread.setDefaultUncaughtExceptionHandler((_, bug) -> halt(bug));
         if (Runtime.getRuntime().maxMemory() > MemoryBudget.HEAP_BYTES) {

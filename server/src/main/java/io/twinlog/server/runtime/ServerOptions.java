@@ -7,6 +7,7 @@ import io.twinlog.server.security.RootHashes;
 import io.twinlog.server.security.Tls;
 import io.twinlog.server.storage.DiskFaults;
 import io.twinlog.server.transport.Address;
+import io.twinlog.server.transport.ListenAddress;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
@@ -19,6 +20,9 @@ import picocli.CommandLine.Option;
 
 /** The flags of {@code twinlog server}, and the rules that they must keep together. */
 final class ServerOptions {
+    private static final String NEEDS_SECURITY = "the node needs TLS and credentials"
+            + " (--tls-cert, --tls-key, --tls-ca and --root-hash; see 'twinlog certs'), or --insecure";
+
     @Option(
             names = SettingsFile.OPTION,
             paramLabel = "FILE",
@@ -99,18 +103,10 @@ final class ServerOptions {
     private long silenceMs = ClusterSettings.Timing.DEFAULT.silence().toMillis();
 
     @Option(
-            names = "--lost-after-refusing-ms",
-            paramLabel = "N",
-            description = "With no memory leader, a seat whose host refuses connections this long is lost. 0 is never,"
-                    + " for networks that forge refusals. Default: ${DEFAULT-VALUE}.")
-    private long lostAfterRefusingMs =
-            ClusterSettings.Loss.DEFAULT.afterRefusing().toMillis();
-
-    @Option(
             names = "--lost-after-silence-ms",
             paramLabel = "N",
-            description = "The same for a silent seat. This can empty memory tables that are only cut off."
-                    + " Default: 0, never.")
+            description = "With no memory leader, a seat that is silent this long is lost. This can empty memory tables"
+                    + " that are only cut off. Default: 0, never.")
     private long lostAfterSilenceMs;
 
     @Option(
@@ -141,6 +137,12 @@ final class ServerOptions {
         InetSocketAddress seatAddress =
                 listen == null ? resolve("--seats", cluster.self().address()) : resolve("--listen", listen);
         InetSocketAddress httpAddress = resolve("--http", http);
+        if (listen == null && mustListenEverywhere(cluster)) {
+            if (httpAddress.getHostString().equals(seatAddress.getHostString())) {
+                httpAddress = new InetSocketAddress(httpAddress.getPort());
+            }
+            seatAddress = new InetSocketAddress(seatAddress.getPort());
+        }
         require(!seatAddress.equals(httpAddress), "--http needs a port of its own");
         Tls tls = tls(Address.parse(cluster.self().address()).host());
         checkExposure(List.of(seatAddress, httpAddress), tls != null && rootHash != null);
@@ -156,9 +158,25 @@ final class ServerOptions {
                 diskFaults == null ? DiskFaults.NONE : DiskFaults.from(diskFaults));
     }
 
+    private boolean mustListenEverywhere(ClusterSettings cluster) {
+        Address own = Address.parse(cluster.self().address());
+        List<Address> others = cluster.seats().stream()
+                .filter(seat -> !seat.name().equals(name))
+                .map(seat -> Address.parse(seat.address()))
+                .toList();
+        if (!ListenAddress.isLoopbackOnlyHere(own, others, Address::resolve)) {
+            return false;
+        }
+        boolean allowed = insecure || (certificate != null && rootHash != null);
+        require(
+                allowed || others.isEmpty(),
+                "on this host " + own.host() + " is a loopback address (see /etc/hosts), which the other nodes cannot"
+                        + " reach. To listen on every address instead, " + NEEDS_SECURITY);
+        return allowed;
+    }
+
     private ClusterSettings clusterSettings(MemoryBudget budget) {
         require(silenceMs >= 50 && silenceMs <= 60_000, "--silence-ms must be from 50 to 60000");
-        require(lostAfterRefusingMs >= 0, "--lost-after-refusing-ms must not be negative");
         require(lostAfterSilenceMs >= 0, "--lost-after-silence-ms must not be negative");
         List<Seat> list = check("--seats", () -> Seat.parseList(seats));
         list.forEach(seat -> check("--seats", () -> Address.parse(seat.address())));
@@ -173,8 +191,7 @@ final class ServerOptions {
                 .with(diskLog == null ? sizes : sizes.withDiskLogBytes(MemoryBudget.parseSize(diskLog)))
                 .with(new ClusterSettings.Timing(
                         Duration.ofMillis(silenceMs), base.timing().diskStall()))
-                .with(new ClusterSettings.Loss(
-                        Duration.ofMillis(lostAfterRefusingMs), Duration.ofMillis(lostAfterSilenceMs)));
+                .with(new ClusterSettings.Loss(Duration.ofMillis(lostAfterSilenceMs)));
     }
 
     private @Nullable Tls tls(String host) throws IOException {
@@ -194,8 +211,7 @@ final class ServerOptions {
         for (InetSocketAddress address : addresses) {
             require(
                     secured || insecure || address.getAddress().isLoopbackAddress(),
-                    address.getHostString() + " is not a loopback address, so the node needs TLS and credentials"
-                            + " (--tls-cert, --tls-key, --tls-ca and --root-hash; see 'twinlog certs'), or --insecure");
+                    address.getHostString() + " is not a loopback address, so " + NEEDS_SECURITY);
         }
     }
 

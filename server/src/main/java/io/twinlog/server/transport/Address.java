@@ -3,6 +3,7 @@ package io.twinlog.server.transport;
 import io.twinlog.client.socket.Addresses;
 import io.twinlog.protocol.Failure;
 import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
 
 /** A {@code host:port}, with an IPv6 host in brackets. */
 public record Address(String host, int port) {
@@ -20,7 +21,11 @@ public record Address(String host, int port) {
 
     /** May block on a name server. The result is unresolved if the name is unknown. */
     public InetSocketAddress resolve() {
-        return new InetSocketAddress(host, port);
+        try {
+            return new InetSocketAddress(Addresses.lookUp(host).getFirst(), port);
+        } catch (UnknownHostException unknown) {
+            return InetSocketAddress.createUnresolved(host, port);
+        }
     }
 
     @Override

@@ -6,6 +6,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -79,7 +80,6 @@ final class Dialer implements AutoCloseable {
                 });
     }
 
-    /** Timeouts are {@link ConnectException}s too, and only the text tells them from a refusal. */
     private static Result resultOf(ChannelFuture attempt) {
         Throwable failure = attempt.cause();
         Channel channel = attempt.channel();
@@ -91,8 +91,7 @@ final class Dialer implements AutoCloseable {
         if (failure == null) {
             return Result.ACCEPTED;
         }
-        return failure instanceof ConnectException
-                        && String.valueOf(failure.getMessage()).contains("Connection refused")
+        return failure instanceof ConnectException && !(failure instanceof ConnectTimeoutException)
                 ? Result.REFUSED
                 : Result.NO_ANSWER;
     }

@@ -118,18 +118,21 @@ public final class SeatPort implements AutoCloseable {
             }
             FrameReader reader = switch (in.readInt()) {
                 case Wire.MAGIC -> clientReader(context.channel());
-                case PeerHello.MAGIC -> peerReader(context.channel());
+                case PeerHello.MAGIC -> new IncomingPeer(ofNode(context.channel()), peers, loop, onOpen);
+                case LifelineHello.MAGIC ->
+                    new IncomingLifeline(
+                            ofNode(context.channel()), peers.listener().process(), loop, onOpen);
                 default -> throw new MalformedException("it is no Twinlog client or node, or it expects TLS");
             };
             context.pipeline().replace(this, null, reader);
         }
 
-        private FrameReader peerReader(Channel channel) {
+        private static Channel ofNode(Channel channel) {
             SslHandler tls = channel.pipeline().get(SslHandler.class);
             if (tls != null && !Tls.isNode(tls.engine().getSession())) {
                 throw new MalformedException("it claims to be a node, but has no node's certificate");
             }
-            return new IncomingPeer(channel, peers, loop, onOpen);
+            return channel;
         }
 
         private FrameReader clientReader(Channel channel) {

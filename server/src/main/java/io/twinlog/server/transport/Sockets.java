@@ -1,25 +1,31 @@
 package io.twinlog.server.transport;
 
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelConfig;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.ServerSocketChannel;
 import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioChannelOption;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.TimeUnit;
+import jdk.net.ExtendedSocketOptions;
 
 /** Netty on epoll where there is one, since its timers are finer than a millisecond, and on NIO elsewhere. */
 public final class Sockets {
     private static final boolean EPOLL = Epoll.isAvailable();
+    private static final int PROBE_SECONDS = 12;
 
     private Sockets() {}
 
@@ -41,6 +47,22 @@ public final class Sockets {
 
     static Class<? extends SocketChannel> channel() {
         return EPOLL ? EpollSocketChannel.class : NioSocketChannel.class;
+    }
+
+    /**
+     * For a connection that carries nothing. Probes keep it in the firewalls' tables, and end it two minutes after its other
+     * end has vanished. The other end's close is reported, and not answered.
+     */
+    static void keepIdle(Channel channel) {
+        ChannelConfig config = channel.config();
+        config.setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
+        config.setOption(ChannelOption.SO_KEEPALIVE, true);
+        config.setOption(
+                EPOLL ? EpollChannelOption.TCP_KEEPIDLE : NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPIDLE),
+                PROBE_SECONDS);
+        config.setOption(
+                EPOLL ? EpollChannelOption.TCP_KEEPINTVL : NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPINTERVAL),
+                PROBE_SECONDS);
     }
 
     /** Hands an open connection to another thread, on which {@code then} runs before any later read. */

@@ -34,6 +34,7 @@ public final class TcpPeerNetwork implements PeerNetwork, AutoCloseable {
     private final List<PeerLink> unflushed = new ArrayList<>();
     private final Map<Long, Channel> incoming = new HashMap<>();
     private PeerLink.@Nullable Shared shared;
+    private @Nullable Lifelines lifelines;
 
     public TcpPeerNetwork(Loop loop, @Nullable Tls tls, PeerAdmission admission) {
         this.admission = admission;
@@ -55,6 +56,7 @@ public final class TcpPeerNetwork implements PeerNetwork, AutoCloseable {
     /** Comes before the loop starts. */
     public void deliverTo(Listener listener) {
         shared = new PeerLink.Shared(loop, dialer, bulkWriter.thread(), listener, admission);
+        lifelines = new Lifelines(shared);
     }
 
     PeerAdmission admission() {
@@ -105,6 +107,11 @@ public final class TcpPeerNetwork implements PeerNetwork, AutoCloseable {
         if (lanes != null) {
             List.of(lanes).forEach(PeerLink::forget);
         }
+    }
+
+    @Override
+    public void watch(String address, long process) {
+        Objects.requireNonNull(lifelines).watch(address, process);
     }
 
     /** Ends a pass of the loop. */

@@ -395,11 +395,12 @@ components:
 
     Status:
       type: object
-      required: [node, ready, waitingFor, epoch, lockManager, reset, mayLoseOne, clusterId, version, seats, outgoingSeats, replicaSource, diskLog, memoryLog, memory, counts, activity, features]
+      required: [node, ready, waitingFor, awaitedSeats, epoch, lockManager, reset, mayLoseOne, clusterId, version, seats, outgoingSeats, replicaSource, diskLog, memoryLog, memory, counts, activity, features]
       properties:
         node: {type: string}
         ready: {type: boolean}
         waitingFor: {type: string, description: Why this node is not ready}
+        awaitedSeats: {type: array, items: {type: string}, description: The absent seats that the cluster waits for. Declaring them lost ends the wait}
         epoch: {$ref: "#/components/schemas/Count"}
         lockManager: {oneOf: [{$ref: "#/components/schemas/LockManager"}, {type: "null"}]}
         reset: {oneOf: [{$ref: "#/components/schemas/Reset"}, {type: "null"}]}

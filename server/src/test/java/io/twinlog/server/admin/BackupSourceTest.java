@@ -69,7 +69,7 @@ class BackupSourceTest implements ClientConnection {
 
     private ClusterStatus status() {
         ClusterStatus.Log log = new ClusterStatus.Log("n1", 1, applied, applied, applied);
-        return new ClusterStatus("n1", 1, true, 1, 0, "", "", log, log, List.of(), List.of(), true, 0, null);
+        return new ClusterStatus("n1", 1, true, 1, 0, "", "", List.of(), log, log, List.of(), List.of(), true, 0, null);
     }
 
     @Override

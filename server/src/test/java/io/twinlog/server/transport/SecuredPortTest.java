@@ -86,6 +86,12 @@ class SecuredPortTest {
     }
 
     @Test
+    void aDeathIsSeenThroughTls() throws Exception {
+        assertThat(node.watchEndOf(() -> endpoint(tls(ours, ours))).provesDeath())
+                .isTrue();
+    }
+
+    @Test
     void aLinkThatStaysBackedUpLosesNothing() throws Exception {
         int inFlight = 8;
         try (TestEndpoint peer = endpoint(tls(ours, ours));

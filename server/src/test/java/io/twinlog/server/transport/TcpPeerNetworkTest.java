@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.core.port.Lane;
 import io.twinlog.protocol.ByteSink;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -79,7 +80,10 @@ class TcpPeerNetworkTest {
             sender.send("127.0.0.1:" + dying.getLocalPort(), Lane.CONTROL, new byte[] {1});
             try (Socket first = dying.accept()) {
                 first.getOutputStream().write(PeerHello.VERSION);
-                first.getInputStream().skipNBytes(new PeerHello(1, 1, Lane.CONTROL, 0).encode().length + 1);
+                DataInputStream in = new DataInputStream(first.getInputStream());
+                assertThat(in.readInt()).isEqualTo(PeerHello.MAGIC);
+                in.skipNBytes(in.readInt());
+                assertThat(in.readNBytes(in.readInt())).containsExactly(1);
             }
             last = dying.accept();
         }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twinlog.core.port.Arrival;
 import io.twinlog.core.port.ClientConnection;
 import io.twinlog.core.port.Lane;
+import io.twinlog.core.port.LifelineEnd;
 import io.twinlog.core.port.PeerNetwork;
 import io.twinlog.protocol.Request;
 import io.twinlog.server.security.Authenticator;
@@ -13,6 +14,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -30,6 +32,7 @@ final class TestEndpoint implements PeerNetwork.Listener, ClientConnection.Liste
     final int port;
     volatile BiConsumer<ClientConnection, Request> onRequest = (_, _) -> {};
 
+    private final BlockingQueue<LifelineEnd> lifelineEnds = new LinkedBlockingQueue<>();
     private final IoThreads ioThreads = new IoThreads(2);
     private final TcpPeerNetwork peers;
     private final SeatPort seat;
@@ -76,6 +79,40 @@ final class TestEndpoint implements PeerNetwork.Listener, ClientConnection.Liste
             }
         }
         throw new AssertionError("nothing arrived");
+    }
+
+    void watch(String address, long process) {
+        loop.execute(() -> peers.watch(address, process));
+    }
+
+    LifelineEnd nextLifelineEnd() throws InterruptedException {
+        LifelineEnd end = lifelineEnds.poll(20, TimeUnit.SECONDS);
+        assertThat(end).as("the end of a lifeline").isNotNull();
+        return end;
+    }
+
+    /** Watches a new endpoint and closes it. Nothing tells when a lifeline is open, so it waits longer until one was. */
+    LifelineEnd watchEndOf(Callable<TestEndpoint> start) throws Exception {
+        for (long millis = 100; ; millis *= 2) {
+            try (TestEndpoint doomed = start.call()) {
+                watch(doomed.address(), doomed.process());
+                Thread.sleep(millis);
+            }
+            LifelineEnd end = nextLifelineEnd();
+            if (end.direct() || millis > 5000) {
+                return end;
+            }
+        }
+    }
+
+    @Override
+    public long process() {
+        return port;
+    }
+
+    @Override
+    public void onLifelineEnded(long process, LifelineEnd end) {
+        lifelineEnds.add(end);
     }
 
     void awaitEvent(String wanted) throws InterruptedException {

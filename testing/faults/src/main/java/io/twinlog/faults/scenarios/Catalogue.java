@@ -24,6 +24,7 @@ public final class Catalogue {
         groups.put("power", PowerFaults.ALL);
         groups.put("disks", DiskFaults.ALL);
         groups.put("network", NetworkFaults.ALL);
+        groups.put("middleboxes", MiddleboxFaults.ALL);
         groups.put("copies", CopyFaults.ALL);
         groups.put("seats", SeatChanges.ALL);
         groups.put("clocks", List.of(ClockJumps.with(libfaketime)));

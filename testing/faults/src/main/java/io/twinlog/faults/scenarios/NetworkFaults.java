@@ -2,10 +2,12 @@ package io.twinlog.faults.scenarios;
 
 import static io.twinlog.faults.stage.BrokenExpectation.expect;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.twinlog.faults.stage.Links;
 import io.twinlog.faults.stage.LogTail;
 import io.twinlog.faults.stage.Stage;
 import java.util.List;
+import java.util.Set;
 
 /** Links drop packets. Silence is never evidence, so none of these may reset the memory tables. */
 final class NetworkFaults {
@@ -37,7 +39,7 @@ final class NetworkFaults {
         List<String> second = seats.subList(first.size(), seats.size() * 2 / 3);
         stage.links().cut(first, stage.others(first));
         stage.links().cut(second, stage.others(second));
-        stage.expectNoCommits(PowerFaults.PAST_REFUSAL_SECONDS);
+        stage.expectNoCommits(PowerFaults.LONG_WAIT_SECONDS);
     }
 
     private static void bridge(Stage stage) {
@@ -70,9 +72,20 @@ final class NetworkFaults {
         List<String> rest = stage.others(silent);
         stage.links().cut(silent, rest);
         stage.nodes().restart(stage.anyOf(rest, 1));
-        stage.expectNoCommits(PowerFaults.PAST_REFUSAL_SECONDS);
-        for (String node : rest) {
-            String waitingFor = stage.status(node).path("waitingFor").asText();
+        expectWaitFor(stage, silent);
+    }
+
+    /** Nothing commits, and each of the other nodes names the silent seats and the command that ends the wait. */
+    static void expectWaitFor(Stage stage, List<String> silent) {
+        stage.expectNoCommits(PowerFaults.LONG_WAIT_SECONDS);
+        for (String node : stage.others(silent)) {
+            JsonNode status = stage.status(node);
+            List<String> awaited = status.path("awaitedSeats")
+                    .valueStream()
+                    .map(JsonNode::asText)
+                    .toList();
+            expect(Set.copyOf(awaited).equals(Set.copyOf(silent)), node + " awaits " + awaited + ", not " + silent);
+            String waitingFor = status.path("waitingFor").asText();
             expect(
                     silent.stream().allMatch(waitingFor::contains) && waitingFor.contains("twinlog seats lost"),
                     node + " does not name the silent seats and the command: " + waitingFor);

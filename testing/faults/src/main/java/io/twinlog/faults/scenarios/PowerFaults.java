@@ -1,14 +1,21 @@
 package io.twinlog.faults.scenarios;
 
+import static io.twinlog.faults.stage.BrokenExpectation.expect;
+
 import io.twinlog.faults.stage.Stage;
+import io.twinlog.launcher.NodeSpec;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** A bare majority of the nodes loses its memory, at one instant. Rolling restarts must not add up to that. */
 final class PowerFaults {
-    /** Longer than a seat must refuse connections to count as lost. */
-    static final double PAST_REFUSAL_SECONDS = 13;
+    /** Longer than the ten seconds after which release 0.2 took refused connections for a death. */
+    static final double LONG_WAIT_SECONDS = 13;
+
+    private static final Path GERMAN_MESSAGES = Path.of("/usr/share/locale/de/LC_MESSAGES/libc.mo");
 
     static final List<Scenario> ALL = List.of(
             loss(
@@ -20,7 +27,8 @@ final class PowerFaults {
                     "the same, and the lock manager survives",
                     stage -> stage.nodes().start(losePower(stage, false))),
             loss("power-loss-one-by-one", "they return one at a time", PowerFaults::oneByOne),
-            loss("power-loss-some-return", "one returns; the other hosts refuse connections", PowerFaults::oneReturns),
+            loss("power-loss-some-return", "one returns; the others were seen to die", PowerFaults::oneReturns),
+            loss("power-loss-in-german", "the same, with the system's messages in German", PowerFaults::inGerman),
             loss("power-loss-declared", "one returns; the others are silent until declared lost", PowerFaults::declared)
                     .cutting(),
             loss("power-loss-twice", "another majority goes during the recovery", PowerFaults::twice),
@@ -59,16 +67,37 @@ final class PowerFaults {
 
     private static void oneReturns(Stage stage) {
         stage.nodes().start(losePower(stage, true).subList(0, 1));
-        stage.pass(8);
+        double started = stage.chronicle().now();
         stage.expectCommits();
+        stage.note("commits again %.1f s after the start"
+                .formatted(stage.chronicle().now() - started));
+    }
+
+    private static void inGerman(Stage stage) {
+        expect(Files.exists(GERMAN_MESSAGES), GERMAN_MESSAGES + " is missing: install libc-l10n");
+        List<NodeSpec> usual = stage.seats().stream().map(stage.nodes()::spec).toList();
+        for (NodeSpec node : usual) {
+            Stream<String> german = Stream.of("env", "LC_ALL=C.UTF-8", "LANGUAGE=de");
+            stage.nodes()
+                    .define(node.withPrefix(
+                            Stream.concat(node.prefix().stream(), german).toList()));
+        }
+        try {
+            rolling(stage, true);
+            oneReturns(stage);
+        } finally {
+            usual.forEach(stage.nodes()::define);
+        }
     }
 
     private static void declared(Stage stage) {
-        List<String> victims = losePower(stage, false);
+        List<String> victims = stage.followers(stage.majority());
         List<String> silent = victims.subList(1, victims.size());
+        // The cut comes first, so that nobody sees them die.
         stage.links().cut(silent, stage.others(silent));
+        stage.nodes().kill(victims);
         stage.nodes().start(victims.subList(0, 1));
-        stage.expectNoCommits(PAST_REFUSAL_SECONDS);
+        NetworkFaults.expectWaitFor(stage, silent);
         stage.declareLost(silent);
         stage.expectCommits();
     }

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Cuts links between nodes, and between nodes and clients. A cut is silent. */
+/** Cuts links between nodes, and between nodes and clients. A cut is silent; a firewall or a dead proxy is not. */
 public final class Links {
     public static final List<String> CLIENTS = List.of(PrivateNetwork.CLIENTS);
 
@@ -35,8 +35,32 @@ public final class Links {
     }
 
     private void drop(List<String> senders, List<String> receivers) {
-        Objects.requireNonNull(network, "links on loopback cannot be cut").cut(senders, receivers);
+        disturbed().cut(senders, receivers);
+    }
+
+    public void reject(List<String> callers, List<String> called) {
+        chronicle.fault("reject " + String.join(" ", callers) + " -> " + String.join(" ", called));
+        disturbed().middleboxes().reject(callers, called);
+    }
+
+    public void startProxy(String node) {
+        chronicle.fault("put a proxy in front of " + node);
+        disturbed().middleboxes().startProxy(node);
+    }
+
+    public void killProxies() {
+        chronicle.fault("kill the proxies");
+        disturbed().middleboxes().killProxies();
+    }
+
+    public void moveToNewAddress(String node) {
+        chronicle.fault("move " + node + " to a new address");
+        disturbed().moveToNewAddress(node);
+    }
+
+    private PrivateNetwork disturbed() {
         cut = true;
+        return Objects.requireNonNull(network, "links on loopback cannot be cut");
     }
 
     public void heal() {

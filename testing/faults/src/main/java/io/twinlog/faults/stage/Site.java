@@ -13,7 +13,6 @@ import org.jspecify.annotations.Nullable;
 /** Where the nodes run: each on a host of a private network, or all on loopback. Some hosts are spare. */
 public final class Site implements AutoCloseable {
     private static final int SPARE_HOSTS = 2;
-    private static final int SEAT_PORT = 7400;
     /** With the usual one, a joiner in a run of minutes would replay the log and never need a checkpoint. */
     private static final String SHORT_DISK_LOG = "--disk-log=32m";
 
@@ -28,7 +27,7 @@ public final class Site implements AutoCloseable {
         names = IntStream.rangeClosed(1, seats + SPARE_HOSTS)
                 .mapToObj(number -> "n" + number)
                 .toList();
-        network = PrivateNetwork.isInside() ? new PrivateNetwork(names) : null;
+        network = PrivateNetwork.isInside() ? new PrivateNetwork(names, this.folder) : null;
         for (NodeSpec spec : NodeSpec.onLoopback(names.size(), FreePorts.find(2 * names.size()))) {
             List<String> flags = new ArrayList<>(serverFlags);
             flags.add(SHORT_DISK_LOG);
@@ -41,7 +40,11 @@ public final class Site implements AutoCloseable {
     private static NodeSpec onHost(NodeSpec spec, PrivateNetwork network, List<String> flags) {
         String host = network.addressOf(spec.name());
         flags.add("--insecure");
-        return NodeSpec.of(spec.name(), spec.rack(), host + ":" + SEAT_PORT, host + ":" + (SEAT_PORT + 1))
+        return NodeSpec.of(
+                        spec.name(),
+                        spec.rack(),
+                        network.seatOf(spec.name()),
+                        host + ":" + (PrivateNetwork.SEAT_PORT + 1))
                 .withPrefix(network.prefixFor(spec.name()))
                 .withFlags(flags);
     }

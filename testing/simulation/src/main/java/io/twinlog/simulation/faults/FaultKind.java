@@ -4,11 +4,16 @@ package io.twinlog.simulation.faults;
 public enum FaultKind {
     KILL,
     POWER_LOSS,
+    /** The host is back from a loss of power, and refuses connections, some time before the node is. */
+    REBOOT,
     HAND_OVER,
     FREEZE,
     BUSY_HOST,
     CLOCK_JUMP,
     PARTITION,
+    REJECTING_FIREWALL,
+    /** A proxy or service router is put in front of some nodes, and later dies. */
+    PROXY_DEATH,
     BLOCKED_LANE,
     DROPPED_CONNECTIONS,
     BAD_LINKS,

@@ -125,11 +125,17 @@ public final class Nemesis {
 
             case KILL -> crash(victims, SimulatedNode::kill);
             case POWER_LOSS -> crash(victims, SimulatedNode::cutPower);
+            case REBOOT -> crash(victims, this::reboot);
             case HAND_OVER -> ifRunning(first, this::restartGracefully);
             case FREEZE -> victims.forEach(node -> ifRunning(node, this::freeze));
             case BUSY_HOST -> victims.forEach(this::makeBusy);
             case CLOCK_JUMP -> jumpClocks(first);
             case PARTITION -> network.partition(victims);
+            case REJECTING_FIREWALL -> {
+                network.reject(victims);
+                sometimesKillAnother(victims);
+            }
+            case PROXY_DEATH -> network.interposeProxies(victims, () -> sometimesKillAnother(victims));
             case BLOCKED_LANE -> ifRunning(first, node -> network.blockLane(node, dice.pick(List.of(Lane.values()))));
             case DROPPED_CONNECTIONS -> victims.forEach(node -> ifRunning(node, network::dropConnections));
             case BAD_LINKS -> network.worsenLinks();
@@ -165,6 +171,26 @@ public final class Nemesis {
         for (SimulatedNode node : victims) {
             how.accept(node);
             episodes.endAfter(together != 0 ? together : episodes.anyDuration(), () -> operator.start(node));
+        }
+    }
+
+    private void reboot(SimulatedNode node) {
+        node.cutPower();
+        episodes.endAfter(episodes.anyDuration() / 4, () -> {
+            world.trace().note("* the host of {} is back", node);
+            node.host().setPowered(true);
+        });
+    }
+
+    /** A real restart makes the seats that only seem to be gone look like a lost majority. */
+    private void sometimesKillAnother(List<SimulatedNode> seemingGone) {
+        List<SimulatedNode> rest = operator.seated().stream()
+                .filter(node -> !seemingGone.contains(node))
+                .toList();
+        if (!rest.isEmpty() && mayStrike() && dice.chance(0.7)) {
+            SimulatedNode node = dice.pick(rest);
+            node.kill();
+            episodes.endAfter(dice.nextLong(silence), () -> operator.start(node));
         }
     }
 

@@ -9,6 +9,7 @@ import io.twinlog.simulation.SimulatedNode;
 import io.twinlog.simulation.world.Dice;
 import io.twinlog.simulation.world.Network;
 import io.twinlog.simulation.world.PeerPort;
+import io.twinlog.simulation.world.Proxy;
 import io.twinlog.simulation.world.Socket;
 import io.twinlog.simulation.world.Trace;
 import java.util.List;
@@ -56,6 +57,42 @@ final class NetworkFaults {
     private void cutOneWay(List<SimulatedNode> senders, List<SimulatedNode> receivers) {
         trace.note("* nothing from {} reaches {}", senders, receivers);
         senders.forEach(from -> receivers.forEach(to -> network.cutOneWay(from.host(), to.host())));
+    }
+
+    void reject(List<SimulatedNode> side) {
+        List<SimulatedNode> rest = cluster.nodesExcept(side);
+        boolean resetOpenOnes = dice.chance(0.7);
+        reject(rest, side, resetOpenOnes);
+        if (dice.nextBoolean()) {
+            reject(side, rest, resetOpenOnes);
+        }
+        episodes.endLater(cluster::heal);
+    }
+
+    private void reject(List<SimulatedNode> callers, List<SimulatedNode> called, boolean resetOpenOnes) {
+        trace.note("* a firewall rejects connections from {} to {}", callers, called);
+        callers.forEach(from -> called.forEach(to -> network.reject(from.host(), to.host(), resetOpenOnes)));
+    }
+
+    /** They die once the other nodes have had time to connect through them, and may take the way out with them. */
+    void interposeProxies(List<SimulatedNode> side, Runnable onDeath) {
+        Proxy proxy = dice.pick(List.of(Proxy.ORDINARY, Proxy.TRANSPARENT, Proxy.ROUTER));
+        trace.note("* a proxy that is {} stands in front of {}", proxy, side);
+        for (SimulatedNode node : side) {
+            network.setProxy(node.host(), proxy);
+            if (node.running()) {
+                node.life().peers().dropConnections();
+            }
+        }
+        episodes.endLater(() -> {
+            trace.note("* the proxies of {} die", side);
+            side.forEach(node -> network.stopProxy(node.host()));
+            if (dice.chance(0.7)) {
+                reject(side, cluster.nodesExcept(side), true);
+            }
+            episodes.endLater(cluster::heal);
+            onDeath.run();
+        });
     }
 
     void mute(List<SimulatedNode> nodes) {

@@ -12,6 +12,7 @@ import io.twinlog.simulation.world.Disk;
 import io.twinlog.simulation.world.World;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** An honest operator: keeps the list of seats and of damaged disks, changes seats, and declares the dead lost. */
@@ -116,8 +117,21 @@ public final class Operator {
 
     /** Tells a node that those without power are lost, and starts them once it has answered. */
     public void declareLost(boolean thenStartThem) {
+        declareLost(node -> !node.host().powered(), thenStartThem);
+    }
+
+    /** Does what a node's status asks for, about the seats that really are stopped. */
+    public void declareAwaitedSeatsLost() {
+        List<String> awaited = awakeSeats().stream()
+                .flatMap(node -> node.node().cluster().status().awaitedSeats().stream())
+                .toList();
+        declareLost(node -> !node.running() && awaited.contains(node.name()), false);
+    }
+
+    private void declareLost(Predicate<SimulatedNode> lost, boolean thenStartThem) {
         List<SimulatedNode> dead = inService().stream()
-                .filter(node -> !node.isReplica() && !node.host().powered())
+                .filter(node -> !node.isReplica())
+                .filter(lost)
                 .toList();
         List<SimulatedNode> awake = awakeSeats();
         if (dead.isEmpty() || awake.isEmpty() || hasOpenDeclaration()) {

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** One seed: a cluster under load and faults, then healed, then judged. */
@@ -166,10 +167,12 @@ public final class SeededRun {
         boolean silent = dice.nextBoolean();
         left.forEach(silent ? SimulatedNode::cutPower : SimulatedNode::kill);
         long committed = workload.committed();
-        long declareAt = world.now() + SECOND;
+        // Earlier faults may have left no witness of a death, but a kill is given time to be proved.
+        AtomicLong declareAt = new AtomicLong(world.now() + (silent ? SECOND : 4 * SECOND));
         cluster.await("a bare majority commits", () -> {
-            if (silent && world.now() > declareAt) {
-                operator.declareLost(false);
+            if (world.now() > declareAt.get()) {
+                declareAt.set(world.now() + 100 * MILLISECOND);
+                operator.declareAwaitedSeatsLost();
             }
             return workload.committed() > committed + 2;
         });

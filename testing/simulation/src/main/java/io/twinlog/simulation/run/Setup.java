@@ -4,7 +4,6 @@ import static io.twinlog.simulation.world.Time.MICROSECOND;
 import static io.twinlog.simulation.world.Time.MILLISECOND;
 
 import io.twinlog.core.cluster.ClusterSettings;
-import io.twinlog.core.cluster.ClusterSettings.Loss;
 import io.twinlog.core.cluster.ClusterSettings.Sizes;
 import io.twinlog.core.cluster.ClusterSettings.Timing;
 import io.twinlog.core.manager.EngineSettings;
@@ -27,7 +26,6 @@ record Setup(
         long longestFlush,
         int checkpointPartBytes,
         Timing timing,
-        Loss loss,
         Sizes sizes,
         EngineSettings engine) {
 
@@ -42,7 +40,6 @@ record Setup(
                 dice.spread(200 * MICROSECOND, 20 * MILLISECOND),
                 size(dice, 200, 1 << 20),
                 new Timing(silence, silence.multipliedBy(5).dividedBy(2)),
-                new Loss(dice.chance(0.1) ? Loss.DEFAULT.afterRefusing() : silence.multipliedBy(4), Duration.ZERO),
                 chooseSizes(dice),
                 chooseEngine(dice));
     }
@@ -78,7 +75,7 @@ record Setup(
     }
 
     NodeSettings configure(ClusterSettings node) {
-        return new NodeSettings(node.with(timing).with(loss).with(sizes), engine);
+        return new NodeSettings(node.with(timing).with(sizes), engine);
     }
 
     boolean dropsSessions() {

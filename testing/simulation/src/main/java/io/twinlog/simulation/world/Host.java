@@ -52,6 +52,12 @@ public final class Host {
         return task != null && task.alive() ? task : null;
     }
 
+    @Nullable
+    PeerPort peerPort() {
+        Task running = running();
+        return running == null ? null : running.peerPort;
+    }
+
     public void jumpWallClock(long millis) {
         wallOffsetMillis += millis;
     }

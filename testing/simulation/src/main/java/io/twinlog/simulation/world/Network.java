@@ -24,6 +24,9 @@ public final class Network {
     private final World world;
     private final Map<String, Host> hostsByAddress = new HashMap<>();
     private final List<BitSet> cutsFrom = new ArrayList<>();
+    private final List<BitSet> rejectionsFrom = new ArrayList<>();
+    private final Map<Host, Proxy> proxies = new HashMap<>();
+    private final BitSet stoppedProxies = new BitSet();
     private List<Runnable> waitingForHeal = new ArrayList<>();
     private Weather weather = Weather.FAIR;
 
@@ -34,8 +37,14 @@ public final class Network {
     public Host addHost(String name) {
         Host host = new Host(world, name, cutsFrom.size());
         cutsFrom.add(new BitSet());
+        rejectionsFrom.add(new BitSet());
         hostsByAddress.put(host.address(), host);
         return host;
+    }
+
+    /** Makes an address lead to this host, for the nodes that look it up from now on. */
+    public void point(String address, Host host) {
+        hostsByAddress.put(address, host);
     }
 
     public void setWeather(Weather newWeather) {
@@ -52,9 +61,46 @@ public final class Network {
         cutOneWay(other, one);
     }
 
-    /** Ends every cut. What the hosts kept trying to send across one now arrives. */
+    /**
+     * A firewall refuses the connections that one node makes to another, just as a host with no process does.
+     *
+     * @param resetOpenOnes otherwise those that are open go on working
+     */
+    public void reject(Host from, Host to, boolean resetOpenOnes) {
+        rejectionsFrom.get(from.number).set(to.number);
+        PeerPort port = to.peerPort();
+        if (port != null && resetOpenOnes) {
+            port.resetConnectionsFrom(from);
+        }
+    }
+
+    /** Applies to the connections that other nodes make from now on. */
+    public void setProxy(Host host, Proxy proxy) {
+        proxies.put(host, proxy);
+    }
+
+    public Proxy proxyOf(Host host) {
+        return proxies.getOrDefault(host, Proxy.NONE);
+    }
+
+    /** The proxy in front of a host ends, and until the next heal the connections that it took are refused. */
+    public void stopProxy(Host host) {
+        stoppedProxies.set(host.number);
+        PeerPort port = host.peerPort();
+        if (port != null) {
+            port.dropConnections();
+        }
+    }
+
+    boolean isRejected(Host from, Host to) {
+        return stoppedProxies.get(to.number) || rejectionsFrom.get(from.number).get(to.number);
+    }
+
+    /** Ends every cut and rejection. What the hosts kept trying to send across a cut now arrives. */
     public void heal() {
         cutsFrom.forEach(BitSet::clear);
+        rejectionsFrom.forEach(BitSet::clear);
+        stoppedProxies.clear();
         List<Runnable> waiting = waitingForHeal;
         waitingForHeal = new ArrayList<>();
         waiting.forEach(Runnable::run);

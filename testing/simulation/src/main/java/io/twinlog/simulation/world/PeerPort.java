@@ -22,12 +22,15 @@ public final class PeerPort implements PeerNetwork {
     private final Map<String, Link> links = new LinkedHashMap<>();
     private final List<Link> accepted = new ArrayList<>();
     private final boolean[] blocked = new boolean[LANES];
+    final Lifelines lifelines;
     private @Nullable Listener listener;
 
     public PeerPort(Network network, Task task) {
         this.network = network;
         this.world = network.world();
         this.task = task;
+        this.lifelines =
+                new Lifelines(network, task.host(), (process, end) -> tell(told -> told.onLifelineEnded(process, end)));
     }
 
     public void listen(Listener newListener) {
@@ -35,6 +38,7 @@ public final class PeerPort implements PeerNetwork {
         task.peerPort = this;
         task.onDeath(() -> {
             listener = null;
+            lifelines.onDeath();
             if (task.host().powered()) {
                 accepted.forEach(link -> link.closedBy(this));
             }
@@ -45,6 +49,16 @@ public final class PeerPort implements PeerNetwork {
     public void dropConnections() {
         accepted.forEach(link -> link.closedBy(this));
         accepted.clear();
+        lifelines.breakAll();
+    }
+
+    void resetConnectionsFrom(Host caller) {
+        accepted.stream().filter(link -> link.caller() == caller).forEach(link -> link.closedBy(this));
+        lifelines.resetFrom(caller);
+    }
+
+    boolean isProcess(long process) {
+        return listener != null && listener.process() == process;
     }
 
     /** While a lane is blocked, all that this process sends on it is lost. */
@@ -56,7 +70,7 @@ public final class PeerPort implements PeerNetwork {
     public void send(String address, Lane lane, byte[]... parts) {
         Host target = network.host(address);
         if (target != null && task.alive() && !blocked[lane.ordinal()]) {
-            links.computeIfAbsent(address, unused -> new Link(target)).send(lane, join(parts));
+            links.computeIfAbsent(address, unused -> new Link(address, target)).send(lane, join(parts));
         }
     }
 
@@ -80,6 +94,14 @@ public final class PeerPort implements PeerNetwork {
         }
     }
 
+    @Override
+    public void watch(String address, long process) {
+        Host target = network.host(address);
+        if (target != null) {
+            lifelines.watch(target, process);
+        }
+    }
+
     private void tell(Consumer<Listener> news) {
         Listener told = listener;
         if (told != null) {
@@ -88,6 +110,7 @@ public final class PeerPort implements PeerNetwork {
     }
 
     private final class Link {
+        private final String address;
         private final Host target;
         private final long[] lastArrival = new long[LANES];
         private @Nullable PeerPort peer;
@@ -96,8 +119,13 @@ public final class PeerPort implements PeerNetwork {
         /** How many more messages wait out the present cut, as in a send buffer, instead of being lost. */
         private int roomToHold = -1;
 
-        Link(Host target) {
+        Link(String address, Host target) {
+            this.address = address;
             this.target = target;
+        }
+
+        Host caller() {
+            return task.host();
         }
 
         void send(Lane lane, byte[] message) {
@@ -145,17 +173,16 @@ public final class PeerPort implements PeerNetwork {
             if (neverLeft || !target.powered() || network.isCut(task.host(), target)) {
                 return;
             }
-            Task running = target.running();
-            PeerPort receiver = running == null ? null : running.peerPort;
+            PeerPort receiver = target.peerPort();
             if (peer != null && peer != receiver) {
                 closedBy(peer);
-            } else if (receiver == null) {
+            } else if (receiver == null || (peer == null && network.isRejected(task.host(), target))) {
                 refuse();
             } else {
                 if (peer == null) {
                     peer = receiver;
                     receiver.accepted.add(this);
-                    answer(told -> told.onConnected(target.address()));
+                    answer(told -> told.onConnected(address));
                 }
                 receiver.tell(told -> told.onMessage(message));
             }
@@ -164,14 +191,14 @@ public final class PeerPort implements PeerNetwork {
         private void refuse() {
             if (world.now() >= nextAttempt) {
                 nextAttempt = world.now() + RECONNECT_PAUSE;
-                answer(told -> told.onRefused(target.address()));
+                answer(told -> told.onRefused(address));
             }
         }
 
         void closedBy(PeerPort closer) {
             if (peer == closer) {
                 peer = null;
-                answer(told -> told.onClosed(target.address()));
+                answer(told -> told.onClosed(address));
             }
         }
 

@@ -52,16 +52,6 @@ class EpochTest {
     }
 
     @Test
-    void refusedConnectionsCountAfterTenSeconds() {
-        five.forEach(ToyNode::kill);
-        five.getLast().start();
-        all.world.runFor(9 * SECOND);
-        assertThat(leader.epoch()).isEqualTo(1);
-        all.world.runFor(3 * SECOND);
-        assertThat(leader.epoch()).isEqualTo(2);
-    }
-
-    @Test
     void silenceIsNoEvidenceUntilTheSeatsAreDeclaredLost() {
         four.forEach(node -> node.task.pause());
         five.getLast().restart();
@@ -69,6 +59,7 @@ class EpochTest {
         List<String> silent = four.stream().map(node -> node.host.name()).toList();
         assertThat(leader.epoch()).isEqualTo(1);
         assertThat(leader.cluster.whyUnavailable()).contains(silent).contains("seats lost");
+        assertThat(leader.cluster.status().awaitedSeats()).isEqualTo(silent);
 
         assertThat(all.order(done -> leader.cluster.declareLost(silent, done), leader)
                         .done())
@@ -89,15 +80,15 @@ class EpochTest {
     }
 
     @Test
-    void settingsDecideWhetherRefusalOrSilenceEverCounts() {
-        ClusterSettings.Loss silenceOnly = new ClusterSettings.Loss(Duration.ZERO, Duration.ofSeconds(30));
+    void aSettingCanMakeSilenceCount() {
+        ClusterSettings.Loss silenceOnly = new ClusterSettings.Loss(Duration.ofSeconds(30));
         for (ToyNode node : all.nodes) {
             node.settings = node.settings.with(silenceOnly);
             node.restart();
             all.awaitReady(all.nodes);
         }
         ToyNode restarted = five.getLast();
-        four.forEach(ToyNode::kill);
+        four.forEach(node -> node.host.setPowered(false));
         restarted.restart();
         all.world.runFor(28 * SECOND);
         assertThat(restarted.epoch()).isEqualTo(1);

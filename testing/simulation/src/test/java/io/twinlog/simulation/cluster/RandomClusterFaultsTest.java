@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twinlog.core.port.Lane;
 import io.twinlog.simulation.world.Dice;
 import io.twinlog.simulation.world.Network;
+import io.twinlog.simulation.world.Proxy;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -102,7 +103,7 @@ class RandomClusterFaultsTest {
 
         private void disturb(ToyNode node) {
             ToyNode victim = gentle ? badDisk : node;
-            switch (dice.nextInt(23)) {
+            switch (dice.nextInt(26)) {
                 case 0 -> victim.kill();
                 case 1 -> victim.restart();
                 case 2 -> victim.host.setPowered(false);
@@ -121,6 +122,18 @@ class RandomClusterFaultsTest {
                     dice.some(all.nodes, dice.pick(1, 1, all.nodes.size())).forEach(this::fillADisk);
                 case 15 -> node.port.setBlocked(dice.pick(List.of(Lane.values())), true);
                 case 16 -> crashWhileSeatsChange(node);
+                case 17 -> {
+                    boolean resetOpenOnes = dice.nextBoolean();
+                    all.nodes.forEach(from -> all.network.reject(from.host, node.host, resetOpenOnes));
+                }
+                case 18 -> {
+                    all.network.stopProxy(node.host);
+                    all.network.setProxy(node.host, dice.pick(List.of(Proxy.values())));
+                }
+                case 19 -> {
+                    victim.host.setPowered(false);
+                    victim.host.setPowered(true);
+                }
                 default -> revive(node);
             }
         }

@@ -4,6 +4,7 @@ import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.core.port.Lane;
+import io.twinlog.core.port.LifelineEnd;
 import io.twinlog.core.port.PeerNetwork;
 import io.twinlog.core.port.WriteBatch;
 import java.io.ByteArrayOutputStream;
@@ -144,6 +145,14 @@ class FakesTest {
             public void onRefused(String address) {
                 heard.add("refused");
             }
+
+            @Override
+            public long process() {
+                return 1;
+            }
+
+            @Override
+            public void onLifelineEnded(long process, LifelineEnd end) {}
         });
         return port;
     }
