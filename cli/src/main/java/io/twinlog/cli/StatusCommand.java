@@ -39,6 +39,12 @@ final class StatusCommand extends ClientCommand {
                                 status.seats().stream().filter(NodeStatus::isUp).count(),
                                 status.seats().size(),
                                 status.mayLoseOne() ? "one more node may go down" : "NO more nodes may go down"));
+        if (status.restartObstacle() != null) {
+            text.add("Do not restart", status.restartObstacle());
+        }
+        if (status.certificateExpiresAt() != null) {
+            text.add("Certificate", "until " + status.certificateExpiresAt());
+        }
         FeatureStatus features = status.features();
         if (features != null) {
             String held =

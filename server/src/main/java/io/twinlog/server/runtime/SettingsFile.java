@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -43,6 +44,11 @@ final class SettingsFile implements IParameterPreprocessor {
         for (int number = 1; number <= lines.size(); number++) {
             try {
                 SettingLine.parse(lines.get(number - 1)).ifPresent(line -> add(line, Path.of(file), command, flags));
+            } catch (InvalidPathException e) {
+                throw new ParameterException(
+                        command.commandLine(),
+                        file + ", line " + number + ": this locale cannot spell the path; set LC_ALL=C.UTF-8",
+                        e);
             } catch (IllegalArgumentException e) {
                 throw new ParameterException(
                         command.commandLine(), file + ", line " + number + ": " + e.getMessage(), e);

@@ -1,6 +1,7 @@
 import { plot, SPAN_MS } from "./plot.js";
 
 const PERIOD_MS = 1000;
+const NOTICE_MS = 30 * 24 * 3600 * 1000;
 const byId = (id) => document.getElementById(id);
 const isUp = (role) => role === "voter" || role === "leader";
 const sum = (numbers) => numbers.reduce((total, number) => total + number, 0);
@@ -41,6 +42,13 @@ function seatRow(seat, status) {
   return row;
 }
 
+function showCertificate(expiresAt) {
+  byId("tls").hidden = !expiresAt;
+  if (!expiresAt) return;
+  const leftMs = Date.parse(expiresAt) - Date.now();
+  show("certificate", expiresAt.slice(0, "YYYY-MM-DD".length), leftMs < 0 ? "bad" : leftMs < NOTICE_MS ? "warn" : "good");
+}
+
 function showStatus(status) {
   const up = status.seats.filter((seat) => seat.contact === "heard" && isUp(seat.disk) && isUp(seat.memory)).length;
   document.title = `Twinlog ${status.node}`;
@@ -50,6 +58,9 @@ function showStatus(status) {
   else show("verdict", "Ready", "good");
   show("waiting", status.waitingFor);
   byId("waiting").hidden = !status.waitingFor;
+  show("obstacle", `Restart no node: ${status.restartObstacle}`);
+  byId("obstacle").hidden = !status.restartObstacle;
+  showCertificate(status.certificateExpiresAt);
   show("lock-manager", status.lockManager?.node ?? "none");
   show("registration", status.lockManager ? `registration ${status.lockManager.registration}` : "");
   show("epoch", status.epoch);
