@@ -62,7 +62,8 @@ final class ExpressionReader {
         return operator.equals("sum") ? new Expression.Sum(left, right) : new Expression.Concat(left, right);
     }
 
-    Condition condition(Input input) {
+    Condition condition(Input given) {
+        Input input = given.withoutNulls(TESTS);
         String test = input.onlyField(TESTS);
         Input operand = input.field(test);
         return switch (test) {

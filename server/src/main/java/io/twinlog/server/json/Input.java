@@ -74,6 +74,17 @@ public final class Input {
         return new Input(rest, parent, name, index);
     }
 
+    /** This object as if those of these fields that are null had been left out, which is what generated clients mean by it. */
+    Input withoutNulls(List<String> fieldNames) {
+        Input rest = this;
+        for (Map.Entry<String, JsonNode> field : object().properties()) {
+            if (field.getValue().isNull() && fieldNames.contains(field.getKey())) {
+                rest = rest.without(field.getKey());
+            }
+        }
+        return rest;
+    }
+
     public void forEachField(BiConsumer<String, Input> action) {
         for (Map.Entry<String, JsonNode> field : object().properties()) {
             action.accept(field.getKey(), new Input(field.getValue(), this, field.getKey(), 0));

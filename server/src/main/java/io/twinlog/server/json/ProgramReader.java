@@ -22,6 +22,9 @@ import java.util.stream.Stream;
 public final class ProgramReader {
     public static final int DEFAULT_SCAN_LIMIT = 1000;
 
+    /** Any other null is an error, so that a caller's unset variable cannot drop a condition or a bound. */
+    private static final List<String> MAY_BE_NULL = List.of("lease", "then", "else", "reason");
+
     /** @param continued for each scan that goes on from an earlier page, by the number of its step */
     public record Parsed(Program program, List<Value> arguments, Map<Integer, Scan.Origin> continued) {}
 
@@ -74,7 +77,8 @@ public final class ProgramReader {
         return code == ErrorCode.NO_SUCH_TABLE || code == ErrorCode.NO_SUCH_COLUMN || code == ErrorCode.WRONG_TYPE;
     }
 
-    private Step step(Input step) {
+    private Step step(Input given) {
+        Input step = given.withoutNulls(MAY_BE_NULL);
         int number = stepCount++;
         Failure.checkLimit(stepCount, Limits.STEPS, "or more steps in a transaction");
         Op op = step.field("op").choice(Op.ALL);
@@ -130,7 +134,7 @@ public final class ProgramReader {
                 table.name(),
                 values,
                 expect == null ? null : columns(expect, table),
-                lease == null || lease.node().isNull()
+                lease == null
                         ? null
                         : expressions.argument(lease.checkText(LeaseId::parse).toValue()),
                 quiet(step));
