@@ -21,7 +21,10 @@ groups:
         annotations:
           summary: One more node down stops the cluster, and may empty its memory tables.
       - alert: TwinlogReset
-        expr: max(max_over_time(twinlog_epoch[10m])) > min(min_over_time((twinlog_epoch > 0)[10m:]))
+        # The second comparison reaches back past an outage in which nothing was scraped.
+        expr: >-
+          max(max_over_time(twinlog_epoch[10m])) > min(min_over_time((twinlog_epoch > 0)[10m:]))
+          or max(twinlog_epoch) > (max(max_over_time(twinlog_epoch[15d] offset 10m)) > 0)
         labels: {severity: page}
         annotations:
           summary: The memory tables were emptied. `twinlog status` gives the time and the cause.

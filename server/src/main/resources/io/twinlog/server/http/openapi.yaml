@@ -259,37 +259,32 @@ components:
         epoch: {$ref: "#/components/schemas/Count"}
         tables: {type: array, items: {$ref: "#/components/schemas/Table"}}
 
-    Value: {type: [string, number, boolean, "null"], description: Typed by its column. Bytes are base64}
-    Row: {type: object, additionalProperties: {$ref: "#/components/schemas/Value"}}
+    # The forms from here to Steps are chosen so that generated clients work. They give each map and list an empty default
+    # unless it may be null, and turn a value that may be of several types into one of them.
+    Row: {type: object, additionalProperties: {}, description: "A string, number, boolean or null for each column. Bytes are base64"}
     Expression:
-      oneOf:
-        - $ref: "#/components/schemas/Value"
-        - type: object
-          minProperties: 1
-          maxProperties: 1
-          additionalProperties: false
-          properties:
-            ref: {type: string, description: "STEP.COLUMN, of the row that a named step found"}
-            sum: {$ref: "#/components/schemas/Pair"}
-            concat: {$ref: "#/components/schemas/Pair"}
-    Pair: {type: array, minItems: 2, maxItems: 2, items: {$ref: "#/components/schemas/Expression"}}
-    Columns: {type: object, additionalProperties: {$ref: "#/components/schemas/Expression"}}
+      description: >-
+        A value, or an object with one field: {"ref": "STEP.COLUMN"} for a column of the row that a named step found,
+        {"sum": [A, B]} or {"concat": [A, B]}
+    Pair: {type: [array, "null"], minItems: 2, maxItems: 2, items: {$ref: "#/components/schemas/Expression"}}
+    Columns: {type: object, description: An Expression for each column}
+    Conditions: {type: [array, "null"], items: {$ref: "#/components/schemas/Condition"}}
     Condition:
       type: object
-      minProperties: 1
-      maxProperties: 1
+      description: Exactly one field is given, and not null
       additionalProperties: false
       properties:
         found: {type: string, description: The name of a step}
         not: {$ref: "#/components/schemas/Condition"}
-        all: {type: array, items: {$ref: "#/components/schemas/Condition"}}
-        any: {type: array, items: {$ref: "#/components/schemas/Condition"}}
+        all: {$ref: "#/components/schemas/Conditions"}
+        any: {$ref: "#/components/schemas/Conditions"}
         eq: {$ref: "#/components/schemas/Pair"}
         ne: {$ref: "#/components/schemas/Pair"}
         lt: {$ref: "#/components/schemas/Pair"}
         le: {$ref: "#/components/schemas/Pair"}
         gt: {$ref: "#/components/schemas/Pair"}
         ge: {$ref: "#/components/schemas/Pair"}
+    Branch: {type: [array, "null"], items: {$ref: "#/components/schemas/Step"}}
     Steps: {type: array, items: {$ref: "#/components/schemas/Step"}}
     Step:
       type: object
@@ -313,8 +308,8 @@ components:
         after: {$ref: "#/components/schemas/Columns", description: "scan: the next of the page before"}
         limit: {type: integer, minimum: 1, description: "scan: 1,000 by default; a page has at most 10,000 rows"}
         condition: {$ref: "#/components/schemas/Condition", description: if}
-        then: {$ref: "#/components/schemas/Steps", description: if}
-        else: {$ref: "#/components/schemas/Steps", description: if}
+        then: {$ref: "#/components/schemas/Branch", description: if}
+        else: {$ref: "#/components/schemas/Branch", description: if}
         reason: {$ref: "#/components/schemas/Expression", description: abort}
     Transaction:
       type: object
@@ -325,10 +320,10 @@ components:
         epoch: {type: integer, format: int64, minimum: 1, description: Fail with wrong_epoch in any other}
         timeoutMs: {type: integer, minimum: 1, maximum: 60000, default: 3000}
         read: {enum: [local, stale], description: For steps that write nothing. Stale skips the check with the lock manager}
-    Results: {type: array, items: {$ref: "#/components/schemas/Result"}}
+    Results: {type: array, items: {oneOf: [{$ref: "#/components/schemas/Result"}, {type: "null"}]}}
     Result:
-      type: [object, "null"]
-      description: Null if the step was quiet or did not run
+      type: object
+      description: In its place is null if the step was quiet or did not run
       additionalProperties: false
       properties:
         row: {oneOf: [{$ref: "#/components/schemas/Row"}, {type: "null"}], description: The row before the step}

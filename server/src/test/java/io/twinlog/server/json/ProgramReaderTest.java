@@ -121,4 +121,15 @@ class ProgramReaderTest {
                 .hasMessageContaining("more follows");
         assertThat(catchThrowableOfType(Failure.class, () -> Json.parse(" "))).hasMessageContaining("found nothing");
     }
+
+    @Test
+    void theNullsThatGeneratedClientsSendMeanNothing() {
+        String plain = """
+                [{"op": "get", "table": "t", "key": {"id": "a"}, "name": "a" %s},
+                 {"op": "if", "condition": {"found": "a" %s} %s}]""";
+        String nulls = ", \"lease\": null, \"then\": null, \"else\": null, \"reason\": null";
+
+        assertThat(Samples.read(plain.formatted(nulls, ", \"all\": null, \"eq\": null", nulls)))
+                .isEqualTo(Samples.read(plain.formatted("", "", "")));
+    }
 }

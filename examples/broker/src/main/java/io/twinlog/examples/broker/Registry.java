@@ -8,6 +8,7 @@ import io.twinlog.client.Twinlog;
 import io.twinlog.client.TwinlogException;
 import io.twinlog.client.Watch;
 import io.twinlog.client.WatchEvent;
+import io.twinlog.protocol.DeleteCause;
 import io.twinlog.protocol.Value;
 import java.time.Duration;
 import java.util.List;
@@ -91,11 +92,15 @@ final class Registry implements AutoCloseable {
 
     private void onOwnRows(WatchEvent event) {
         if (event instanceof WatchEvent.Changes batch) {
+            // Only a transaction's delete is a takeover. Rows that go with the lease are claimed again under the next.
             batch.changes().stream()
-                    .filter(change -> change.newRow() == null)
+                    .filter(change -> change.cause() == DeleteCause.DELETE)
                     .map(change -> byConnection.get(change.row().getString("connection")))
                     .filter(Objects::nonNull)
                     .forEach(Device::disconnect);
+            if (batch.changes().stream().anyMatch(change -> change.cause() == DeleteCause.UNKNOWN)) {
+                presence.registerAgain();
+            }
         } else if (event instanceof WatchEvent.Gap) {
             presence.registerAgain();
         }

@@ -152,6 +152,27 @@ class BrokerTest {
     }
 
     @Test
+    void aBrokerThatIsPausedPastItsLeaseKeepsItsDevices() throws Exception {
+        List<String> ids = IntStream.range(10, 40).mapToObj(i -> "dev-" + i).toList();
+        for (String id : ids) {
+            connect(0, id);
+        }
+        MqttClient moved = devices.getFirst();
+
+        brokers.get(0).signal("STOP");
+        try {
+            eventually(() -> rows(Programs.CLIENTS).isEmpty()
+                    && rows(Programs.CONNECTIONS).isEmpty());
+            connect(1, moved.getClientId());
+        } finally {
+            brokers.get(0).signal("CONT");
+        }
+
+        assertSettlesWith(ids);
+        assertThat(moved.isConnected()).isFalse();
+    }
+
+    @Test
     void afterAResetOpenSocketsAreRegisteredAgainAndADoubleIsDropped() throws Exception {
         List<MqttClient> kept = List.of(connect(0, "kept-0"), connect(1, "kept-1"), connect(2, "kept-2"));
         MqttClient stranded = connect(0, "contested");
