@@ -60,6 +60,10 @@ public final class Raft {
         return state.term();
     }
 
+    public boolean ballotDurable() {
+        return state.ballotDurable();
+    }
+
     public long durableTerm() {
         return state.durableTerm();
     }

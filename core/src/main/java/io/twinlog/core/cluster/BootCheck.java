@@ -13,11 +13,11 @@ import org.jspecify.annotations.Nullable;
 final class BootCheck {
     private static final int OPENING_PATIENCES = 3;
 
+    final Member disk;
+    final long begunAt;
     private final Context context;
     private final Peers peers;
-    private final Member disk;
     private final Boots boots;
-    private final long begunAt;
 
     BootCheck(Context context, Peers peers, Member disk, Boots boots) {
         this.context = context;
@@ -32,7 +32,7 @@ final class BootCheck {
     String exposure(long lastIndex) {
         for (Peer peer : witnesses()) {
             for (Sighting seen : peer.report().disk().sightings()) {
-                if (!seen.disk().equals(disk)) {
+                if (!seen.disk().equals(disk) || Boots.eraOf(seen.bootCount()) < Boots.eraOf(boots.count())) {
                     continue;
                 }
                 if (boots.lacks(seen.bootCount(), seen.bootId())) {
@@ -57,7 +57,7 @@ final class BootCheck {
         }
         List<Member> confirming = Stream.concat(
                         Stream.of(disk),
-                        witnesses().stream().filter(this::hasFlushedBoot).map(Peer::disk))
+                        witnesses().stream().filter(this::isFlushedBy).map(Peer::disk))
                 .toList();
         return voters.hasQuorum(confirming::contains)
                 || witnesses().stream()
@@ -66,6 +66,15 @@ final class BootCheck {
                         .filter(newest -> newest.last().compareTo(last) > 0)
                         .filter(newest -> newest.configuration().hasQuorum(confirming::contains))
                         .isPresent();
+    }
+
+    /** Boots that are later than any that a node in reach has seen of this disk. */
+    Boots nextEra() {
+        return Boots.ofEraAfter(witnesses().stream()
+                .flatMap(peer -> peer.report().disk().sightings().stream())
+                .filter(seen -> seen.disk().equals(disk))
+                .mapToLong(Sighting::bootCount)
+                .reduce(boots.count(), Math::max));
     }
 
     /** A lone voter has nobody to ask. If seats were added since, it hears of them only when their next beacons come. */
@@ -84,7 +93,7 @@ final class BootCheck {
         return peer.report().disk().diskId() == 0 && waited < OPENING_PATIENCES * context.pace.patience();
     }
 
-    private boolean hasFlushedBoot(Peer peer) {
+    boolean isFlushedBy(Peer peer) {
         return Objects.requireNonNull(peer.lastBeacon()).witnessedBoot() == boots.current();
     }
 

@@ -14,6 +14,16 @@ import java.util.stream.Stream;
  */
 record Boots(long firstCount, List<Long> ids) {
     static final Boots NONE = new Boots(0, List.of(0L));
+    private static final int ERA_SHIFT = 32;
+
+    /** An era ends when a cluster goes on from old disks. What was seen of a disk in an earlier era no longer counts. */
+    static long eraOf(long count) {
+        return count >>> ERA_SHIFT;
+    }
+
+    static Boots ofEraAfter(long count) {
+        return new Boots((eraOf(count) + 1) << ERA_SHIFT, NONE.ids);
+    }
 
     long count() {
         return firstCount + ids.size() - 1;

@@ -306,8 +306,13 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
     }
 
     private void order(Order order, Duration timeLimit, Consumer<OrderResult> done) {
-        if (participant instanceof SeatedNode node && context.roster().epoch().number() != 0) {
-            node.orders.add(order, timeLimit, done);
+        if (participant instanceof SeatedNode node
+                && order instanceof DeclareLost lost
+                && lost.seats().stream().anyMatch(new DiskWaits(context, node).awaited()::contains)) {
+            node.orders.add(order, true, timeLimit, done);
+        } else if (participant instanceof SeatedNode node
+                && context.roster().epoch().number() != 0) {
+            node.orders.add(order, false, timeLimit, done);
         } else {
             done.accept(new OrderResult(false, "give this order to a node that has a seat in a running cluster"));
         }

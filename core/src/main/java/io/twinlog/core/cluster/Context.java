@@ -32,6 +32,7 @@ final class Context {
     private Roster roster;
     private long rosterSince;
     private boolean reviewWanted = true;
+    private long lowestNewEpoch;
 
     Context(ClusterSettings settings, Ports ports) {
         this.settings = settings;
@@ -72,6 +73,15 @@ final class Context {
     /** When this node learned of the roster, which is after it was committed. */
     long rosterSince() {
         return rosterSince;
+    }
+
+    /** Old disks may have forgotten epochs that clients have seen, so the next is taken from the wall clock. */
+    void noteRollBack() {
+        lowestNewEpoch = ports.clock().wallMillis();
+    }
+
+    long nextEpoch() {
+        return Math.max(roster.epoch().number() + 1, lowestNewEpoch);
     }
 
     void join(Charter joined) {

@@ -18,6 +18,8 @@ record DiskImage(
         @Nullable Identity identity,
         boolean restoreMark,
         Ballot ballot,
+        long flushCount,
+        @Nullable String fork,
         List<Sighting> sightings,
         LogMark logStart,
         LogMark applied,

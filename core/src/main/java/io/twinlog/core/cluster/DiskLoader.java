@@ -35,8 +35,14 @@ final class DiskLoader {
     }
 
     void start() {
-        List<byte[]> logKeys =
-                List.of(LogKeys.IDENTITY, LogKeys.RESTORE_MARK, LogKeys.BALLOT, LogKeys.WITNESSED, LogKeys.LOG_START);
+        List<byte[]> logKeys = List.of(
+                LogKeys.IDENTITY,
+                LogKeys.RESTORE_MARK,
+                LogKeys.BALLOT,
+                LogKeys.WITNESSED,
+                LogKeys.LOG_START,
+                LogKeys.FLUSH_COUNT,
+                LogKeys.FORK);
         logStore.get(
                 logKeys,
                 log -> tableStore.get(List.of(DiskTables.APPLIED, DiskTables.HEADER), tables -> readRows(log, tables)));
@@ -61,6 +67,9 @@ final class DiskLoader {
                                         log.get(1).isPresent(),
                                         decode(log.get(2), RaftCodec::readBallot)
                                                 .orElse(Ballot.NONE),
+                                        decode(log.get(5), ByteSource::readLong).orElse(0L),
+                                        decode(log.get(6), ByteSource::readString)
+                                                .orElse(null),
                                         decode(log.get(3), in -> in.readList(Sighting::read))
                                                 .orElse(List.of()),
                                         logStart,

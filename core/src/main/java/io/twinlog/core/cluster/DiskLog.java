@@ -2,6 +2,7 @@ package io.twinlog.core.cluster;
 
 import io.twinlog.core.port.Store;
 import io.twinlog.core.port.WriteBatch;
+import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.raft.Ballot;
 import io.twinlog.raft.Entry;
@@ -24,6 +25,7 @@ final class DiskLog implements LogStorage {
 
     private final Context context;
     private final Store store;
+    private final Tally tally;
     private final long stallNanos;
     private final Runnable answered;
     private final BooleanSupplier congested;
@@ -32,6 +34,7 @@ final class DiskLog implements LogStorage {
 
     private LogMark start;
     private long storedLastIndex;
+    private long flushCount;
     private long writeBegunAt = Long.MAX_VALUE;
     private @Nullable Runnable heldAcknowledgement;
     private long slowAt = Peer.NEVER;
@@ -42,10 +45,12 @@ final class DiskLog implements LogStorage {
      * @param answered run after each callback to Raft
      * @param congested while true, finished writes are not reported, which is what slows the leader down
      */
-    DiskLog(Context context, DiskImage image, Runnable answered, BooleanSupplier congested) {
+    DiskLog(Context context, DiskImage image, Tally tally, Runnable answered, BooleanSupplier congested) {
         this.context = context;
         this.store = context.ports.logStore();
         this.stallNanos = context.settings.timing().diskStall().toNanos();
+        this.tally = tally;
+        this.flushCount = image.flushCount();
         this.answered = answered;
         this.congested = congested;
         this.storedLastIndex = image.applied().index() + image.entries().size();
@@ -55,6 +60,10 @@ final class DiskLog implements LogStorage {
             LOG.debug("The disk log starts again from the tables");
             cut(image.applied(), LogKeys.ENTRIES_END);
         }
+    }
+
+    long flushCount() {
+        return flushCount;
     }
 
     boolean stalled() {
@@ -86,6 +95,9 @@ final class DiskLog implements LogStorage {
     @Override
     public void write(Ballot ballot, List<Entry> entries, Runnable durable) {
         WriteBatch batch = new WriteBatch().put(LogKeys.BALLOT, RaftCodec.encode(ballot));
+        batch.put(
+                LogKeys.FLUSH_COUNT,
+                new ByteSink(Long.BYTES).writeLong(flushCount + 1).toByteArray());
         if (!entries.isEmpty()) {
             if (entries.getFirst().index() <= storedLastIndex) {
                 LOG.debug("Replacing an uncommitted tail of the disk log");
@@ -96,8 +108,11 @@ final class DiskLog implements LogStorage {
         }
         writeBegunAt = context.now();
         store.write(batch, true, () -> {
-            heldAcknowledgement = durable;
-            releaseAcknowledgement();
+            if (!closed) {
+                tally.raise(++flushCount);
+                heldAcknowledgement = durable;
+                releaseAcknowledgement();
+            }
         });
     }
 

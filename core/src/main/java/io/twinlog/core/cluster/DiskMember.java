@@ -15,11 +15,11 @@ final class DiskMember {
     private final DiskLog log;
     private final Retention retention;
 
-    DiskMember(Context context, DiskMachine machine, Member self, Charter charter, DiskImage image) {
+    DiskMember(Context context, DiskMachine machine, Member self, Charter charter, DiskImage image, Tally tally) {
         this.context = context;
         this.retention = new Retention(context);
         this.tables = new DiskTables(context, machine, image, image.headerFor(charter));
-        this.log = new DiskLog(context, image, this::touch, this::congested);
+        this.log = new DiskLog(context, image, tally, this::touch, this::congested);
         long appliedTerm = image.applied().position().term();
         Ballot ballot = image.ballot().term() < appliedTerm ? new Ballot(appliedTerm, null) : image.ballot();
         this.group = new Group(context, Group.DISK_EPOCH, self, ballot, image.log(charter), log);
@@ -27,6 +27,10 @@ final class DiskMember {
 
     long applied() {
         return tables.applied().index();
+    }
+
+    long flushCount() {
+        return log.flushCount();
     }
 
     boolean logStalled() {

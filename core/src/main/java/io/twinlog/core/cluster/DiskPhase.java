@@ -8,12 +8,16 @@ enum DiskPhase {
     BLANK,
     /** It lost its content, and waits to hear of its cluster. */
     ORPHANED,
-    /** It waits for other nodes to confirm that it is not an old copy. */
+    /** It waits for other nodes to show what it may have forgotten, or is known to be an old copy. */
     CHECKING,
     /** It takes part in the disk log. */
     ACTIVE,
     /** It takes part in elections only, while it fetches a checkpoint. */
     COPYING;
+
+    boolean holdsLog() {
+        return this == CHECKING || inGroup();
+    }
 
     boolean inGroup() {
         return this == ACTIVE || this == COPYING;

@@ -4,6 +4,7 @@ import io.twinlog.core.cluster.PeerMessage.CheckpointPart;
 import io.twinlog.core.cluster.PeerMessage.CheckpointPull;
 import io.twinlog.core.port.Store;
 import io.twinlog.core.port.WriteBatch;
+import io.twinlog.protocol.ByteSink;
 import io.twinlog.raft.Ballot;
 import io.twinlog.raft.Configuration;
 import io.twinlog.raft.Member;
@@ -33,6 +34,7 @@ final class DiskSide {
     private final Peers peers;
     private final DiskMachine machine;
     private final Witness witness;
+    private final DiskTrust trust;
     private final Founding founding;
     private final CheckpointSource checkpoints;
     private final WriteFailure writeFailure;
@@ -59,10 +61,9 @@ final class DiskSide {
 
     private @Nullable SettingAside settingAside;
     private boolean setAsideDiscarded;
-    private boolean declaredOld;
     private int storedLevel;
 
-    DiskSide(Context context, Peers peers, Witness witness, DiskMachine machine) {
+    DiskSide(Context context, Peers peers, Witness witness, DiskTrust trust, DiskMachine machine) {
         this.context = context;
         this.peers = peers;
         this.machine = machine;
@@ -70,21 +71,36 @@ final class DiskSide {
         this.founding = new Founding(context, peers);
         this.checkpoints = new CheckpointSource(context);
         this.writeFailure = new WriteFailure(context);
-        this.declaredOld = context.settings.diskRestored();
+        this.trust = trust;
         context.levels.onRise(this::keepLevel);
     }
 
     DiskPhase phase() {
+        if (member != null && !trust.mayTakePart()) {
+            return DiskPhase.CHECKING;
+        }
         return member != null && member.group.raft.needsCopy() ? DiskPhase.COPYING : phase;
     }
 
+    /** Null until it may take part. Before that it only follows the fences that other disks ask for. */
     @Nullable
     DiskMember member() {
-        return member;
+        return trust.mayTakePart() ? member : null;
+    }
+
+    boolean inDoubt() {
+        return trust.inDoubt();
+    }
+
+    DiskTestimony testimony() {
+        if (member != null) {
+            return trust.testimony(member.group.raft.durableTerm());
+        }
+        return trust.testimony(image == null ? 0 : image.ballot().term());
     }
 
     boolean healthy() {
-        return member != null && !writeFailure.lasts() && !member.stalled();
+        return member != null && trust.mayTakePart() && !writeFailure.lasts() && !member.stalled();
     }
 
     /** Why this disk takes no part in the disk log, in one line; empty if it does. */
@@ -98,9 +114,12 @@ final class DiskSide {
                 String obstacle = founding.obstacle(Objects.requireNonNull(identity));
                 yield obstacle.isEmpty() ? "the cluster is being founded" : obstacle;
             }
-            case CHECKING -> "this node's disk waits for a majority of the seats to confirm that it is not an old copy";
+            case CHECKING ->
+                trust.obstacle().isEmpty()
+                        ? "this node's disk waits for a majority of the seats to note its start"
+                        : trust.obstacle();
             case COPYING -> "this node is fetching the disk tables";
-            case ACTIVE -> healthy() ? "" : "this node's disk does not finish its writes";
+            case ACTIVE -> healthy() ? trust.obstacle() : "this node's disk does not finish its writes";
         };
     }
 
@@ -140,7 +159,7 @@ final class DiskSide {
     }
 
     void onCheckpointPull(String from, CheckpointPull pull) {
-        checkpoints.onPull(from, pull, writeFailure.lasts() ? null : member);
+        checkpoints.onPull(from, pull, writeFailure.lasts() ? null : member());
     }
 
     void onCheckpointPart(CheckpointPart part) {
@@ -179,6 +198,11 @@ final class DiskSide {
             return Long.MAX_VALUE;
         }
         DiskMember running = member;
+        String fork = running.group.raft.fork();
+        if (fork != null) {
+            stopAtFork(fork);
+            return 0;
+        }
         long next = running.poll();
         boolean fetching = running.group.raft.needsCopy() && !writeFailure.lasts();
         return fetching ? Math.min(next, fetchCheckpoint(running)) : next;
@@ -194,18 +218,52 @@ final class DiskSide {
             return;
         }
         witness.review(log.configuration());
+        Identity own = Objects.requireNonNull(identity);
         String exposure = bootCheck.exposure(log.lastIndex());
-        if (exposure != null) {
-            giveUp("it is an old copy: " + exposure);
+        if (trust.barred()) {
+            reviewBarred(own, bootCheck, log);
+        } else if (exposure != null) {
+            trust.barAsOld(own, "it is an old copy: " + exposure);
+            context.requestReview();
+            if (member != null) {
+                recover();
+            }
         } else if (member != null) {
+            trust.reviewMember(bootCheck, own, member);
             tend(member);
         } else if (bootCheck.passed(log.last(), log.configuration())) {
             bootAccepted = true;
-            Identity accepted = Objects.requireNonNull(identity);
-            identity = accepted.with(accepted.boots().accepted());
+            identity = own.with(own.boots().accepted());
             store(identity, () -> {});
             startMember();
         }
+    }
+
+    private void reviewBarred(Identity own, BootCheck check, RaftLog log) {
+        switch (trust.reviewBarred(check, log)) {
+            case WAIT -> {}
+            case REBUILD -> {
+                if (trust.forked()) {
+                    giveUpKeepingFiles(trust.bar());
+                } else {
+                    giveUp(trust.bar());
+                }
+            }
+            case RESUME -> {
+                trust.resume();
+                endBoot();
+                store(own.with(check.nextEra()), this::open);
+            }
+        }
+    }
+
+    /** The mark is stored, so that a restart does not mix the two histories after all. */
+    private void stopAtFork(String how) {
+        trust.barAsForked(how);
+        endBoot();
+        WriteBatch mark = new WriteBatch()
+                .put(LogKeys.FORK, new ByteSink().writeString(how).toByteArray());
+        context.ports.logStore().write(mark, true, inThisLife(this::open));
     }
 
     void close() {
@@ -219,27 +277,26 @@ final class DiskSide {
         if (found != null && charter != null) {
             context.levels.adoptStored(found.level());
         }
-        boolean old = declaredOld && charter != null;
-        declaredOld = false;
         if (loaded.restoreMark()) {
-            new Restoration(context, machine).prepare(loaded, inThisLife(this::open));
+            new Restoration(context, machine, trust.tally).prepare(loaded, inThisLife(this::open));
         } else if (found == null && loaded.header() == null) {
-            store(Identity.blank(context.newId(), 0), this::open);
+            begin(Identity.blank(context.newId(), 0));
         } else if (found == null || found.diskId() == 0) {
             LOG.warn("The disk tables have no log beside them, so they are set aside");
             emptyTables(charter);
         } else if (charter == null) {
+            trust.startAfresh();
             identity = found;
             image = loaded;
             enter(found.mayFound() ? DiskPhase.BLANK : DiskPhase.ORPHANED);
         } else {
             context.join(charter);
             peers.forgetOtherClusters();
-            String mismatch = old ? "the operator says that it was restored" : loaded.mismatch(charter);
+            String mismatch = loaded.mismatch(charter);
             if (mismatch == null) {
                 boot(found, charter, loaded);
             } else {
-                giveUp(mismatch);
+                giveUpKeepingFiles(mismatch);
             }
         }
     }
@@ -252,7 +309,13 @@ final class DiskSide {
             joining = true;
             boolean founder = charter.founders().contains(new Member(context.name(), homeless.diskId()));
             LOG.info("{} cluster {}", founder ? "Founding" : "Joining", Long.toHexString(charter.clusterId()));
-            store(homeless.joining(charter), this::open);
+            Runnable join = () -> store(homeless.joining(charter), this::open);
+            if (!homeless.mayFound() && charter.restoredFrom() != 0) {
+                // The files that it set aside may be later than the backup that this cluster began with.
+                keepSetAside(join);
+            } else {
+                join.run();
+            }
         }
     }
 
@@ -270,6 +333,7 @@ final class DiskSide {
         store(booted, () -> {
             identity = booted;
             image = loaded;
+            trust.onBoot(booted, loaded);
             checkedLog = loaded.log(charter);
             bootCheck = new BootCheck(context, peers, new Member(context.name(), booted.diskId()), booted.boots());
             enter(DiskPhase.CHECKING);
@@ -280,7 +344,13 @@ final class DiskSide {
         Member self =
                 new Member(context.name(), Objects.requireNonNull(identity).diskId());
         member = new DiskMember(
-                context, machine, self, Objects.requireNonNull(context.charter()), Objects.requireNonNull(image));
+                context,
+                machine,
+                self,
+                Objects.requireNonNull(context.charter()),
+                Objects.requireNonNull(image),
+                trust.tally);
+        trust.onMemberStarted(member.group.raft);
         image = null;
         checkedLog = null;
         keepLevel();
@@ -293,7 +363,7 @@ final class DiskSide {
                         .anyMatch(peer -> peer.standing().diskPhase() == DiskPhase.COPYING)
                 || peers.expected().stream()
                         .anyMatch(peer -> peer.heard() && !peer.standing().diskCaughtUp()));
-        if (!setAsideDiscarded && running.group.isSettledVoter() && running.group.caughtUp()) {
+        if (!setAsideDiscarded && !trust.inDoubt() && running.group.isSettledVoter() && running.group.caughtUp()) {
             setAsideDiscarded = true;
             context.ports.logStore().discardSetAside();
             context.ports.tableStore().discardSetAside();
@@ -346,12 +416,25 @@ final class DiskSide {
                 .write(new WriteBatch().put(LogKeys.BALLOT, RaftCodec.encode(next)), true, inThisLife(finish));
     }
 
+    /** For a disk whose content no other node may have. Its files stay until an operator deletes them. */
+    void giveUpKeepingFiles(String reason) {
+        endBoot();
+        keepSetAside(() -> giveUp(reason));
+    }
+
+    private void keepSetAside(Runnable done) {
+        context.ports
+                .logStore()
+                .keepSetAside(inThisLife(() -> context.ports.tableStore().keepSetAside(inThisLife(done))));
+    }
+
     /** The id goes first, with the log, so that a crash half way leaves no voter that has forgotten something. */
     private void giveUp(String reason) {
         LOG.warn(
                 "This node's disk gives up its vote, sets its files aside and rejoins as a stranger, because {}",
                 reason);
         identity = null;
+        trust.startAfresh();
         setAsideDiscarded = false;
         writeFailure.end();
         doomed = List.of(context.ports.logStore(), context.ports.tableStore());
@@ -360,9 +443,7 @@ final class DiskSide {
 
     /** Starts from the files as a new process would, with a new boot to be checked. A doomed disk stays doomed. */
     private void recover() {
-        putDown();
-        bootCheck = null;
-        bootAccepted = false;
+        endBoot();
         settingAside = null;
         Store log = context.ports.logStore();
         Runnable replaceTables = inThisLife(() -> emptyTables(context.charter()));
@@ -379,9 +460,22 @@ final class DiskSide {
         doomed = List.of(context.ports.tableStore());
         Runnable rejoin = inThisLife(() -> {
             doomed = List.of();
-            store(Identity.stranger(context.newId(), charter), this::open);
+            begin(Identity.stranger(context.newId(), charter));
         });
         store(Identity.stranger(0, charter), () -> setAside(context.ports.tableStore(), rejoin));
+    }
+
+    /** A new id has promised nothing, so nobody else needs to vouch for it. */
+    private void begin(Identity fresh) {
+        trust.startAfresh();
+        trust.tally.vouchFor(fresh, 0);
+        store(fresh, this::open);
+    }
+
+    private void endBoot() {
+        putDown();
+        bootCheck = null;
+        bootAccepted = false;
     }
 
     private void setAside(Store store, Runnable done) {

@@ -56,6 +56,10 @@ final class Group implements Host {
             return;
         }
         raft.receive(new Member(from, consensus.fromId()), consensus.message());
+        if (epoch != DISK_EPOCH && raft.fork() != null) {
+            // The memory tables end with the process, so the next one joins with neither history.
+            throw new IllegalStateException("the memory log has forked: " + raft.fork());
+        }
         if (consensus.message() instanceof Message.Append append
                 && append.term() == raft.term()
                 && !append.mayOvertake()

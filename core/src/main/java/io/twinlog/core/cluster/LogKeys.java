@@ -11,6 +11,11 @@ final class LogKeys {
 
     static final byte[] WITNESSED = {0, 'w'};
     static final byte[] RESTORE_MARK = {0, 'r'};
+    /** How many writes of ballots and entries this disk has flushed. */
+    static final byte[] FLUSH_COUNT = {0, 'c'};
+    /** How this disk's history was found to differ from the cluster's. */
+    static final byte[] FORK = {0, 'f'};
+
     static final byte[] ENTRIES_START = {1};
     static final byte[] ENTRIES_END = {2};
 

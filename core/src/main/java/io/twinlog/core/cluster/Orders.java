@@ -1,5 +1,6 @@
 package io.twinlog.core.cluster;
 
+import io.twinlog.core.cluster.PeerMessage.DeclareLost;
 import io.twinlog.core.cluster.PeerMessage.Order;
 import io.twinlog.core.cluster.PeerMessage.OrderReply;
 import java.time.Duration;
@@ -13,7 +14,10 @@ final class Orders {
     private static final int MAX_ORDERS = 16;
 
     private static final class Pending {
-        final Order order;
+        Order order;
+        /** Whether it is a declaration that disks are waiting for. Such a one is finished when the cluster serves. */
+        boolean endsDiskWait;
+
         final long giveUpAt;
         final Consumer<OrderResult> done;
         String obstacle = "the disk log has no leader";
@@ -33,19 +37,45 @@ final class Orders {
         this.context = context;
     }
 
-    void add(Order order, Duration timeLimit, Consumer<OrderResult> done) {
+    void add(Order order, boolean endsDiskWait, Duration timeLimit, Consumer<OrderResult> done) {
         if (pending.size() >= MAX_ORDERS) {
             done.accept(new OrderResult(false, "this node is already carrying out " + MAX_ORDERS + " orders"));
             return;
         }
-        pending.put(order.id(), new Pending(order, context.now() + timeLimit.toNanos(), done));
+        Pending added = new Pending(order, context.now() + timeLimit.toNanos(), done);
+        added.endsDiskWait = endsDiskWait;
+        pending.put(order.id(), added);
         repeatAt = 0;
         context.requestReview();
     }
 
+    /** The seats that disks should no longer wait for. With no leader to carry that out, it spreads by gossip. */
+    List<String> declaredLost() {
+        return pending.values().stream()
+                .filter(next -> next.endsDiskWait)
+                .flatMap(next -> ((DeclareLost) next.order).seats().stream())
+                .distinct()
+                .toList();
+    }
+
+    /** To be called while one node leads both logs and no disk is known to wait. */
+    void onServing() {
+        for (Pending next : List.copyOf(pending.values())) {
+            if (next.endsDiskWait) {
+                pending.remove(next.order.id());
+                next.done.accept(new OrderResult(
+                        true,
+                        "the cluster goes on without those seats, in epoch "
+                                + context.roster().epoch().number()));
+            }
+        }
+    }
+
     void onReply(OrderReply reply) {
         Pending answered = pending.get(reply.id());
-        if (answered != null && reply.finished()) {
+        if (answered != null
+                && reply.finished()
+                && !(answered.endsDiskWait && reply.result().done())) {
             pending.remove(reply.id());
             answered.done.accept(reply.result());
         } else if (answered != null) {
@@ -62,6 +92,11 @@ final class Orders {
             repeatAt = context.now() + context.pace.heartbeat();
             for (Pending next : List.copyOf(pending.values())) {
                 if (context.now() < next.giveUpAt) {
+                    if (next.endsDiskWait && next.order instanceof DeclareLost lost) {
+                        // When it was given, this node may have known only an epoch from long before.
+                        next.order = new DeclareLost(
+                                lost.id(), context.roster().epoch().number(), lost.seats());
+                    }
                     toLeader.accept(next.order);
                 } else {
                     pending.remove(next.order.id());

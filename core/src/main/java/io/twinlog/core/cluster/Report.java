@@ -20,7 +20,8 @@ record Report(
         boolean memoryLed,
         int highestLevel,
         int highestLevelWithPullers,
-        Testimony testimony) {
+        Testimony testimony,
+        DiskTestimony diskTestimony) {
     byte[] encode() {
         ByteSink out = new ByteSink(2048);
         Optionals.write(charter, Charter::write, out);
@@ -33,6 +34,7 @@ record Report(
         out.writeVarLong(0);
         out.writeByte(highestLevel).writeByte(highestLevelWithPullers);
         testimony.write(out);
+        diskTestimony.write(out);
         return out.toByteArray();
     }
 
@@ -54,6 +56,7 @@ record Report(
                 memoryLed,
                 PeerCodec.readAddedLevel(in),
                 PeerCodec.readAddedLevel(in),
-                Testimony.read(in));
+                Testimony.read(in),
+                DiskTestimony.read(in));
     }
 }

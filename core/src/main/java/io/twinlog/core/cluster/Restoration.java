@@ -11,7 +11,10 @@ final class Restoration {
     private final Context context;
     private final DiskMachine machine;
 
-    Restoration(Context context, DiskMachine machine) {
+    private final Tally tally;
+
+    Restoration(Context context, DiskMachine machine, Tally tally) {
+        this.tally = tally;
         this.context = context;
         this.machine = machine;
     }
@@ -30,11 +33,11 @@ final class Restoration {
         LOG.info(
                 "This folder starts a new cluster from its tables, as of entry {}",
                 image.applied().index());
+        Identity identity = Identity.blank(context.newId(), image.fingerprint());
+        tally.vouchFor(identity, 0);
         WriteBatch blank = new WriteBatch()
                 .deleteRange(new byte[] {0}, LogKeys.ENTRIES_END)
-                .put(
-                        LogKeys.IDENTITY,
-                        Identity.blank(context.newId(), image.fingerprint()).encode());
+                .put(LogKeys.IDENTITY, identity.encode());
         context.ports.logStore().write(blank, true, reopen);
     }
 }

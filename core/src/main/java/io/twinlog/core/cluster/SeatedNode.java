@@ -50,7 +50,9 @@ final class SeatedNode implements Participant {
         this.tables = tables;
         this.peers = new Peers(context);
         Witness witness = new Witness(context, peers);
-        this.disk = new DiskSide(context, peers, witness, diskMachine);
+        this.orders = new Orders(context);
+        this.disk =
+                new DiskSide(context, peers, witness, new DiskTrust(context, peers, orders::declaredLost), diskMachine);
         this.deathWatch = new DeathWatch(context, peers);
         this.gossip = new Gossip(context, peers, witness, deathWatch, this::report);
         this.voters = new Voters(context, peers);
@@ -58,7 +60,6 @@ final class SeatedNode implements Participant {
         this.steward = new Steward(context, peers, evidence);
         this.handOvers = new HandOvers(context, peers);
         this.leadership = new Leadership(context);
-        this.orders = new Orders(context);
         this.levelRaiser = new LevelRaiser(context, peers, disk);
     }
 
@@ -285,7 +286,8 @@ final class SeatedNode implements Participant {
                 memoryLed(),
                 context.levels.highest(),
                 context.levels.highestWithPullers(),
-                testimony());
+                testimony(),
+                disk.testimony());
     }
 
     private Testimony testimony() {
@@ -337,13 +339,21 @@ final class SeatedNode implements Participant {
         }
         groups().forEach(Group::touch);
         unledSince = led() ? Long.MAX_VALUE : Math.min(unledSince, context.now());
+        if (led() && disk.testimony().awaited().isEmpty()) {
+            orders.onServing();
+        }
         // An ordinary failover needs no gossip, and is quicker without it.
         boolean stuck = context.now() - unledSince > context.pace.heartbeat();
         reviewAt = Math.min(orders.repeat(this::sendToDiskLeader), gossip.send(own, stuck));
         if (own.leadsDisk() && memory != null && memory.group.raft.term() == 0) {
             memory.group.raft.standFirst();
         }
-        if (stopping || !led() || !disk.healthy() || context.roster().changing() || anyoneJoining(own)) {
+        if (stopping
+                || !led()
+                || !disk.healthy()
+                || disk.inDoubt()
+                || context.roster().changing()
+                || anyoneJoining(own)) {
             reviewAt = Math.min(reviewAt, context.now() + context.pace.urgent());
         }
         finishHandOver(own);

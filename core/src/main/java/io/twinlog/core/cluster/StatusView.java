@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Puts what a seated node knows into words and tables for an operator. */
@@ -30,13 +31,13 @@ final class StatusView {
         Standing own = node.standing();
         Group disk = node.diskGroup();
         if (disk == null) {
-            return node.disk.obstacle() + absentees();
+            return node.disk.obstacle() + absentees() + new DiskWaits(context, node).describe();
         }
         if (!context.roster().allSeats().contains(context.name())) {
             return "this node has no seat in the cluster";
         }
         if (node.diskLeader() == null) {
-            return "the disk log has no leader" + absentees();
+            return "the disk log has no leader" + absentees() + new DiskWaits(context, node).describe();
         }
         if (!node.memoryLed()) {
             return whyNoMemoryLeader();
@@ -100,7 +101,10 @@ final class StatusView {
     }
 
     private List<String> awaitedSeats() {
-        return awaitedForMemory();
+        return Stream.concat(awaitedForMemory().stream(), new DiskWaits(context, node).awaited().stream())
+                .distinct()
+                .sorted()
+                .toList();
     }
 
     /** The absent seats, if the memory log has no leader and the others that are up make no majority. */

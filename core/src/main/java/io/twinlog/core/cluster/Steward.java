@@ -183,7 +183,7 @@ final class Steward {
         Roster roster = context.roster();
         if (roster.hasMajority(seat -> !voterOf(seat).equals(Voters.dead(seat)))) {
             long number = Math.max(
-                    roster.epoch().number() + 1,
+                    context.nextEpoch(),
                     Objects.requireNonNull(context.charter()).firstEpoch());
             LOG.info("Proposing epoch {}, because {}", number, cause);
             Configuration voters = new Configuration(votersOf(roster.seats()), votersOf(roster.outgoing()));

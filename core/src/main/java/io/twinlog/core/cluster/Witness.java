@@ -86,9 +86,15 @@ final class Witness {
 
     private void merge(Sighting told) {
         Sighting known = sightings.get(told.disk());
-        if (known == null || told.bootCount() > known.bootCount()) {
+        long era = Boots.eraOf(told.bootCount());
+        if (known == null || era > Boots.eraOf(known.bootCount())) {
             bootsChanged = true;
-            put(known == null ? told : told.acknowledging(known.acknowledged()));
+            put(told);
+        } else if (era < Boots.eraOf(known.bootCount())) {
+            return;
+        } else if (told.bootCount() > known.bootCount()) {
+            bootsChanged = true;
+            put(told.acknowledging(known.acknowledged()));
         } else if (told.bootId() == known.bootId() && told.accepted()) {
             put(told.acknowledging(known.acknowledged()));
         } else {

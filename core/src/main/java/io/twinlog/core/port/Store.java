@@ -59,6 +59,15 @@ public interface Store {
      */
     void reopen(Runnable done);
 
+    /**
+     * The place outside this store's folder for a count of its flushes. It is asked for once.
+     *
+     * @param seat tells apart nodes on one machine that have their data under the same path, as containers may
+     */
+    default TallyStore tally(String seat) {
+        return TallyStore.inMemory();
+    }
+
     record Page(List<StoredRow> rows, boolean more) {}
 
     /** Its scans may never finish once it is released, or the store is reopened, replaced or set aside. */

@@ -121,7 +121,16 @@ class PeerCodecTest {
         DiskReport disk = new DiskReport(
                 1, 2, Boots.NONE.attempt(3), POSITION, JOINT, 4, 5, List.of(new Sighting(MEMBER, 6, 7, true, 8)));
         return new Report(
-                CHARTER, ROSTER, standing, disk, 6, true, 3, 2, new Testimony(JOINT, List.of(MEMBER), List.of()));
+                CHARTER,
+                ROSTER,
+                standing,
+                disk,
+                6,
+                true,
+                3,
+                2,
+                new Testimony(JOINT, List.of(MEMBER), List.of()),
+                new DiskTestimony(9, DiskTestimony.Trust.OLD, 10, List.of("n1"), List.of("n3")));
     }
 
     private static List<PeerMessage> messages() {

@@ -2,6 +2,7 @@ package io.twinlog.server.storage;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.twinlog.core.port.Store;
+import io.twinlog.core.port.TallyStore;
 import io.twinlog.core.port.WriteBatch;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -29,6 +30,7 @@ public final class RocksStore implements Store, AutoCloseable {
     private static final int KEYS_PER_READER = 64;
     private static final long GROUP_BYTES = 8 << 20;
 
+    private final Path data;
     private final StoreKind kind;
     private final StoreFolder folder;
     private final DiskFaults diskFaults;
@@ -42,10 +44,12 @@ public final class RocksStore implements Store, AutoCloseable {
     private Completions completions;
     private @Nullable WriteGroup openGroup;
     private @Nullable Installation installation;
+    private @Nullable TallyFile tally;
 
     /** @param loop runs every callback, on the one thread that makes every call */
     public RocksStore(
             Path data, StoreKind kind, long memoryBytes, DiskFaults diskFaults, Executor loop, Listener listener) {
+        this.data = data;
         this.kind = kind;
         this.folder = new StoreFolder(data, kind, memoryBytes);
         this.diskFaults = diskFaults;
@@ -365,6 +369,12 @@ public final class RocksStore implements Store, AutoCloseable {
         });
     }
 
+    @Override
+    public TallyStore tally(String seat) {
+        tally = TallyFile.open(data, seat);
+        return tally;
+    }
+
     /** Waits for the work that is queued. Like a crash, it syncs nothing more. */
     @Override
     public void close() throws IOException {
@@ -372,5 +382,8 @@ public final class RocksStore implements Store, AutoCloseable {
         copier.close();
         writer.close();
         slot.swap(() -> null);
+        if (tally != null) {
+            tally.close();
+        }
     }
 }

@@ -40,17 +40,17 @@ public final class TallyFile implements TallyStore, AutoCloseable {
         this.record = record;
     }
 
-    /** @param seat tells apart containers that share the memory, and have their data under the same path */
-    public static TallyFile open(DataFolder data, String seat) throws IOException {
-        return open(List.of(Path.of("/dev/shm"), Path.of(System.getProperty("java.io.tmpdir"))), data.path(), seat);
+    public static TallyFile open(Path data, String seat) {
+        return open(List.of(Path.of("/dev/shm"), Path.of(System.getProperty("java.io.tmpdir"))), data, seat);
     }
 
-    static TallyFile open(List<Path> places, Path data, String seat) throws IOException {
-        UUID name = UUID.nameUUIDFromBytes((seat + "\n" + data.toRealPath()).getBytes(StandardCharsets.UTF_8));
+    static TallyFile open(List<Path> places, Path data, String seat) {
         List<String> problems = new ArrayList<>();
         for (Path place : places) {
             try {
-                return open(privateFolderIn(place).resolve(name.toString()));
+                byte[] owner = (seat + " " + data.toRealPath()).getBytes(StandardCharsets.UTF_8);
+                return open(privateFolderIn(place)
+                        .resolve(UUID.nameUUIDFromBytes(owner).toString()));
             } catch (IOException unusable) {
                 problems.add(place + " (" + unusable + ")");
             }

@@ -23,6 +23,7 @@ public final class Catalogue {
         groups.put("lock-manager", LockManagerFaults.ALL);
         groups.put("power", PowerFaults.ALL);
         groups.put("disks", DiskFaults.ALL);
+        groups.put("old-disks", OldDisks.ALL);
         groups.put("network", NetworkFaults.ALL);
         groups.put("middleboxes", MiddleboxFaults.ALL);
         groups.put("copies", CopyFaults.ALL);

@@ -3,6 +3,7 @@ package io.twinlog.faults.stage;
 import io.twinlog.faults.report.Chronicle;
 import io.twinlog.launcher.Folders;
 import io.twinlog.launcher.LocalCluster;
+import io.twinlog.server.storage.TallyFile;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
@@ -61,6 +62,16 @@ public final class Disks {
     public void wipe(String node) {
         chronicle.fault("wipe the disk of " + node);
         Folders.delete(cluster.dataFolder(node));
+    }
+
+    /** Takes from a stopped node what a reboot would: the count of flushes that is kept in the machine's memory. */
+    public void reboot(String node) {
+        chronicle.fault("reboot the machine of " + node);
+        unchecked(() -> {
+            try (TallyFile tally = TallyFile.open(cluster.dataFolder(node), node)) {
+                tally.write(new byte[0]);
+            }
+        });
     }
 
     /** Copies the node's folder, and returns the action that puts the copy back. */

@@ -2,7 +2,7 @@ package io.twinlog.simulation.faults;
 
 import static io.twinlog.simulation.world.Time.MILLISECOND;
 
-import io.twinlog.core.node.NodeSettings;
+import io.twinlog.simulation.OldCopies;
 import io.twinlog.simulation.SimulatedCluster;
 import io.twinlog.simulation.SimulatedNode;
 import io.twinlog.simulation.world.Dice;
@@ -14,13 +14,15 @@ import java.util.Map;
 
 /** Slow, hung, full, empty, corrupt and old disks. A majority of the disks always stays intact. */
 final class DiskFaults {
+    private final SimulatedCluster cluster;
     private final Trace trace;
     private final Dice dice;
     private final Episodes episodes;
     private final Operator operator;
-    private final Map<SimulatedNode, List<Disk.Image>> oldCopies = new HashMap<>();
+    private final Map<SimulatedNode, Runnable> oldCopies = new HashMap<>();
 
     DiskFaults(SimulatedCluster cluster, Dice dice, Episodes episodes, Operator operator) {
+        this.cluster = cluster;
         this.trace = cluster.world().trace();
         this.dice = dice;
         this.episodes = episodes;
@@ -77,35 +79,58 @@ final class DiskFaults {
         }
     }
 
-    boolean hasCopy(SimulatedNode node) {
-        return oldCopies.containsKey(node);
+    /** Puts back a copy that an earlier call took, if there is one, and takes new ones. */
+    void useOldDisk(SimulatedNode node) {
+        Runnable copy = oldCopies.get(node);
+        if (copy != null && putBack(node, copy)) {
+            episodes.endLater(() -> operator.start(node));
+        }
+        operator.inService().stream()
+                .filter(other -> !oldCopies.containsKey(other) || dice.chance(0.2))
+                .forEach(other -> oldCopies.put(other, OldCopies.take(other)));
     }
 
-    void keepCopy(SimulatedNode node) {
-        oldCopies.put(node, node.disks().stream().map(Disk::image).toList());
+    /** The largest minority misses some commits. Then it meets a disk that has lost them, while all who know are cut off. */
+    void hideWitnesses(SimulatedNode node) {
+        List<SimulatedNode> others =
+                operator.seated().stream().filter(other -> other != node).toList();
+        List<SimulatedNode> stale = dice.some(others, operator.seated().size() / 2);
+        Runnable copy = OldCopies.take(node);
+        cluster.isolate(stale);
+        episodes.endLater(() -> {
+            cluster.heal();
+            if (!episodes.ending() && putBack(node, copy)) {
+                if (dice.nextBoolean()) {
+                    stale.forEach(dice.nextBoolean() ? SimulatedNode::kill : SimulatedNode::cutPower);
+                    stale.forEach(operator::start);
+                }
+                cluster.isolate(
+                        others.stream().filter(other -> !stale.contains(other)).toList());
+                operator.start(node);
+                episodes.endAfter(episodes.anyDuration() + episodes.anyDuration(), cluster::heal);
+            }
+        });
     }
 
-    /**
-     * Nothing can expose an old copy if those who know better are out of reach. So either the operator says that it is
-     * one, or the node returns to a calm cluster.
-     *
-     * @return whether it is left to the others to notice, so that the calm must last until the node is ready
-     */
-    boolean putBackCopy(SimulatedNode node, boolean calm) {
-        List<Disk.Image> copy = oldCopies.get(node);
-        if (copy == null || !operator.tryToDamage(node)) {
+    /** One old disk at a time comes back in secret. The operator flags any more. */
+    private boolean putBack(SimulatedNode node, Runnable copy) {
+        boolean flagged = operator.hasOldDisk() || dice.chance(0.2);
+        if (!operator.tryToRollBack(node)) {
             return false;
         }
-        node.kill();
+        if (dice.chance(0.7)) {
+            node.cutPower();
+        } else {
+            node.kill();
+        }
         trace.note(
-                calm ? "* {} gets an old copy of its disk in secret" : "* {} gets an old copy of its disk, and is told",
+                flagged
+                        ? "* {} gets an old copy of its disk, and is told"
+                        : "* {} gets an old copy of its disk in secret",
                 node);
-        node.logDisk().restore(copy.getFirst());
-        node.tableDisk().restore(copy.getLast());
-        NodeSettings settings = node.settings();
-        node.setSettings(new NodeSettings(settings.cluster().withDiskRestored(!calm), settings.engine()));
-        episodes.endLater(() -> operator.start(node));
-        return calm;
+        copy.run();
+        OldCopies.flag(node, flagged);
+        return true;
     }
 
     private static String kind(SimulatedNode node, Disk disk) {

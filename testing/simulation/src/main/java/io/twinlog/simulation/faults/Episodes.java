@@ -11,6 +11,7 @@ final class Episodes {
     private final Dice dice;
     private final long silence;
     private final List<Runnable> endings = new ArrayList<>();
+    private boolean ending;
 
     /** @param silence the cluster's own timeout, around which durations are the most telling */
     Episodes(World world, Dice dice, long silence) {
@@ -36,11 +37,13 @@ final class Episodes {
         });
     }
 
-    boolean none() {
-        return endings.isEmpty();
+    /** Whether the faults are over, so that no ending may begin another. */
+    boolean ending() {
+        return ending;
     }
 
     void endAll() {
+        ending = true;
         while (!endings.isEmpty()) {
             endings.removeFirst().run();
         }

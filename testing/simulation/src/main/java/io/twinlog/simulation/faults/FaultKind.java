@@ -23,6 +23,8 @@ public enum FaultKind {
     EMPTY_DISK,
     CORRUPT_DISK,
     OLD_DISK,
+    /** An old disk comes back among nodes that missed what it has lost, and all the others are cut off. */
+    HIDDEN_WITNESSES,
     CLIENT_TROUBLE,
     SEAT_CHANGE,
     DECLARED_LOST,

@@ -13,7 +13,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** Chooses faults and their victims. Some come at set times; others ambush a node that has just logged something. */
 public final class Nemesis {
@@ -34,8 +33,6 @@ public final class Nemesis {
     private int ambushes;
     private boolean rolling;
     private boolean stopped;
-    /** A node with an old disk, which the others must be free to expose. */
-    private @Nullable SimulatedNode underScrutiny;
 
     public Nemesis(
             SimulatedCluster cluster,
@@ -105,15 +102,8 @@ public final class Nemesis {
         }
     }
 
-    private boolean mayStrike() {
-        if (underScrutiny != null && !operator.damaged().contains(underScrutiny)) {
-            underScrutiny = null;
-        }
-        return !stopped && underScrutiny == null;
-    }
-
     private void strike(SimulatedNode first, FaultKind kind) {
-        if (!mayStrike()) {
+        if (stopped) {
             return;
         }
         bursts.stir();
@@ -144,7 +134,8 @@ public final class Nemesis {
             case FULL_DISK -> victims.forEach(disks::fill);
             case EMPTY_DISK -> victims.forEach(disks::empty);
             case CORRUPT_DISK -> victims.forEach(disks::corrupt);
-            case OLD_DISK -> useOldDisk(first);
+            case OLD_DISK -> disks.useOldDisk(first);
+            case HIDDEN_WITNESSES -> disks.hideWitnesses(first);
             case CLIENT_TROUBLE -> network.troubleClient(victims);
             case SEAT_CHANGE -> operator.changeSeats();
             case DECLARED_LOST -> {
@@ -187,7 +178,7 @@ public final class Nemesis {
         List<SimulatedNode> rest = operator.seated().stream()
                 .filter(node -> !seemingGone.contains(node))
                 .toList();
-        if (!rest.isEmpty() && mayStrike() && dice.chance(0.7)) {
+        if (!rest.isEmpty() && !stopped && dice.chance(0.7)) {
             SimulatedNode node = dice.pick(rest);
             node.kill();
             episodes.endAfter(dice.nextLong(silence), () -> operator.start(node));
@@ -204,7 +195,7 @@ public final class Nemesis {
     }
 
     private void roll(List<SimulatedNode> left, int atOnce) {
-        rolling = !left.isEmpty() && mayStrike();
+        rolling = !left.isEmpty() && !stopped;
         if (rolling) {
             List<SimulatedNode> now = left.subList(0, Math.min(atOnce, left.size()));
             now.forEach(SimulatedNode::kill);
@@ -222,7 +213,7 @@ public final class Nemesis {
             world.after(cluster.network().weather().longestDelay() / 2, () -> whenUp(nodes, then));
             return;
         }
-        if (mayStrike() && dice.chance(0.3)) {
+        if (!stopped && dice.chance(0.3)) {
             network.mute(nodes);
         }
         then.run();
@@ -273,20 +264,6 @@ public final class Nemesis {
         world.trace().note("* the wall clocks of {} and a client jump", node);
         node.host().jumpWallClock(dice.spread(1, YEAR_MILLIS) * dice.pick(-1, 1));
         dice.pick(cluster.clients()).task().host().jumpWallClock(dice.spread(1, YEAR_MILLIS) * dice.pick(-1, 1));
-    }
-
-    private void useOldDisk(SimulatedNode node) {
-        boolean calm = episodes.none()
-                && !rolling
-                && !operator.changingSeats()
-                && operator.damaged().isEmpty()
-                && operator.seated().stream().allMatch(SimulatedNode::ready);
-        if (disks.putBackCopy(node, calm)) {
-            underScrutiny = node;
-        }
-        operator.inService().stream()
-                .filter(other -> !disks.hasCopy(other) || dice.chance(0.2))
-                .forEach(disks::keepCopy);
     }
 
     private static void ifRunning(SimulatedNode node, Consumer<SimulatedNode> fault) {

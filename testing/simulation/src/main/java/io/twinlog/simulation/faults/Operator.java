@@ -4,7 +4,9 @@ import static io.twinlog.simulation.world.Time.MILLISECOND;
 
 import io.twinlog.checker.history.Seating;
 import io.twinlog.core.cluster.ClusterSettings;
+import io.twinlog.core.cluster.ClusterStatus.Role;
 import io.twinlog.core.node.NodeSettings;
+import io.twinlog.simulation.OldCopies;
 import io.twinlog.simulation.SimulatedCluster;
 import io.twinlog.simulation.SimulatedNode;
 import io.twinlog.simulation.world.Dice;
@@ -29,6 +31,8 @@ public final class Operator {
     private final List<Seating> seatings = new ArrayList<>();
     /** Seats that have no vote in the disk log, until they are seen ready. */
     private final List<SimulatedNode> damaged = new ArrayList<>();
+    /** Those of them whose disks are old copies. */
+    private final List<SimulatedNode> old = new ArrayList<>();
     /** Declared lost in an order that is still open, so they must stay dead. */
     private final List<SimulatedNode> heldDown = new ArrayList<>();
 
@@ -91,13 +95,33 @@ public final class Operator {
 
     public List<SimulatedNode> damaged() {
         for (SimulatedNode node : List.copyOf(damaged)) {
-            if (node.ready() && node.disks().stream().noneMatch(Disk::isCorrupt)) {
+            if (node.ready() && node.disks().stream().noneMatch(Disk::isCorrupt) && !mayYetBeExposed(node)) {
                 damaged.remove(node);
-                NodeSettings settings = node.settings();
-                node.setSettings(new NodeSettings(settings.cluster().withDiskRestored(false), settings.engine()));
+                old.remove(node);
+                OldCopies.flag(node, false);
             }
         }
         return List.copyOf(damaged);
+    }
+
+    /** A witness that comes into reach may still cost an old disk its vote. */
+    private boolean mayYetBeExposed(SimulatedNode node) {
+        return old.contains(node)
+                && !node.node().cluster().status().seats().stream()
+                        .allMatch(seat -> seat.disk() == Role.VOTER || seat.disk() == Role.LEADER);
+    }
+
+    boolean hasOldDisk() {
+        return damaged().stream().anyMatch(old::contains);
+    }
+
+    /** Never during a declaration, which gives up whatever only the lost seats hold. */
+    boolean tryToRollBack(SimulatedNode node) {
+        boolean allowed = !hasOpenDeclaration() && tryToDamage(node);
+        if (allowed && !old.contains(node)) {
+            old.add(node);
+        }
+        return allowed;
     }
 
     /** Counts the node's disk as lost, unless that would leave no intact majority. */
@@ -134,7 +158,10 @@ public final class Operator {
                 .filter(lost)
                 .toList();
         List<SimulatedNode> awake = awakeSeats();
-        if (dead.isEmpty() || awake.isEmpty() || hasOpenDeclaration()) {
+        if (dead.isEmpty()
+                || awake.isEmpty()
+                || hasOpenDeclaration()
+                || old.stream().anyMatch(node -> !dead.contains(node) && (thenStartThem || node.running()))) {
             return;
         }
         heldDown.addAll(dead);
@@ -191,14 +218,15 @@ public final class Operator {
 
     private void seatsChanged() {
         world.trace().note("* the seats have changed to {}", seated);
-        Seating old = seatings.get(seatings.size() - 2);
-        seatings.set(seatings.size() - 2, new Seating(old.seats(), old.from(), world.now()));
+        Seating before = seatings.get(seatings.size() - 2);
+        seatings.set(seatings.size() - 2, new Seating(before.seats(), before.from(), world.now()));
         // A node that has lost its seat must do no harm if it is left running.
         outgoing.stream()
                 .filter(node -> !seated.contains(node) && dice.nextBoolean())
                 .forEach(SimulatedNode::kill);
         outgoing = List.of();
         damaged.retainAll(seated);
+        old.retainAll(seated);
         for (SimulatedNode node : inService()) {
             ClusterSettings was = node.settings().cluster();
             node.setSettings(new NodeSettings(

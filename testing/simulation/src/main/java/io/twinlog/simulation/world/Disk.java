@@ -20,6 +20,9 @@ public final class Disk {
 
     private final World world;
     private final List<WriteBatch> unsynced = new ArrayList<>();
+    private final List<Image> setAside = new ArrayList<>();
+    private final List<Image> kept = new ArrayList<>();
+    private boolean keepsSetAside;
     private NavigableMap<byte[], byte[]> durable = noRows();
     private NavigableMap<byte[], byte[]> visible = noRows();
     private long longestFlush = 2 * Time.MILLISECOND;
@@ -101,6 +104,28 @@ public final class Disk {
     /** Only while no process has the store open. */
     public void wipe() {
         replace(noRows());
+    }
+
+    /** The files that were set aside for good. */
+    public List<Image> kept() {
+        return List.copyOf(kept);
+    }
+
+    void setAside() {
+        setAside.add(new Image(visible));
+        wipe();
+    }
+
+    void keepSetAside() {
+        keepsSetAside = true;
+    }
+
+    void discardSetAside() {
+        if (keepsSetAside) {
+            kept.addAll(setAside);
+        }
+        keepsSetAside = false;
+        setAside.clear();
     }
 
     /** What a read would see now. */

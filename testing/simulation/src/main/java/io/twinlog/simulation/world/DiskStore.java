@@ -1,6 +1,7 @@
 package io.twinlog.simulation.world;
 
 import io.twinlog.core.port.Store;
+import io.twinlog.core.port.TallyStore;
 import io.twinlog.core.port.WriteBatch;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
@@ -176,7 +177,7 @@ public final class DiskStore implements Store {
 
     @Override
     public void setAside(Runnable done) {
-        beginAgain(disk::wipe, done);
+        beginAgain(disk::setAside, done);
     }
 
     @Override
@@ -226,7 +227,17 @@ public final class DiskStore implements Store {
 
     @Override
     public void discardSetAside() {
-        world.trace().note("files that were set aside are deleted");
+        disk.discardSetAside();
+    }
+
+    @Override
+    public void keepSetAside(Runnable done) {
+        submit(new Job(disk::keepSetAside, false, done));
+    }
+
+    @Override
+    public TallyStore tally(String seat) {
+        return task.host().tally();
     }
 
     private void later(long delay, BooleanSupplier hung, Runnable step) {

@@ -1,5 +1,6 @@
 package io.twinlog.simulation.world;
 
+import io.twinlog.core.port.TallyStore;
 import org.jspecify.annotations.Nullable;
 
 /** A machine on the network. It runs at most one process. Without power it is silent; without a process it refuses. */
@@ -12,6 +13,7 @@ public final class Host {
     private boolean powered = true;
     private long wallOffsetMillis = START_OF_RUN_MILLIS;
     private @Nullable Task task;
+    private TallyStore tally = TallyStore.inMemory();
 
     Host(World world, String name, int number) {
         this.world = world;
@@ -31,8 +33,16 @@ public final class Host {
         return powered;
     }
 
+    /** It outlives a process that is killed, but not a loss of power. */
+    public TallyStore tally() {
+        return tally;
+    }
+
     public void setPowered(boolean on) {
         powered = on;
+        if (!on) {
+            tally = TallyStore.inMemory();
+        }
         if (!on && task != null) {
             task.kill();
         }

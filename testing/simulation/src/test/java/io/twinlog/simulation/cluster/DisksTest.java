@@ -375,6 +375,13 @@ class DisksTest {
         all.ledger = new Ledger();
         node.start();
         partner.start();
+        // Their machines have run other folders since, and cannot vouch for these.
+        all.world.runFor(2 * SECOND);
+        List<String> absent = node.cluster.status().awaitedSeats();
+        assertThat(absent).hasSize(1);
+        assertThat(all.order(done -> node.cluster.declareLost(absent, done), node)
+                        .done())
+                .isTrue();
         all.expectAgreement(List.of(node, partner));
         assertThat(all.logged(GIVES_UP)).isZero();
     }

@@ -147,14 +147,10 @@ class RandomClusterFaultsTest {
                 }
                 case 2 -> rollBack = badDisk.snapshot();
                 default -> {
-                    // A rollback is visible only if the others have seen the disk since, and are in reach.
-                    all.network.heal();
-                    all.nodes.forEach(Run::revive);
-                    all.world.runFor(5 * SECOND);
-                    badDisk.kill();
+                    dice.pick(List.<Runnable>of(badDisk::kill, badDisk::cutPower))
+                            .run();
                     rollBack.run();
                     badDisk.start();
-                    all.world.runFor(2 * SECOND);
                 }
             }
         }

@@ -77,6 +77,10 @@ final class ToyNode {
         start();
     }
 
+    void cutPower() {
+        host.setPowered(false);
+    }
+
     void wipe() {
         logDisk.wipe();
         tableDisk.wipe();
