@@ -52,8 +52,21 @@ groups:
         annotations:
           summary: Requests fail with {{ $labels.code }}.
       - alert: TwinlogSlowCommits
-        expr: histogram_quantile(0.99, sum by (le) (rate(twinlog_commit_latency_seconds_bucket[5m]))) > 0.02
+        expr: >-
+          histogram_quantile(0.99, sum by (le, log) (rate(twinlog_commit_latency_seconds_bucket{log="memory"}[5m]))) > 0.02
+          or histogram_quantile(0.99, sum by (le, log) (rate(twinlog_commit_latency_seconds_bucket{log="disk"}[5m]))) > 0.05
         for: 10m
         labels: {severity: ticket}
         annotations:
-          summary: One commit in a hundred takes over 20 ms.
+          summary: One commit in a hundred of the {{ $labels.log }} log takes over {{ $value | humanizeDuration }}.
+      - alert: TwinlogCertificateExpires
+        expr: twinlog_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: The certificate of {{ $labels.instance }} has under 30 days left. Renew it with `twinlog certs --renew`.
+      - alert: TwinlogCouldNotRestart
+        expr: twinlog_could_restart == 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: A restarted node could not rejoin. `twinlog status` on {{ $labels.instance }} says why.

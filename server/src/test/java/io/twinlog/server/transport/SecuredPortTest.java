@@ -21,6 +21,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -31,6 +32,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class SecuredPortTest {
@@ -143,6 +146,41 @@ class SecuredPortTest {
             }
             assertThat(node.messages.poll(2, TimeUnit.SECONDS)).isNull();
         }
+    }
+
+    @Test
+    void droppingAnAuthorityEndsTheConnectionsOfItsNodes() throws Exception {
+        Path both = Files.writeString(
+                folder.resolve("both.pem"), Files.readString(ours.authority()) + Files.readString(theirs.authority()));
+        Tls trusting = new Tls(ours.certificate("n"), ours.key("n"), both);
+        try (TestEndpoint host = endpoint(trusting);
+                TestEndpoint leaked = endpoint(tls(theirs, ours))) {
+            leaked.sendUntilHeard(host.address(), host);
+
+            Files.writeString(both, Files.readString(ours.authority()));
+            assertThat(trusting.reload("127.0.0.1")).isTrue();
+            leaked.awaitEvent("closed");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            a b | b | false | true
+            a   | b | false | false
+            a   | b | true  | true
+            a   |   | true  | false
+                | a | true  | false
+                |   | false | true
+            """)
+    void nodesTalkOnlyIfTheyAskClientsForTheSame(String own, String other, boolean certified, boolean admitted) {
+        PeerHello hello =
+                new PeerHello(1, 1, Lane.CONTROL, 1).showing(admission(other).pass(false));
+        assertThat(admission(own).admits(hello, certified)).isEqualTo(admitted);
+    }
+
+    private static PeerAdmission admission(String hashes) {
+        return new PeerAdmission(
+                () -> hashes == null ? List.of() : List.of(hashes.split(" ")), () -> false, () -> true);
     }
 
     @Test
