@@ -10,6 +10,7 @@ import io.twinlog.launcher.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
@@ -20,6 +21,21 @@ import org.junit.jupiter.api.io.TempDir;
 class PlannedRestartTest {
     @TempDir
     Path folder;
+
+    @Test
+    void restartingEveryNodeWithNoWaitBetweenThemKeepsTheMemoryTables() {
+        try (LocalCluster cluster = LocalCluster.up(folder, 3);
+                Twinlog db = Fixtures.connect(cluster)) {
+            createTables(db);
+            db.put("clients", row("kept"));
+            for (String node : List.of("n1", "n2", "n3")) {
+                cluster.stop(node);
+                cluster.start(node);
+            }
+            cluster.awaitReady();
+            assertThat(keys(db, "clients")).containsExactly("kept");
+        }
+    }
 
     @Test
     void stoppingEachLockManagerInTurnFailsNoCallAndKeepsEveryRow() throws IOException {

@@ -53,6 +53,7 @@ final class Gossip {
             }
             return;
         }
+        peer.lead = Lead.of(report, ownReport.get());
         if (newProcess) {
             peer.beaconDueAt = 0;
             context.send(from, Lane.MEMORY_LOG, new WarmUp());

@@ -21,12 +21,15 @@ final class Peer {
     private long heardAt = NEVER;
     private long answeredAfter = NEVER;
     private long disconnectedAt = NEVER;
+    private long brokenAt = NEVER;
     private long connectedAt = NEVER;
     private long refusedAt = NEVER;
     private long foreignAt = NEVER;
     private long takenByCluster;
     /** When it is next sent a beacon. */
     long beaconDueAt;
+
+    Lead lead = Lead.NONE;
 
     Peer(String seat, Context context) {
         this.seat = seat;
@@ -79,6 +82,7 @@ final class Peer {
 
     void closed() {
         disconnectedAt = context.now();
+        brokenAt = disconnectedAt;
         connectedAt = NEVER;
     }
 
@@ -142,6 +146,11 @@ final class Peer {
     /** Whether it has been heard lately, and since its connection last broke. */
     boolean heard() {
         return context.now() - heardAt < context.pace.patience() && heardAt > disconnectedAt;
+    }
+
+    /** Whether its last report still stands. A connection that is made again may lead to another process. */
+    boolean heardSinceBreak() {
+        return heard() && heardAt > brokenAt;
     }
 
     /** Whether it is heard, and hears us. */

@@ -68,7 +68,9 @@ final class StatusView {
         Roster roster = context.roster();
         Map<String, Report> reports = new TreeMap<>();
         reports.put(context.name(), node.report());
-        node.peers.seated().stream().filter(Peer::heard).forEach(peer -> reports.put(peer.seat, peer.report()));
+        node.peers.seated().stream()
+                .filter(Peer::heardSinceBreak)
+                .forEach(peer -> reports.put(peer.seat, peer.report()));
         List<SeatStatus> seats = roster.allSeats().stream()
                 .map(seat -> seatStatus(seat, reports))
                 .toList();
@@ -179,32 +181,46 @@ final class StatusView {
                         node.diskGroup(),
                         report,
                         reports,
-                        other -> other.disk().applied()),
+                        other -> other.disk().applied(),
+                        Lead::disk),
                 memoryRole(report.standing()),
                 lag(
                         seat,
                         node.memoryGroup(),
                         report,
                         reports,
-                        other -> inEpoch(other.standing()) ? other.memoryApplied() : 0));
+                        other -> inEpoch(other.standing()) ? other.memoryApplied() : 0,
+                        Lead::memory));
     }
 
-    /** Reports are of different ages, so a leader, which knows better, uses what has been acknowledged to it. */
+    /**
+     * Reports are of different ages. So a leader uses what has been acknowledged to it, and a follower how far each seat was
+     * ahead of itself at one moment.
+     */
     private long lag(
             String seat,
             @Nullable Group group,
             Report report,
             Map<String, Report> reports,
-            ToLongFunction<Report> applied) {
+            ToLongFunction<Report> applied,
+            ToLongFunction<Lead> lead) {
         long behind = reports.values().stream().mapToLong(applied).max().orElse(0) - applied.applyAsLong(report);
         if (group == null) {
             return behind;
+        }
+        String leader = group.leaderSeat();
+        if (leader != null && !leader.equals(context.name()) && reports.containsKey(leader)) {
+            return Math.clamp(lead.applyAsLong(leadOf(leader)) - lead.applyAsLong(leadOf(seat)), 0, behind);
         }
         return group.raft.progress().stream()
                 .filter(progress -> progress.member().seat().equals(seat))
                 .mapToLong(progress -> Math.clamp(group.raft.log().commitIndex() - progress.acknowledged(), 0, behind))
                 .min()
                 .orElse(behind);
+    }
+
+    private Lead leadOf(String seat) {
+        return seat.equals(context.name()) ? Lead.NONE : node.peers.get(seat).lead;
     }
 
     private static Role diskRole(String seat, Report report) {
