@@ -38,6 +38,10 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
     private final Participant participant;
     private final MemorySource source;
     private long warnAt;
+
+    /** Why this node takes no further part; null while it does. */
+    private @Nullable String halted;
+
     private String explanation = "";
     private long explainAgainAt;
 
@@ -52,8 +56,23 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
 
     /** Applies, sends and times out whatever is due. Returns the nanoseconds until it next has work. */
     public long poll() {
-        long next = Math.min(participant.poll(), source.poll());
-        return Math.max(0, next - context.now());
+        if (halted != null) {
+            return context.pace.calm();
+        }
+        try {
+            long next = Math.min(participant.poll(), source.poll());
+            return Math.max(0, next - context.now());
+        } catch (UnreadableEntryException unreadable) {
+            halt(unreadable);
+            return 0;
+        }
+    }
+
+    /** Skipping the entry would give wrong answers, and a restart would only meet it again. So the node stays, to say why. */
+    private void halt(UnreadableEntryException unreadable) {
+        halted = unreadable.getMessage() + ", so it takes no part. Start it with the newest release in the cluster";
+        LOG.error("The node halts: {}", halted);
+        tables.distrust();
     }
 
     /**
@@ -74,9 +93,28 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
         return context.roster().allSeats().stream().map(context::addressOf).toList();
     }
 
+    @Override
+    public List<Seat> seats() {
+        return context.roster().allSeats().stream()
+                .map(seat -> new Seat(seat, context.addressOf(seat)))
+                .toList();
+    }
+
+    @Override
+    public void rebuildMemory() {
+        participant.rebuildMemory();
+    }
+
+    @Override
+    public void rebuildDisk(String reason) {
+        if (participant instanceof SeatedNode node) {
+            node.disk.distrust(reason);
+        }
+    }
+
     /** Whether this node is up and caught up in both groups, and knows a lock manager. */
     public boolean ready() {
-        return participant.waitingFor().isEmpty();
+        return halted == null && participant.waitingFor().isEmpty();
     }
 
     /** Whether this process counts as up in the memory group of the epoch that its tables are in. */
@@ -90,7 +128,7 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
 
     /** Gives up the lead for good, before a planned stop. Calls back once another node has it, or none can. */
     public void handOver(Runnable done) {
-        if (participant instanceof SeatedNode node) {
+        if (halted == null && participant instanceof SeatedNode node) {
             node.handOver(done);
         } else {
             done.run();
@@ -127,7 +165,7 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
 
     @Override
     public long leadership() {
-        return participant instanceof SeatedNode node ? node.leadership() : 0;
+        return halted == null && participant instanceof SeatedNode node ? node.leadership() : 0;
     }
 
     @Override
@@ -179,7 +217,7 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
 
     @Override
     public boolean following() {
-        return participant.following();
+        return halted == null && participant.following();
     }
 
     @Override
@@ -189,6 +227,9 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
 
     @Override
     public String whyUnavailable() {
+        if (halted != null) {
+            return halted;
+        }
         // Every refused request asks, and there are most of them when the node can least afford it.
         if (context.now() >= explainAgainAt) {
             explainAgainAt = context.now() + context.pace.notice();
@@ -217,6 +258,16 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
 
     @Override
     public void onMessage(byte[] bytes) {
+        try {
+            if (halted == null) {
+                receive(bytes);
+            }
+        } catch (UnreadableEntryException unreadable) {
+            halt(unreadable);
+        }
+    }
+
+    private void receive(byte[] bytes) {
         PeerCodec.Envelope envelope;
         try {
             envelope = PeerCodec.decode(bytes, context.levels.highest());

@@ -12,6 +12,11 @@ public interface DiskMachine {
     /** Replaces the state with the keys under {@link StoreKeys#ENGINE}: at start-up and after a checkpoint. */
     void load(List<StoredRow> state);
 
+    /** Whether the effects of all earlier entries must have gone to the table store before such a command is applied. */
+    default boolean beginsBatch(byte firstByte) {
+        return false;
+    }
+
     /** Applies a committed command. The effects are written in one batch with the applied position. */
     void apply(long index, byte[] command, WriteBatch effects);
 

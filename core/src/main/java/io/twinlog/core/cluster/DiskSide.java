@@ -158,6 +158,13 @@ final class DiskSide {
         new DiskLoader(context.ports, inThisLife(this::onLoaded), inThisLife(this::giveUp)).start();
     }
 
+    /** The tables differ from those of a majority. */
+    void distrust(String reason) {
+        if (member != null) {
+            giveUpKeepingFiles(reason);
+        }
+    }
+
     void onCheckpointPull(String from, CheckpointPull pull) {
         checkpoints.onPull(from, pull, writeFailure.lasts() ? null : member());
     }

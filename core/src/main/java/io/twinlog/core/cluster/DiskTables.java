@@ -114,11 +114,19 @@ final class DiskTables {
         return storedHeader == null || applied.bytes() >= flushAtBytes;
     }
 
+    /** It may stop short of the last entry, but applies at least one. */
     void apply(List<Entry> entries, boolean flush, Consumer<LogMark> written) {
         WriteBatch effects = new WriteBatch();
         for (Entry entry : entries) {
+            if (entry.index() > entries.getFirst().index() && beginsBatch(entry.payload())) {
+                break;
+            }
             applied = new LogMark(entry.position(), applied.bytes() + entry.sizeInBytes());
-            apply(entry, effects);
+            try {
+                apply(entry, effects);
+            } catch (MalformedException malformed) {
+                throw new UnreadableEntryException("disk", entry.index(), malformed);
+            }
         }
         if (!header.equals(storedHeader)) {
             storedHeader = header;
@@ -144,6 +152,10 @@ final class DiskTables {
             closed = true;
             machine.unload();
         }
+    }
+
+    private boolean beginsBatch(byte @Nullable [] payload) {
+        return payload != null && payload.length > 1 && payload[0] == ENGINE_COMMAND && machine.beginsBatch(payload[1]);
     }
 
     private void apply(Entry entry, WriteBatch effects) {

@@ -2,6 +2,7 @@ package io.twinlog.core.cluster;
 
 import io.twinlog.core.cluster.MemoryMachine.CopyPart;
 import io.twinlog.core.offheap.ByteRing;
+import io.twinlog.protocol.MalformedException;
 import io.twinlog.raft.Configuration;
 import io.twinlog.raft.Entry;
 import io.twinlog.raft.Position;
@@ -62,6 +63,13 @@ final class EpochTables {
         clear(Position.START, next.voters(), true);
     }
 
+    /** Drops tables that are wrong, so that nothing more is read from them. Only a copy can follow. */
+    void distrust() {
+        whole = false;
+        generation++;
+        machine.clear(epoch, Objects.requireNonNull(context.charter()).hashSeed());
+    }
+
     void install(PeerMessage.Part part, boolean first) {
         if (first) {
             clear(part.position(), part.configuration(), false);
@@ -93,7 +101,11 @@ final class EpochTables {
         }
         if (entry.payload() != null) {
             window.append(applied, entry.payload());
-            machine.apply(applied, entry.payload());
+            try {
+                machine.apply(applied, entry.payload());
+            } catch (MalformedException malformed) {
+                throw new UnreadableEntryException("memory", applied, malformed);
+            }
         }
     }
 

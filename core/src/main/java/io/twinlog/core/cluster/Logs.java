@@ -44,6 +44,18 @@ public interface Logs {
     /** Those of all seats, this node's too. */
     List<String> seatAddresses();
 
+    /** All seats, those that are leaving too, each at the address by which this node knows it. */
+    List<Seat> seats();
+
+    /**
+     * Stops serving from the memory tables, gives up any lead, and copies the tables from another node. The node keeps its
+     * vote. Not from within a call of a machine.
+     */
+    void rebuildMemory();
+
+    /** Gives up this disk's vote, sets its files aside and rejoins as a stranger. Not from within a call of a machine. */
+    void rebuildDisk(String reason);
+
     /** In one line for users, why there is no lock manager, naming any silent seats and the command that helps. */
     String whyUnavailable();
 

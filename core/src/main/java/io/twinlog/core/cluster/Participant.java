@@ -14,6 +14,9 @@ sealed interface Participant extends MemorySource.Origin permits SeatedNode, Rea
     /** See {@link Logs#following}. */
     boolean following();
 
+    /** See {@link Logs#rebuildMemory}. */
+    void rebuildMemory();
+
     /** Why this node is not ready, in one line; empty if it is. */
     String waitingFor();
 

@@ -69,6 +69,13 @@ final class ReadReplica implements Participant {
     }
 
     @Override
+    public void rebuildMemory() {
+        tables.distrust();
+        caughtUp = false;
+        fetch = new MemoryFetch(context, tables, this::anySeat, Place.START_OF_COPY, 0);
+    }
+
+    @Override
     public String waitingFor() {
         if (!following()) {
             return fetch.copying()

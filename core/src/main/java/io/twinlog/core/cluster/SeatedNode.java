@@ -183,6 +183,16 @@ final class SeatedNode implements Participant {
     }
 
     @Override
+    public void rebuildMemory() {
+        if (memory != null && !memory.group.raft.needsCopy()) {
+            memory.group.raft.awaitCopy();
+            tables.distrust();
+            memory.group.touch();
+            context.requestReview();
+        }
+    }
+
+    @Override
     public String waitingFor() {
         return new StatusView(context, this, tables).waitingFor();
     }

@@ -3,6 +3,8 @@ package io.twinlog.core.node;
 import io.twinlog.core.cluster.Cluster;
 import io.twinlog.core.cluster.MemoryMachine;
 import io.twinlog.core.engine.Engine;
+import io.twinlog.core.integrity.DiskChecksum;
+import io.twinlog.core.integrity.Integrity;
 import io.twinlog.core.port.Arrival;
 import io.twinlog.core.port.ClientConnection;
 import io.twinlog.core.port.PeerNetwork;
@@ -29,6 +31,8 @@ public final class Node implements ClientConnection.Listener, AutoCloseable {
     private final String name;
     private final Cluster cluster;
     private final Engine engine;
+    private final Integrity integrity;
+    private final DiskState disk = new DiskState();
     /** The protocol version of each open connection. */
     private final Map<ClientConnection, Integer> versions = new LinkedHashMap<>();
 
@@ -39,9 +43,11 @@ public final class Node implements ClientConnection.Listener, AutoCloseable {
 
     public Node(NodeSettings settings, Ports ports) {
         name = settings.cluster().self().name();
-        DiskState disk = new DiskState();
-        cluster = new Cluster(settings.cluster(), ports, disk, new ToEngine());
+        DiskChecksum diskChecksum = new DiskChecksum(disk);
+        cluster = new Cluster(settings.cluster(), ports, diskChecksum, new ToEngine());
         engine = new Engine(settings.engine(), ports, cluster, disk);
+        integrity = new Integrity(
+                cluster, ports, !settings.cluster().replica(), diskChecksum, engine::memory, engine::mark);
     }
 
     public PeerNetwork.Listener peers() {
@@ -64,6 +70,14 @@ public final class Node implements ClientConnection.Listener, AutoCloseable {
         return engine;
     }
 
+    public DiskState disk() {
+        return disk;
+    }
+
+    public Integrity integrity() {
+        return integrity;
+    }
+
     public void onAdmin(AdminHandler handler) {
         admin = handler;
     }
@@ -83,6 +97,7 @@ public final class Node implements ClientConnection.Listener, AutoCloseable {
         applyCommitted();
         long wait = engine.poll();
         wait = Math.min(wait, cluster.poll());
+        wait = Math.min(wait, integrity.poll());
         announceSeats();
         return Math.max(0, Math.min(wait, engine.waitNanos()));
     }
@@ -170,11 +185,13 @@ public final class Node implements ClientConnection.Listener, AutoCloseable {
         @Override
         public void clear(long epoch, long hashSeed) {
             engine.clear(epoch, hashSeed);
+            integrity.onMemoryCleared();
         }
 
         @Override
         public void apply(long index, byte[] entry) {
             engine.apply(index, entry);
+            integrity.onApplied();
         }
 
         @Override
@@ -185,11 +202,14 @@ public final class Node implements ClientConnection.Listener, AutoCloseable {
         @Override
         public void installCopy(CopyPart part) {
             engine.installCopy(part);
+            integrity.onCopyPart(part.next() == null);
         }
 
         @Override
         public void onMessage(String fromAddress, byte[] message) {
-            engine.onMessage(fromAddress, message);
+            if (!integrity.onMessage(fromAddress, message)) {
+                engine.onMessage(fromAddress, message);
+            }
         }
     }
 }

@@ -6,6 +6,7 @@ import io.twinlog.client.TwinlogException;
 import io.twinlog.core.cluster.ClusterSettings;
 import io.twinlog.core.cluster.OrderResult;
 import io.twinlog.core.cluster.Seat;
+import io.twinlog.core.integrity.VerifyReport;
 import io.twinlog.core.manager.EngineSettings;
 import io.twinlog.core.node.NodeSettings;
 import io.twinlog.simulation.world.Disk;
@@ -191,6 +192,14 @@ public final class SimulatedCluster implements AutoCloseable {
             SimulatedNode.Life life, CompletableFuture<OrderResult> result) {
         life.task().onDeath(() -> result.complete(new OrderResult(false, "the node that took the order died")));
         return result;
+    }
+
+    /** Has the lock manager compare the contents of all nodes, and waits for the result. */
+    public VerifyReport verify() {
+        SimulatedNode.Life life = awaitLeader().life();
+        CompletableFuture<VerifyReport> report = new CompletableFuture<>();
+        life.task().deliver(() -> life.node().integrity().verify(report::complete));
+        return await(report);
     }
 
     public static List<Seat> seats(List<SimulatedNode> seated) {

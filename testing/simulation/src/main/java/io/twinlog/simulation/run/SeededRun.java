@@ -11,9 +11,12 @@ import io.twinlog.simulation.SimulatedCluster;
 import io.twinlog.simulation.SimulatedNode;
 import io.twinlog.simulation.checks.Agreement;
 import io.twinlog.simulation.checks.Epochs;
+import io.twinlog.simulation.checks.NoFalseAlarm;
+import io.twinlog.simulation.checks.NothingNewEarly;
 import io.twinlog.simulation.faults.Bursts;
 import io.twinlog.simulation.faults.Nemesis;
 import io.twinlog.simulation.faults.Operator;
+import io.twinlog.simulation.faults.Upgrades;
 import io.twinlog.simulation.schema.SchemaChurn;
 import io.twinlog.simulation.world.Dice;
 import io.twinlog.simulation.world.Trace;
@@ -50,6 +53,7 @@ public final class SeededRun {
     private final History history = new History();
     private final Epochs epochs;
     private final Operator operator;
+    private final Upgrades upgrades;
     private final Bursts bursts;
     private final Workload workload;
     private final SchemaChurn churn;
@@ -68,7 +72,10 @@ public final class SeededRun {
         epochs = new Epochs(world);
         cluster.observe(epochs);
         cluster.observe(new Agreement());
+        cluster.observe(new NothingNewEarly(cluster));
+        cluster.observe(new NoFalseAlarm());
         operator = new Operator(cluster, dice.fork());
+        upgrades = new Upgrades(cluster, dice.fork(), operator);
         // A burst is long enough for a few disk commits in a row.
         long commit = 4 * setup.weather().longestDelay() + setup.longestFlush();
         long period = Math.max(setup.silence() * dice.pick(3, 5, 9) / 4, 8 * commit);
@@ -130,6 +137,7 @@ public final class SeededRun {
         }
         heal();
         cluster.await(loaded);
+        upgrades.finish();
         awaitCommits();
         finish();
     }
@@ -140,6 +148,8 @@ public final class SeededRun {
         for (int strikes = dice.pick(2, 3, 4, 6, 10, 16); strikes > 0; strikes--) {
             nemesis.strikeAfter(dice.nextLong(duration));
         }
+        upgrades.spreadOver(duration);
+        world.after(dice.nextLong(duration), () -> NoFalseAlarm.verifyInPassing(cluster));
         nemesis.ambush(dice.pick(0, 10, 20, 40) / 100.0);
         cluster.runFor(duration + 2 * setup.silence());
         world.trace().note("* the faults end");
@@ -217,5 +227,6 @@ public final class SeededRun {
             throw new AssertionError("history: " + report.anomalies().getFirst().kind() + "\n" + report);
         }
         Agreement.checkAtRest(cluster, operator.inService());
+        NoFalseAlarm.verifyAtRest(cluster);
     }
 }

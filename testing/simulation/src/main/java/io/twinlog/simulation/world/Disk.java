@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** The files of one store, which outlive the process, and the state of the device under them. */
 public final class Disk {
@@ -126,6 +127,11 @@ public final class Disk {
         }
         keepsSetAside = false;
         setAside.clear();
+    }
+
+    /** Changes a row, or deletes it if the value is null, in a way that no checksum of the store notices. */
+    public void tamper(byte[] key, byte @Nullable [] value) {
+        write(value == null ? new WriteBatch().delete(key) : new WriteBatch().put(key, value));
     }
 
     /** What a read would see now. */

@@ -27,6 +27,7 @@ class SeedsTest {
             "A write to the disk failed",
             "{} hands the lead to",
             "The seats are now",
+            "* {} is upgraded",
             "* the declaration took effect");
 
     @Test

@@ -1,0 +1,242 @@
+package io.twinlog.core.integrity;
+
+import io.twinlog.core.cluster.Logs;
+import io.twinlog.core.port.FeatureLevel;
+import io.twinlog.core.port.Lane;
+import io.twinlog.core.port.Ports;
+import io.twinlog.core.state.MemoryState;
+import io.twinlog.core.state.TableRef;
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.MalformedException;
+import io.twinlog.protocol.Storage;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One node's part in finding divergence. It passes marks, notes and time to the classes that act on them. */
+public final class Integrity {
+    private static final Logger LOG = LoggerFactory.getLogger(Integrity.class);
+    private static final long REPORT_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    /** A node that replays its disk log meets the marks of comparisons that are long over. */
+    private static final int MAX_SURVEYS = 4;
+
+    private final Logs logs;
+    private final Ports ports;
+    private final Supplier<MemoryState> memory;
+    private final MarkWriter writer;
+    private final boolean hasDisk;
+    private final Checksums checksums;
+    private final Judge judge;
+    private final LinkedHashMap<Long, Survey> surveys = new LinkedHashMap<>();
+    private final List<Note.Verdict> verdicts = new ArrayList<>();
+    private @Nullable Marker marker;
+    private @Nullable Verification verification;
+    private boolean copying;
+    private long dueAt = Long.MIN_VALUE;
+    private long reportAt = Long.MIN_VALUE;
+
+    public Integrity(
+            Logs logs,
+            Ports ports,
+            boolean hasDisk,
+            DiskChecksum disk,
+            Supplier<MemoryState> memory,
+            MarkWriter writer) {
+        this.logs = logs;
+        this.ports = ports;
+        this.hasDisk = hasDisk;
+        this.memory = memory;
+        this.writer = writer;
+        this.checksums = new Checksums(disk);
+        this.judge = new Judge(logs, ports.clock(), checksums, () -> endSurveys(Note.Stage.DIVERGED));
+        disk.listen(new DiskChecksum.Listener() {
+            @Override
+            public void onDiskMark(long id) {
+                survey(id).readDisk(ports.tableStore());
+            }
+
+            @Override
+            public void onDiskUnloaded() {
+                judge.forget(Storage.DISK);
+                endSurveys(Note.Stage.SPOILED);
+            }
+        });
+    }
+
+    public IntegrityStatus status() {
+        return judge.status();
+    }
+
+    /** Compares the contents of all nodes. Only the lock manager can; one that is doing so already gives that result. */
+    public void verify(Consumer<VerifyReport> done) {
+        if (logs.featureLevel() < FeatureLevel.RELEASE_0_3) {
+            throw ErrorCode.INCOMPATIBLE.failure(
+                    "verifying needs feature level 2; 'twinlog status' says what holds it back");
+        }
+        long now = ports.clock().nowNanos();
+        Marker current = currentMarker(now);
+        if (current == null) {
+            throw ErrorCode.UNAVAILABLE.failure("only the lock manager can verify, and this node is not it");
+        }
+        if (verification == null || !verification.isRunning()) {
+            Survey own = survey(ports.random().nextLong() | 1);
+            verification = new Verification(logs, current, own, memory.get().schema(), now);
+        }
+        verification.whenDone(done);
+        wake();
+    }
+
+    /** To be called after each entry of the memory log. */
+    public void onApplied() {
+        MemoryState state = memory.get();
+        byte[] encoded = state.takeMark();
+        if (encoded == null || copying) {
+            return;
+        }
+        switch (Mark.decode(encoded)) {
+            case Mark.Routine mark -> {
+                checksums.takeAtMark(
+                        mark.memory().place(), state, mark.slice().read(state).tally());
+                boolean memoryDiffers = judge.compareWithLockManager(mark.memory());
+                boolean diskDiffers = hasDisk && mark.disk() != null && judge.compareWithLockManager(mark.disk());
+                if (memoryDiffers || diskDiffers) {
+                    wake();
+                }
+            }
+            case Mark.Step step ->
+                survey(step.verification()).take(step, step.slice().read(state).tally());
+        }
+    }
+
+    public void onMemoryCleared() {
+        copying = false;
+        checksums.forgetMemory();
+        judge.forget(Storage.MEMORY);
+        endSurveys(Note.Stage.SPOILED);
+    }
+
+    public void onCopyPart(boolean last) {
+        copying = !last;
+    }
+
+    /** Returns false if the message is not for this class. */
+    public boolean onMessage(String from, byte[] message) {
+        if (message.length == 0 || Byte.toUnsignedInt(message[0]) != Note.PREFIX) {
+            return false;
+        }
+        try {
+            onNote(from, Note.decode(message));
+        } catch (MalformedException malformed) {
+            LOG.warn("Dropped a message from {}: {}", from, malformed.getMessage());
+        }
+        wake();
+        return true;
+    }
+
+    private void onNote(String from, Note note) {
+        switch (note) {
+            case Note.Question question -> judge.onQuestion(from, question.reading());
+            case Note.Answer answer -> judge.onAnswer(from, answer.reading());
+            case Note.Verdict verdict -> verdicts.add(verdict);
+            case Note.Findings findings ->
+                verdictOn(findings).ifPresent(verdict -> logs.send(from, Lane.CONTROL, verdict.encode()));
+        }
+    }
+
+    private Optional<Note.Verdict> verdictOn(Note.Findings findings) {
+        return verification != null && verification.id == findings.verification()
+                ? Optional.ofNullable(verification.hear(findings, ports.clock().nowNanos()))
+                : Optional.of(new Note.Verdict(findings.verification(), List.of()));
+    }
+
+    /** Never call it from within the logs. Returns the nanoseconds until it, or what it has set going, next has work. */
+    public long poll() {
+        long now = ports.clock().nowNanos();
+        if (now < dueAt) {
+            return dueAt - now;
+        }
+        dueAt = now + Marker.BUSY_PERIOD_NANOS;
+        long divergences = judge.divergences();
+        long wait = judge.poll(now);
+        report(now);
+        verdicts.forEach(this::obey);
+        verdicts.clear();
+        Marker current = currentMarker(now);
+        boolean marked = current != null && current.poll(now);
+        if (verification != null && verification.isRunning()) {
+            wait = Math.min(wait, verification.poll(now));
+        }
+        dueAt = Math.min(dueAt, now + Math.min(wait, Marker.BUSY_PERIOD_NANOS));
+        return marked || judge.divergences() != divergences || dueAt <= now ? 0 : dueAt - now;
+    }
+
+    private @Nullable Marker currentMarker(long now) {
+        if (logs.leadership() == 0 || logs.featureLevel() < FeatureLevel.RELEASE_0_3) {
+            marker = null;
+        } else if (marker == null || marker.leadership != logs.leadership()) {
+            marker = new Marker(logs, ports.random(), memory, writer, checksums, this::wake, now);
+        }
+        return marker;
+    }
+
+    private void report(long now) {
+        if (now < reportAt) {
+            return;
+        }
+        reportAt = now + REPORT_PERIOD_NANOS;
+        for (Survey survey : surveys.values()) {
+            Note.Findings findings = survey.findings(logs.name(), judge.divergences());
+            if (logs.leadership() != 0 || (verification != null && verification.id == survey.verification)) {
+                verdictOn(findings).ifPresent(verdicts::add);
+            } else {
+                logs.send(logs.leaderAddress(), Lane.BULK, findings.encode());
+            }
+        }
+    }
+
+    private void obey(Note.Verdict verdict) {
+        Survey survey = surveys.remove(verdict.verification());
+        if (survey == null) {
+            return;
+        }
+        if (survey.stands() && !verdict.differing().isEmpty()) {
+            boolean onDisk = verdict.differing().stream().anyMatch(TableRef::onDisk);
+            judge.convict(onDisk ? Storage.DISK : Storage.MEMORY, "a full comparison");
+        }
+        survey.end(Note.Stage.SPOILED);
+    }
+
+    private Survey survey(long id) {
+        Survey survey = surveys.get(id);
+        if (survey == null) {
+            survey = new Survey(id, hasDisk, this::reportAtOnce);
+            surveys.put(id, survey);
+            if (surveys.size() > MAX_SURVEYS) {
+                surveys.pollFirstEntry().getValue().end(Note.Stage.SPOILED);
+            }
+            reportAtOnce();
+        }
+        return survey;
+    }
+
+    private void endSurveys(Note.Stage how) {
+        surveys.values().forEach(survey -> survey.end(how));
+    }
+
+    private void reportAtOnce() {
+        reportAt = Long.MIN_VALUE;
+        wake();
+    }
+
+    private void wake() {
+        dueAt = Long.MIN_VALUE;
+    }
+}

@@ -1,0 +1,126 @@
+package io.twinlog.core.integrity;
+
+import io.twinlog.core.cluster.Logs;
+import io.twinlog.core.port.Clock;
+import io.twinlog.core.port.Lane;
+import io.twinlog.protocol.Storage;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Compares other nodes' checksums with this node's, and has this node rebuilt when a majority is against it. */
+final class Judge {
+    private static final Logger LOG = LoggerFactory.getLogger(Judge.class);
+    private static final long DISPUTE_NANOS = TimeUnit.MINUTES.toNanos(10);
+
+    private final Logs logs;
+    private final Clock clock;
+    private final Checksums checksums;
+    private final Runnable onDiverged;
+    private final Map<Storage, Inquiry> inquiries = new TreeMap<>();
+
+    /** The lock manager's checksum at an index of the disk log that this node has yet to apply. */
+    private @Nullable Reading ahead;
+
+    private long comparisons;
+    private long divergences;
+    private String lastDivergence = "";
+    private long disputedUntil = Long.MIN_VALUE;
+
+    Judge(Logs logs, Clock clock, Checksums checksums, Runnable onDiverged) {
+        this.logs = logs;
+        this.clock = clock;
+        this.checksums = checksums;
+        this.onDiverged = onDiverged;
+    }
+
+    /** Returns whether the two disagree, in which case {@link #poll} has work. */
+    boolean compareWithLockManager(Reading theirs) {
+        if (theirs.storage() == Storage.DISK && !checksums.disk.hasApplied(theirs.place())) {
+            ahead = ahead == null ? theirs : ahead;
+            return false;
+        }
+        Reading own = checksums.atPlaceOf(theirs);
+        comparisons += own == null ? 0 : 1;
+        return own != null && inquireIfDifferent(own, theirs);
+    }
+
+    void onQuestion(String from, Reading theirs) {
+        Reading own = checksums.atPlaceOf(theirs);
+        if (own != null) {
+            logs.send(from, Lane.CONTROL, new Note.Answer(own).encode());
+            inquireIfDifferent(own, theirs);
+        }
+    }
+
+    void onAnswer(String from, Reading theirs) {
+        inquiries.values().forEach(inquiry -> inquiry.hear(from, theirs));
+    }
+
+    private boolean inquireIfDifferent(Reading own, Reading theirs) {
+        if (own.sum() != theirs.sum()) {
+            inquiries.computeIfAbsent(own.storage(), _ -> new Inquiry(logs, own, clock.nowNanos()));
+        }
+        return own.sum() != theirs.sum();
+    }
+
+    /** The tables are being replaced, so what was asked about them no longer matters. */
+    void forget(Storage storage) {
+        inquiries.remove(storage);
+    }
+
+    /** Returns the nanoseconds until it next has work. */
+    long poll(long now) {
+        Reading reached = ahead;
+        if (reached != null && checksums.disk.hasApplied(reached.place())) {
+            ahead = null;
+            compareWithLockManager(reached);
+        }
+        for (Storage storage : Storage.values()) {
+            Inquiry inquiry = inquiries.get(storage);
+            Inquiry.Outcome outcome = inquiry == null ? Inquiry.Outcome.OPEN : inquiry.poll(now);
+            if (outcome != Inquiry.Outcome.OPEN) {
+                inquiries.remove(storage);
+            }
+            if (outcome == Inquiry.Outcome.THIS_NODE_DIFFERS) {
+                convict(storage, "their checksum");
+            } else if (outcome == Inquiry.Outcome.NO_MAJORITY) {
+                disputedUntil = now + DISPUTE_NANOS;
+                LOG.error(
+                        "This node's {} tables differ from another node's, and no majority of the seats says which are"
+                                + " right. Bring back any absent seats, and run 'twinlog verify'",
+                        label(storage));
+            }
+        }
+        return inquiries.isEmpty() ? Long.MAX_VALUE : Inquiry.REPEAT_NANOS;
+    }
+
+    /** The memory tables are rebuilt in either case, since the rows that the node has cached from its disk go with them. */
+    void convict(Storage storage, String evidence) {
+        divergences++;
+        lastDivergence = "the " + label(storage) + " tables differed from a majority's in " + evidence;
+        LOG.error("This node has diverged: {}. It stops serving, and is rebuilt from the others", lastDivergence);
+        onDiverged.run();
+        checksums.forgetMemory();
+        forget(Storage.MEMORY);
+        logs.rebuildMemory();
+        if (storage == Storage.DISK) {
+            logs.rebuildDisk(lastDivergence);
+        }
+    }
+
+    long divergences() {
+        return divergences;
+    }
+
+    IntegrityStatus status() {
+        return new IntegrityStatus(comparisons, divergences, lastDivergence, clock.nowNanos() < disputedUntil);
+    }
+
+    private static String label(Storage storage) {
+        return storage == Storage.DISK ? "disk" : "memory";
+    }
+}

@@ -1,0 +1,84 @@
+package io.twinlog.core.integrity;
+
+import io.twinlog.core.cluster.Logs;
+import io.twinlog.core.state.MemoryState;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/** Writes the marks for one term of office of this node as the lock manager, one at a time. */
+final class Marker {
+    static final long BUSY_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    private static final long IDLE_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(5);
+    private static final int ROUTINE_SLICE_BYTES = 64 << 10;
+
+    final long leadership;
+    private final Logs logs;
+    private final RandomGenerator random;
+    private final Supplier<MemoryState> memory;
+    private final MarkWriter writer;
+    private final Checksums checksums;
+    private final Runnable wake;
+    private Slice slice = Slice.first(ROUTINE_SLICE_BYTES);
+    private boolean uncommitted;
+    private boolean diskMarked;
+    private long markedAt;
+    private long markedPosition = -1;
+
+    Marker(
+            Logs logs,
+            RandomGenerator random,
+            Supplier<MemoryState> memory,
+            MarkWriter writer,
+            Checksums checksums,
+            Runnable wake,
+            long now) {
+        this.leadership = logs.leadership();
+        this.logs = logs;
+        this.random = random;
+        this.memory = memory;
+        this.writer = writer;
+        this.checksums = checksums;
+        this.wake = wake;
+        this.markedAt = now;
+    }
+
+    /** Writes a routine mark if one is due. Returns whether it did. */
+    boolean poll(long now) {
+        boolean changed = memory.get().committed().position() != markedPosition;
+        if (now - markedAt < (changed ? BUSY_PERIOD_NANOS : IDLE_PERIOD_NANOS) || !write(this::routineMark)) {
+            return false;
+        }
+        markedAt = now;
+        if (!diskMarked && checksums.disk.latest() == null) {
+            diskMarked = true;
+            logs.proposeDisk(DiskChecksum.mark(0));
+        }
+        return true;
+    }
+
+    /** Returns false if the last mark is not yet committed, or the lock manager has yet to register. */
+    boolean write(Function<MemoryState, Mark> atTail) {
+        if (uncommitted) {
+            return false;
+        }
+        uncommitted = writer.mark(() -> atTail.apply(memory.get()).encode(), () -> {
+            uncommitted = false;
+            wake.run();
+        });
+        return uncommitted;
+    }
+
+    /** The slices go round all memory tables and indexes, so a row that goes bad is found even if nobody writes it. */
+    private Mark routineMark(MemoryState tail) {
+        Slice first = Slice.first(ROUTINE_SLICE_BYTES);
+        Slice now = Objects.requireNonNullElse(slice.within(tail), first);
+        Slice.Content content = now.read(tail);
+        slice = Objects.requireNonNullElse(now.next(content, tail), first);
+        markedPosition = tail.position();
+        return new Mark.Routine(
+                now, checksums.takeAtMark(random.nextLong(), tail, content.tally()), checksums.disk.latest());
+    }
+}

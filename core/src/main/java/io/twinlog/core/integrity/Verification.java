@@ -1,0 +1,138 @@
+package io.twinlog.core.integrity;
+
+import io.twinlog.core.cluster.Logs;
+import io.twinlog.core.cluster.Seat;
+import io.twinlog.core.state.MemoryState;
+import io.twinlog.core.state.TableRef;
+import io.twinlog.protocol.Schema;
+import io.twinlog.protocol.Table;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The lock manager's side of a full comparison: it leads all nodes through the memory tables, and gathers their findings. */
+final class Verification {
+    private static final int SLICE_BYTES = 128 << 10;
+
+    /** Between steps. A step takes every node's loop about a tenth of this. */
+    private static final long PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
+    /** Read replicas are known only once they have reported, which takes them less than this. */
+    private static final long SHORTEST_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+
+    /** A seat that says nothing at all for this long is left out. */
+    private static final long SILENCE_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    /** A node that gets no further for this long is left out. */
+    private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(15);
+
+    private static final int MAX_NODES = 1024;
+
+    final long id;
+    private final Logs logs;
+    private final Marker marker;
+    private final Survey own;
+    private final long begunAt;
+    private final Map<Integer, String> names =
+            new HashMap<>(Map.of(TableRef.LEASES.id(), "(leases)", TableRef.NOTES.id(), "(notes)"));
+    private final Map<String, Note.Findings> findings = new TreeMap<>();
+    private final Map<String, Long> movedAt = new HashMap<>();
+    private final List<Consumer<VerifyReport>> callers = new ArrayList<>();
+    private @Nullable Slice slice = Slice.first(SLICE_BYTES);
+    private long steps;
+    private long stepAt;
+    private @Nullable Comparison result;
+
+    Verification(Logs logs, Marker marker, Survey own, Schema schema, long now) {
+        this.id = own.verification;
+        this.logs = logs;
+        this.marker = marker;
+        this.own = own;
+        this.begunAt = now;
+        this.stepAt = now;
+        for (Table table : schema.tables()) {
+            names.put(table.id(), table.name());
+            table.indexes()
+                    .forEach(index -> names.put(
+                            index.id(), table.name() + " (" + index.definition().name() + ")"));
+        }
+        logs.proposeDisk(DiskChecksum.mark(id));
+    }
+
+    void whenDone(Consumer<VerifyReport> caller) {
+        callers.add(caller);
+    }
+
+    boolean isRunning() {
+        return result == null;
+    }
+
+    /** Returns the verdict on that node, once there is one. */
+    Note.@Nullable Verdict hear(Note.Findings found, long now) {
+        if (result != null) {
+            return new Note.Verdict(id, result.outvotedIn(found.node()));
+        }
+        Note.Findings before = findings.get(found.node());
+        boolean news = before == null
+                ? findings.size() < MAX_NODES
+                : found.stage().compareTo(before.stage()) > 0
+                        || (found.stage() == before.stage() && found.progress() > before.progress());
+        if (news) {
+            findings.put(found.node(), found);
+            movedAt.put(found.node(), now);
+        }
+        return null;
+    }
+
+    /** Returns the nanoseconds until its next step, if a timer must bring that about. */
+    long poll(long now) {
+        if (logs.leadership() != marker.leadership) {
+            finish("the lock manager changed");
+        } else if (now - begunAt >= SHORTEST_NANOS && nodes().noneMatch(node -> isAwaited(node, now))) {
+            finish("it got no further");
+        } else if (slice != null) {
+            if (now < stepAt) {
+                return stepAt - now;
+            }
+            if (marker.write(this::step)) {
+                stepAt = now + PAUSE_NANOS;
+            }
+        }
+        return Long.MAX_VALUE;
+    }
+
+    private Mark step(MemoryState tail) {
+        Slice wanted = Objects.requireNonNull(slice);
+        Slice existing = wanted.within(tail);
+        // If the last table was dropped meanwhile, the final step reads nothing.
+        Slice now = existing == null ? new Slice(Integer.MAX_VALUE, null, 0) : existing;
+        Slice.Content content = now.read(tail);
+        slice = existing == null ? null : now.next(content, tail);
+        Mark.Step step = new Mark.Step(id, steps++, now, slice == null);
+        own.take(step, content.tally());
+        return step;
+    }
+
+    private Stream<String> nodes() {
+        return Stream.concat(logs.seats().stream().map(Seat::name), findings.keySet().stream());
+    }
+
+    private boolean isAwaited(String node, long now) {
+        Note.Findings found = findings.get(node);
+        return (found == null || found.stage() == Note.Stage.READING)
+                && now - movedAt.getOrDefault(node, begunAt) < (found == null ? SILENCE_NANOS : PATIENCE_NANOS);
+    }
+
+    private void finish(String unfinished) {
+        result = new Comparison(logs.seats().stream().map(Seat::name).toList(), findings, names);
+        VerifyReport report = result.report(unfinished);
+        callers.forEach(caller -> caller.accept(report));
+    }
+}

@@ -1,0 +1,284 @@
+package io.twinlog.simulation;
+
+import static io.twinlog.client.Columns.with;
+import static io.twinlog.protocol.ColumnType.INT64;
+import static io.twinlog.protocol.ColumnType.STRING;
+import static io.twinlog.simulation.Scripts.DISK;
+import static io.twinlog.simulation.Scripts.MEMORY;
+import static io.twinlog.simulation.Scripts.count;
+import static io.twinlog.simulation.Scripts.increment;
+import static io.twinlog.simulation.world.Time.MILLISECOND;
+import static io.twinlog.simulation.world.Time.SECOND;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinlog.client.Steps;
+import io.twinlog.client.TableBuilder;
+import io.twinlog.client.Twinlog;
+import io.twinlog.core.integrity.IntegrityStatus;
+import io.twinlog.core.integrity.VerifyReport;
+import io.twinlog.core.integrity.VerifyReport.Outcome;
+import io.twinlog.core.state.DiskKeys;
+import io.twinlog.core.state.DiskState;
+import io.twinlog.core.state.MemoryState;
+import io.twinlog.protocol.IndexDefinition;
+import io.twinlog.protocol.Table;
+import io.twinlog.simulation.checks.Agreement;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Tables are changed behind their node's back. Each has an index, and is many slices or pages long. */
+class DivergenceTest {
+    private static final int ROWS = 3000;
+
+    enum Victim {
+        FOLLOWER,
+        LOCK_MANAGER,
+        REPLICA
+    }
+
+    private SimulatedCluster cluster;
+    private Twinlog db;
+    private SimulatedNode replica;
+    private long convictedAt;
+    private boolean writing;
+
+    @BeforeEach
+    void start() {
+        cluster = SimulatedCluster.start(1, 3);
+        replica = cluster.addReplica();
+        replica.start();
+        db = cluster.connect();
+        for (TableBuilder table : List.of(TableBuilder.memoryTable(MEMORY), TableBuilder.diskTable(DISK))) {
+            table.key("id", STRING).column("count", INT64).column("text", STRING);
+            cluster.await(db.tables().createAsync(table.build()));
+            IndexDefinition index = new IndexDefinition("by_count", List.of("count"), false);
+            cluster.await(db.tables().createIndexAsync(table.build().name(), index));
+        }
+        for (int from = 0; from < ROWS; from += 100) {
+            Steps steps = new Steps();
+            for (int i = from; i < from + 100; i++) {
+                for (String table : List.of(MEMORY, DISK)) {
+                    steps.put(
+                            table, with("id", "row" + i).and("count", (long) i).and("text", "x".repeat(200)));
+                }
+            }
+            cluster.await(db.runAsync(steps));
+        }
+        cluster.awaitReady(cluster.nodes());
+        cluster.runFor(SECOND);
+    }
+
+    @AfterEach
+    void stop() {
+        cluster.close();
+    }
+
+    @Test
+    void nodesUnderLoadCompareTheirChecksumsAndPassAFullComparison() {
+        keepWriting();
+        cluster.runFor(2 * SECOND);
+        VerifyReport report = cluster.verify();
+
+        assertThat(report.flawless()).isTrue();
+        assertThat(report.nodes()).hasSize(4);
+        assertThat(report.tables())
+                .filteredOn(table -> !table.table().startsWith("("))
+                .hasSize(4)
+                .allMatch(table -> table.rows() >= ROWS);
+        assertThat(status(follower()).comparisons()).isGreaterThan(10);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aNodeWithAWrongMemoryRowIsFoundAtTheNextMarkAndRebuilt(Victim who) {
+        SimulatedNode victim = choose(who);
+        long epoch = db.epoch();
+        changeLastMemoryRow(victim, table(MEMORY).id());
+        long changedAt = cluster.world().now();
+        keepWriting();
+
+        expectRebuildOf(victim);
+        assertThat(convictedAt - changedAt).isLessThan(SECOND);
+        assertThat(db.epoch()).isEqualTo(epoch);
+    }
+
+    @Test
+    void aWrongMemoryIndexIsFoundByTheSlicesThatGoRound() {
+        SimulatedNode victim = follower();
+        changeLastMemoryRow(victim, table(MEMORY).indexes().getFirst().id());
+        keepWriting();
+        expectRebuildOf(victim);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"FOLLOWER", "LOCK_MANAGER"})
+    void aNodeThatStoresAnotherRowThanTheLogHoldsIsFoundAndRebuilt(Victim who) {
+        SimulatedNode victim = choose(who);
+        String text = "only this row has this text";
+        var _ = db.runAsync(put(DISK, text));
+        byte[] writes = awaitUnsettledWrites(victim);
+        int at = new String(writes, ISO_8859_1).indexOf(text);
+        writes[at] ^= 1;
+        keepWriting();
+        expectRebuildOf(victim);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"FOLLOWER", "LOCK_MANAGER"})
+    void aFullComparisonFindsAWrongDiskRowAndAMissingIndexEntry(Victim who) {
+        SimulatedNode victim = choose(who);
+        Map.Entry<byte[], byte[]> row = lastDiskRow(victim, table(DISK).id());
+        victim.tableDisk().tamper(row.getKey(), changed(row.getValue()));
+        victim.tableDisk()
+                .tamper(
+                        lastDiskRow(victim, table(DISK).indexes().getFirst().id())
+                                .getKey(),
+                        null);
+        keepWriting();
+
+        VerifyReport report = cluster.verify();
+        expectOnlyDiffering(report, victim);
+        assertThat(report.tables())
+                .filteredOn(table -> !table.differing().isEmpty())
+                .extracting(VerifyReport.TableResult::table)
+                .containsExactly(DISK, DISK + " (by_count)");
+        expectRebuildOf(victim);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aFullComparisonFindsAWrongMemoryIndex(Victim who) {
+        SimulatedNode victim = choose(who);
+        changeLastMemoryRow(victim, table(MEMORY).indexes().getFirst().id());
+
+        expectOnlyDiffering(cluster.verify(), victim);
+        expectRebuildOf(victim);
+    }
+
+    @Test
+    void withNoMajorityTheDifferenceIsReportedAndNothingIsDropped() {
+        SimulatedNode victim = follower();
+        SimulatedNode absent = cluster.nodesExcept(List.of(victim, replica, cluster.awaitLeader()))
+                .getFirst();
+        absent.pause();
+        changeLastMemoryRow(victim, table(MEMORY).id());
+        keepWriting();
+        cluster.await("the dispute shows", () -> status(victim).disputed());
+
+        assertThat(cluster.verify().outcome()).isEqualTo(Outcome.DIFFERS);
+        assertThat(cluster.nodes()).allMatch(node -> status(node).divergences() == 0);
+        absent.resume();
+        expectRebuildOf(victim);
+    }
+
+    @Test
+    void aSilentSeatIsNamedAndNeverPassesForTheSame() {
+        SimulatedNode absent = follower();
+        absent.kill();
+
+        VerifyReport report = cluster.verify();
+        assertThat(report.outcome()).isEqualTo(Outcome.NOT_COMPARED);
+        assertThat(report.nodes())
+                .contains(new VerifyReport.NodeResult(absent.name(), Outcome.NOT_COMPARED, "it did not answer", 0));
+    }
+
+    private static Steps put(String table, String text) {
+        Steps steps = new Steps();
+        steps.put(table, with("id", "odd").and("count", 0L).and("text", text));
+        return steps;
+    }
+
+    /** The rows of a commit that has yet to reach the node's table store. Changing them changes what it stores. */
+    private byte[] awaitUnsettledWrites(SimulatedNode node) {
+        DiskState disk = node.node().disk();
+        assertThat(cluster.world().runUntil(() -> !disk.outbox().isEmpty(), SECOND))
+                .isTrue();
+        return disk.outbox().firstEntry().getValue().writes();
+    }
+
+    private void expectRebuildOf(SimulatedNode victim) {
+        cluster.await(victim + " is found out", () -> status(victim).divergences() > 0);
+        convictedAt = cluster.world().now();
+        cluster.awaitReady(cluster.nodes());
+        cluster.await(increment(db, "after", MEMORY, DISK));
+        assertThat(cluster.await(count(db, "row" + (ROWS - 1), MEMORY))).isEqualTo(ROWS - 1);
+
+        assertThat(cluster.verify().outcome()).isEqualTo(Outcome.SAME);
+        assertThat(cluster.nodes()).allMatch(node -> status(node).divergences() == (node == victim ? 1 : 0));
+        writing = false;
+        Agreement.checkAtRest(cluster, cluster.nodes());
+    }
+
+    private static void expectOnlyDiffering(VerifyReport report, SimulatedNode victim) {
+        assertThat(report.outcome()).isEqualTo(Outcome.DIFFERS);
+        assertThat(report.nodes())
+                .filteredOn(node -> node.outcome() == Outcome.DIFFERS)
+                .extracting(VerifyReport.NodeResult::node)
+                .containsExactly(victim.name());
+    }
+
+    private void keepWriting() {
+        writing = true;
+        writeAgain();
+    }
+
+    private void writeAgain() {
+        if (writing) {
+            var _ = increment(db, "busy", MEMORY, DISK)
+                    .whenComplete((_, _) -> cluster.world().after(5 * MILLISECOND, this::writeAgain));
+        }
+    }
+
+    private SimulatedNode choose(Victim who) {
+        return switch (who) {
+            case FOLLOWER -> follower();
+            case LOCK_MANAGER -> cluster.awaitLeader();
+            case REPLICA -> replica;
+        };
+    }
+
+    private SimulatedNode follower() {
+        return cluster.nodesExcept(List.of(cluster.awaitLeader())).getFirst();
+    }
+
+    private Table table(String name) {
+        return cluster.awaitLeader().node().engine().memory().schema().tables().stream()
+                .filter(table -> table.name().equals(name))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private static IntegrityStatus status(SimulatedNode node) {
+        return node.node().integrity().status();
+    }
+
+    private static void changeLastMemoryRow(SimulatedNode node, int tableId) {
+        MemoryState memory = node.node().engine().memory();
+        List<byte[]> last = new ArrayList<>();
+        memory.tables().table(tableId).scan(new byte[0], null, null, (row, keyLength, valueLength) -> {
+            last.clear();
+            last.add(Arrays.copyOf(row, keyLength));
+            last.add(Arrays.copyOfRange(row, keyLength, keyLength + valueLength));
+            return true;
+        });
+        memory.tables().overwrite(tableId, last.get(0), changed(last.get(1)));
+    }
+
+    private static Map.Entry<byte[], byte[]> lastDiskRow(SimulatedNode node, int tableId) {
+        return node.tableDisk().rows().lowerEntry(DiskKeys.tableStart(tableId + 1));
+    }
+
+    private static byte[] changed(byte[] value) {
+        byte[] changed = value.clone();
+        changed[changed.length - 1] ^= 1;
+        return changed;
+    }
+}
