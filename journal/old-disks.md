@@ -8,7 +8,7 @@ majority that lacks acknowledged writes. Nothing on the disk itself shows this.
 | Trust the operator to say so | Kept as `--disk-restored`, but a default must be safe |
 | A new id at every start, as in the memory log | Safe, but the cluster could not come back from a restart of all nodes |
 | The leader notices a log that has shrunk | Too late: the vote comes first, and the leader may be new |
-| **Other nodes remember each disk's boots and committed acknowledgements** | Chosen |
+| **Other nodes remember each disk's boots and committed acknowledgements** | Chosen, but not enough: see [witnesses out of reach](#witnesses-out-of-reach) |
 
 Both facts are needed. A rollback within one boot shows only in the acknowledgements, and one across an idle restart only in the
 boots. Only *committed* entries count, since a healthy log loses uncommitted ones. `DisksTest` has a case for each.
@@ -61,10 +61,50 @@ The test with every disk full showed an older fault. The leader handed over at i
 and memory transactions stopped too. The same happened when a majority hung and one follower did not. A leader whose disk is unwell now
 proposes an empty entry, and hands over only once that has committed.
 
+## Witnesses out of reach
+
+Release 0.2.0 let a disk in once a majority had flushed its boot. That majority can be the disk itself and the very nodes that missed what it has
+lost. We had written this down as a limit that no protocol could pass, and the simulator put old disks back only into a calm cluster. Both were wrong. With
+the witnesses cut off, a scripted test failed on 3, 5 and 9 seats, with and without a reboot. On five, one side had committed 64 entries and the other went on from 11.
+
+| option | verdict |
+| --- | --- |
+| Always hear five of the other eight | Safe, but five killed processes of nine could not come back by themselves |
+| A new id after every reboot, keeping the files | Safe while the others have a leader. After a power cut no voter is left |
+| Count a blank seat as a witness | Unsafe: the old disk, one blank disk and three absent ones are a majority |
+| A count of flushes in a file on any disk, with the kernel's boot id | A file system can be rolled back without a reboot, and take the count with it. A write could also stall the loop |
+| **Five of eight or everyone, spared by a count in a tmpfs** | Chosen |
+
+The first design was to vote only above the highest term that the witnesses report, and for no log behind the newest of theirs. Arguing it through found four faults.
+None was found by a seed.
+
+- **A promise can be used late.** A leader that the node cannot hear still holds its forgotten acknowledgement. It can get a witness's after that witness
+  has answered, and commit. A candidate one term above every witness can hold its vote in the same way. So the witnesses first move on by one term.
+  That is an election, so it is skipped when every seat answers, which is the ordinary reboot.
+- **A fixed floor can never be reached.** If the node with the newest log dies after a power cut, nobody may vote for anyone. The floor is now the lowest that
+  enough witnesses support, and is worked out again while the doubt lasts.
+- **A count can vouch for a folder that has since run elsewhere.** It now names the boot, and witnesses count only once they have flushed that boot.
+- **A leader never resent what a follower had acknowledged.** That did not matter while every such follower gave up its id.
+
+## Giving up too early
+
+A disk that was known to be old set its files aside at once. With `--disk-restored` on every node that left no voter, and a second start overwrote the
+files. Snapshots of different moments did the same with no flag, because the newest exposed the others. An old disk now keeps its id until a leader
+has a majority without it. If there can be none, the old disks go on from the newest of them, but only on the operator's word.
+What witnesses saw before that must stop counting, so the boot count jumps to a new era.
+
+## A conflict is not yet a fork
+
+The plain rule would halt a follower whenever a leader's term differs at a committed index. But tables may hold an entry whose
+committing term the log had not flushed before a crash. A deposed leader can then conflict with it and do no harm. So a conflict only stops the follower from
+taking entries, and it is a fork once that leader has committed the position too.
+
 ## What is left
 
-- A rollback that no node in reach knows of. The leader knows of an acknowledgement at once, and the others within 700 ms.
-- A snapshot taken between a vote and the winner's first committed entry, in the same boot, with nothing committed afterwards.
+- The rule is argued and simulated, not modelled.
+- Several unflagged old disks after reboots, and a machine rolled back with its process, when no witness is in reach.
+- A fork above what a node knows to be committed, or behind the start of the leader's log, is overwritten without notice.
+- If the lost side of a fork changed the roster more often than the other, gossip spreads its roster. The other side then changes none until it is restarted without those nodes.
 - A node gives up its vote when only its tables are damaged, although its log could have kept it. One path for both was simpler.
 
 A disk that has given up is marked as one that may never found a cluster. Without the mark, damage to every disk would have looked
