@@ -99,6 +99,9 @@ The plain rule would halt a follower whenever a leader's term differs at a commi
 committing term the log had not flushed before a crash. A deposed leader can then conflict with it and do no harm. So a conflict only stops the follower from
 taking entries, and it is a fork once that leader has committed the position too.
 
+At first a restarted node knew only its tables to be committed, and they can be 24 MiB behind the log. It would have let a leader overwrite the only copy
+of the other history as an uncommitted tail. The commit index now rides on each flush of the log.
+
 ## What is left
 
 - The rule is argued and simulated, not modelled.

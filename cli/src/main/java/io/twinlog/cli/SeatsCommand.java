@@ -100,7 +100,8 @@ final class SeatsCommand {
             name = "lost",
             description = {
                 "Declare silent seats lost, so that the cluster stops waiting for them.",
-                "If the memory group then has no majority, every memory table is emptied."
+                "If the memory group then has no majority, every memory table is emptied.",
+                "If a waiting disk is an old copy, commits that only those seats hold are lost."
             })
     static final class Lost extends Order {
         @Parameters(arity = "1..*", split = ",", paramLabel = "NAME")

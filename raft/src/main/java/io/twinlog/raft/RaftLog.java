@@ -23,6 +23,12 @@ public final class RaftLog {
         entries.forEach(this::append);
     }
 
+    /** @param commitIndex how far the entries are known to be committed */
+    public RaftLog(Position base, Configuration atBase, List<Entry> entries, long commitIndex) {
+        this(base, atBase, entries);
+        this.commitIndex = Math.clamp(commitIndex, baseIndex, lastIndex);
+    }
+
     public Position base() {
         return new Position(baseIndex, baseTerm);
     }

@@ -19,6 +19,7 @@ record DiskImage(
         boolean restoreMark,
         Ballot ballot,
         long flushCount,
+        long commitIndex,
         @Nullable String fork,
         List<Sighting> sightings,
         LogMark logStart,
@@ -37,7 +38,7 @@ record DiskImage(
     }
 
     RaftLog log(Charter charter) {
-        return new RaftLog(applied.position(), headerFor(charter).configuration(), entries());
+        return new RaftLog(applied.position(), headerFor(charter).configuration(), entries(), commitIndex);
     }
 
     /** Restored tables, like empty ones, start from the charter. */

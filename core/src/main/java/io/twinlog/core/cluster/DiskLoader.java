@@ -42,7 +42,8 @@ final class DiskLoader {
                 LogKeys.WITNESSED,
                 LogKeys.LOG_START,
                 LogKeys.FLUSH_COUNT,
-                LogKeys.FORK);
+                LogKeys.FORK,
+                LogKeys.COMMITTED);
         logStore.get(
                 logKeys,
                 log -> tableStore.get(List.of(DiskTables.APPLIED, DiskTables.HEADER), tables -> readRows(log, tables)));
@@ -68,6 +69,7 @@ final class DiskLoader {
                                         decode(log.get(2), RaftCodec::readBallot)
                                                 .orElse(Ballot.NONE),
                                         decode(log.get(5), ByteSource::readLong).orElse(0L),
+                                        decode(log.get(7), ByteSource::readLong).orElse(0L),
                                         decode(log.get(6), ByteSource::readString)
                                                 .orElse(null),
                                         decode(log.get(3), in -> in.readList(Sighting::read))

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,6 +27,7 @@ final class DiskLog implements LogStorage {
     private final Context context;
     private final Store store;
     private final Tally tally;
+    private final LongSupplier commitIndex;
     private final long stallNanos;
     private final Runnable answered;
     private final BooleanSupplier congested;
@@ -45,11 +47,18 @@ final class DiskLog implements LogStorage {
      * @param answered run after each callback to Raft
      * @param congested while true, finished writes are not reported, which is what slows the leader down
      */
-    DiskLog(Context context, DiskImage image, Tally tally, Runnable answered, BooleanSupplier congested) {
+    DiskLog(
+            Context context,
+            DiskImage image,
+            Tally tally,
+            LongSupplier commitIndex,
+            Runnable answered,
+            BooleanSupplier congested) {
         this.context = context;
         this.store = context.ports.logStore();
         this.stallNanos = context.settings.timing().diskStall().toNanos();
         this.tally = tally;
+        this.commitIndex = commitIndex;
         this.flushCount = image.flushCount();
         this.answered = answered;
         this.congested = congested;
@@ -98,6 +107,9 @@ final class DiskLog implements LogStorage {
         batch.put(
                 LogKeys.FLUSH_COUNT,
                 new ByteSink(Long.BYTES).writeLong(flushCount + 1).toByteArray());
+        batch.put(
+                LogKeys.COMMITTED,
+                new ByteSink(Long.BYTES).writeLong(commitIndex.getAsLong()).toByteArray());
         if (!entries.isEmpty()) {
             if (entries.getFirst().index() <= storedLastIndex) {
                 LOG.debug("Replacing an uncommitted tail of the disk log");

@@ -19,10 +19,11 @@ final class DiskMember {
         this.context = context;
         this.retention = new Retention(context);
         this.tables = new DiskTables(context, machine, image, image.headerFor(charter));
-        this.log = new DiskLog(context, image, tally, this::touch, this::congested);
+        RaftLog entries = image.log(charter);
+        this.log = new DiskLog(context, image, tally, entries::commitIndex, this::touch, this::congested);
         long appliedTerm = image.applied().position().term();
         Ballot ballot = image.ballot().term() < appliedTerm ? new Ballot(appliedTerm, null) : image.ballot();
-        this.group = new Group(context, Group.DISK_EPOCH, self, ballot, image.log(charter), log);
+        this.group = new Group(context, Group.DISK_EPOCH, self, ballot, entries, log);
     }
 
     long applied() {

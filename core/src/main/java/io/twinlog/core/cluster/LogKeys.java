@@ -13,6 +13,8 @@ final class LogKeys {
     static final byte[] RESTORE_MARK = {0, 'r'};
     /** How many writes of ballots and entries this disk has flushed. */
     static final byte[] FLUSH_COUNT = {0, 'c'};
+    /** How far the stored entries were known to be committed, so that a restart still defends them against a fork. */
+    static final byte[] COMMITTED = {0, 'k'};
     /** How this disk's history was found to differ from the cluster's. */
     static final byte[] FORK = {0, 'f'};
 

@@ -93,7 +93,8 @@ final class ServerOptions {
 
     @Option(
             names = "--disk-restored",
-            description = "The data folder is an old copy of this node's. It gives up its vote and joins afresh.")
+            description =
+                    "The data folder is an old copy of this node's. It is rebuilt from the others. If most are old, the newest wins.")
     private boolean diskRestored;
 
     @Option(

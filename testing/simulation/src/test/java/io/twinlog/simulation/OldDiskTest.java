@@ -72,6 +72,22 @@ class OldDiskTest {
     }
 
     @Test
+    void theOtherHistoryIsKeptEvenIfItsTablesNeverFlushedIt() {
+        bringBackAnOldDiskAmongTheStale(5, true, true);
+        cluster.await(cluster.declareLost(old, knowing));
+        for (SimulatedNode node : knowing) {
+            node.cutPower();
+            node.tableDisk().wipe();
+            node.start();
+        }
+        cluster.heal();
+
+        expectCount(0);
+        cluster.runFor(2 * SECOND);
+        assertThat(knowing).allMatch(node -> node.logDisk().kept().size() == 1);
+    }
+
+    @Test
     void aForkedDiskThatCannotBeRebuiltSaysSoAfterEveryRestart() {
         bringBackAnOldDiskAmongTheStale(5, true, true);
         cluster.await(cluster.declareLost(old, knowing));
