@@ -99,6 +99,10 @@ final class Chains {
         early.clear();
     }
 
+    long prefetch(int device) {
+        return ends[device / lanes * LONGS + EPOCH];
+    }
+
     boolean isDoubtful(int device) {
         return doubtful.get(device);
     }

@@ -1,5 +1,8 @@
 package io.twinlog.bench.claim;
 
+import io.twinlog.client.Callback;
+import io.twinlog.client.Result;
+import java.util.Objects;
 import io.twinlog.bench.load.Call;
 import io.twinlog.bench.load.Names;
 import io.twinlog.protocol.ErrorCode;
@@ -12,6 +15,11 @@ public final class Claim extends Call {
     /** The position to give for a store whose answers carry no version. */
     public static final long NO_POSITION = 0;
 
+    /** Finds the displaced record in the result of a Twinlog program. */
+    interface Reader {
+        byte @Nullable [] oldRecordIn(Result result);
+    }
+
     private final ClaimTraffic traffic;
     private final int broker;
     private final int user;
@@ -22,6 +30,9 @@ public final class Claim extends Call {
 
     /** The number of the claim that this one displaced, {@link Chains#NOBODY}, or -1 for a record that none wrote. */
     long previous;
+
+    private byte @Nullable [] oldRecord;
+    private @Nullable Reader reader;
 
     Claim(ClaimTraffic traffic, int broker, int user, int device, long number) {
         this.traffic = traffic;
@@ -55,13 +66,26 @@ public final class Claim extends Call {
     }
 
     /** @param epoch one, for a store that has none */
-    public void succeed(long epoch, long position, byte @Nullable [] oldRecord) {
+    public void succeed(long epoch, long position, byte @Nullable [] displaced) {
         version = new Version(epoch, position);
-        previous = oldRecord == null ? Chains.NOBODY : traffic.names.connectionIn(oldRecord, device);
-        if (oldRecord != null && !Arrays.equals(oldRecord, traffic.record(device, previous))) {
-            previous = -1;
-        }
+        oldRecord = displaced;
         succeed();
+    }
+
+    Callback readBy(Reader given) {
+        reader = given;
+        return this;
+    }
+
+    @Override
+    protected void read(Result result) {
+        version = result.version();
+        oldRecord = Objects.requireNonNull(reader).oldRecordIn(result);
+    }
+
+    @Override
+    protected long prefetch() {
+        return traffic.chains.prefetch(device) + version.position() + (oldRecord == null ? 0 : oldRecord.length);
     }
 
     @Override
@@ -73,6 +97,10 @@ public final class Claim extends Call {
 
     @Override
     protected void check() {
+        previous = oldRecord == null ? Chains.NOBODY : traffic.names.connectionIn(oldRecord, device);
+        if (oldRecord != null && !Arrays.equals(oldRecord, traffic.record(device, previous))) {
+            previous = -1;
+        }
         traffic.chains.answered(this);
     }
 

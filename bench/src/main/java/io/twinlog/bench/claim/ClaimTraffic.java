@@ -26,7 +26,7 @@ final class ClaimTraffic implements Traffic {
         this.names = names;
         lanes = options.lanes();
         chains = new Chains(options.devices, lanes, wrong);
-        draws = new Draws(options, options.devices, lane);
+        draws = new Draws(options, options.devices, lane, _ -> 0);
         lastNumber = lane;
         nextUnclaimed = lane;
     }

@@ -31,7 +31,7 @@ public final class TwinlogClaims implements ClaimStore {
     private final TableDefinition users;
     private final TableDefinition owners;
     private final TableDefinition connections;
-    private final RowStep claimStep;
+    private final Claim.Reader reader;
     private final Prepared program;
 
     public TwinlogClaims(Supplier<Options> cluster, LoadOptions options) {
@@ -58,9 +58,10 @@ public final class TwinlogClaims implements ClaimStore {
         steps.get(users.name(), with("name", arg(0)))
                 .expect(with("enabled", true))
                 .quiet();
-        claimStep = steps.put(owners.name(), with("id", arg(1)).and("record", arg(2)));
+        RowStep claimStep = steps.put(owners.name(), with("id", arg(1)).and("record", arg(2)));
         steps.put(connections.name(), with("id", arg(3)).and("client", arg(1))).quiet();
         program = steps.prepare();
+        reader = result -> result.row(claimStep).map(row -> row.getBytes("record")).orElse(null);
     }
 
     @Override
@@ -78,23 +79,12 @@ public final class TwinlogClaims implements ClaimStore {
 
     @Override
     public void send(Claim claim) {
-        Arguments arguments = new Arguments()
+        Arguments arguments = Claim.reusedArguments()
                 .add(claim.userName())
                 .add(claim.clientId())
                 .add(claim.record())
                 .add(claim.connectionId());
-        clients.broker(claim.broker())
-                .run(
-                        program,
-                        arguments,
-                        Clients.answering(
-                                claim,
-                                result -> claim.succeed(
-                                        result.epoch(),
-                                        result.version().position(),
-                                        result.row(claimStep)
-                                                .map(row -> row.getBytes("record"))
-                                                .orElse(null))));
+        clients.broker(claim.broker()).run(program, arguments, claim.readBy(reader));
     }
 
     @Override

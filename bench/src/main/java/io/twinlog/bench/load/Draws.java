@@ -1,5 +1,6 @@
 package io.twinlog.bench.load;
 
+import java.util.function.IntToLongFunction;
 import java.util.SplittableRandom;
 import java.util.function.IntPredicate;
 import org.apache.commons.rng.sampling.distribution.DiscreteSampler;
@@ -12,6 +13,7 @@ import org.apache.commons.rng.sampling.distribution.RejectionInversionZipfSample
 public final class Draws {
     public static final int NONE = -1;
     private static final int TRIES = 16;
+    private static final int DRAWN_AHEAD = 64;
 
     private final SplittableRandom random;
     private final int lane;
@@ -21,8 +23,16 @@ public final class Draws {
     private final double arrivalShare;
     private final DiscreteSampler hotRanks;
     private final DiscreteSampler userRanks;
+    private final IntToLongFunction prefetch;
+    private final int[] ahead = new int[DRAWN_AHEAD];
+    private int aheadLeft;
 
-    public Draws(LoadOptions options, int devices, int lane) {
+    @SuppressWarnings("unused") // Storing what was prefetched keeps the compiler from dropping the loads.
+    private long prefetched;
+
+    /** @param prefetch returns anything from the memory that the caller will read about a device when it is drawn */
+    public Draws(LoadOptions options, int devices, int lane, IntToLongFunction prefetch) {
+        this.prefetch = prefetch;
         this.lane = lane;
         lanes = options.lanes();
         random = new SplittableRandom(Names.mix(options.seed + lane));
@@ -61,7 +71,22 @@ public final class Draws {
     }
 
     private int draw(boolean hot) {
-        return hot ? hotRanks.sample() - 1 : random.nextInt(ownDevices) * lanes + lane;
+        return hot ? hotRanks.sample() - 1 : uniform();
+    }
+
+    /** Draws many at a time, so that their cache misses overlap. */
+    private int uniform() {
+        if (aheadLeft == 0) {
+            for (; aheadLeft < DRAWN_AHEAD; aheadLeft++) {
+                ahead[aheadLeft] = random.nextInt(ownDevices) * lanes + lane;
+            }
+            long touched = 0;
+            for (int device : ahead) {
+                touched += prefetch.applyAsLong(device);
+            }
+            prefetched = touched;
+        }
+        return ahead[--aheadLeft];
     }
 
     public int user() {

@@ -1,5 +1,6 @@
 package io.twinlog.bench.load;
 
+import java.util.stream.IntStream;
 import io.twinlog.launcher.Waiting;
 import io.twinlog.protocol.ErrorCode;
 import java.time.Duration;
@@ -16,25 +17,36 @@ public final class Driver implements AutoCloseable {
 
     private static final long SECOND_NANOS = 1_000_000_000;
     private static final Duration POLL = Duration.ofMillis(2);
+    private static final Duration EARLY_POLL = Duration.ofMillis(20);
 
     private final GapMeter mainGaps = new GapMeter();
     private final GapMeter besideGaps = new GapMeter();
     private final Findings failures = new Findings();
     private final Findings wrongAnswers;
     private final Duration deadline;
+    private final LoadOptions options;
     private final List<Lane> lanes;
+    private final Crew crew;
     private volatile boolean stopping;
+
+    /** What the store last did flat out, in calls a second. */
+    private double peakRate;
+
     private RateSearch lastSearch = new RateSearch(List.of());
 
     /** The lanes start on their backlog at once. */
     public Driver(List<? extends Traffic> traffic, LoadOptions options, Findings wrongAnswers) {
         this.wrongAnswers = wrongAnswers;
         deadline = Duration.ofMillis(options.deadlineMs);
-        lanes = traffic.stream()
-                .map(share ->
-                        new Lane(share, options, share.isBeside() ? besideGaps : mainGaps, failures, wrongAnswers))
+        this.options = options;
+        lanes = IntStream.range(0, traffic.size())
+                .mapToObj(number -> {
+                    Traffic share = traffic.get(number);
+                    return new Lane(
+                            number, share, options, share.isBeside() ? besideGaps : mainGaps, failures, wrongAnswers);
+                })
                 .toList();
-        lanes.forEach(Lane::start);
+        crew = new Crew(lanes);
     }
 
     /** Every call that never succeeded, in any run or outside one. */
@@ -59,8 +71,8 @@ public final class Driver implements AutoCloseable {
     }
 
     /** The figures of the fastest whole run with p99 within the limit, or those of no run if none was. */
-    public Figures findMax(double peakRate, double p99LimitMs, Duration length, Consumer<String> progress) {
-        lastSearch = RateSearch.find(this, peakRate, p99LimitMs, length, progress);
+    public Figures findMax(double flatOutRate, double p99LimitMs, Duration length, Consumer<String> progress) {
+        lastSearch = RateSearch.find(this, flatOutRate, p99LimitMs, length, progress);
         return lastSearch.best();
     }
 
@@ -81,7 +93,8 @@ public final class Driver implements AutoCloseable {
         long end = start + length.toNanos();
         mainGaps.start(start);
         besideGaps.start(start);
-        lanes.forEach(lane -> lane.begin(rate, start, length.toNanos()));
+        crew.expect(rate);
+        lanes.forEach(lane -> lane.begin(rate, start, length.toNanos(), flatOutWindow()));
         Tally main = new Tally();
         Tally beside = new Tally();
         long secondStart = start;
@@ -89,7 +102,7 @@ public final class Driver implements AutoCloseable {
         long mainEnd = start;
         boolean mainDone = false;
         for (boolean done = false; !done; ) {
-            Waiting.sleep(POLL);
+            Waiting.sleep(end - System.nanoTime() > EARLY_POLL.toNanos() ? EARLY_POLL : POLL);
             long now = System.nanoTime();
             mainEnd = mainDone ? mainEnd : now;
             if (stopping || now - end >= 0) {
@@ -107,6 +120,10 @@ public final class Driver implements AutoCloseable {
                 if (mainSecond.nanos > 0) {
                     eachSecond.accept(Figures.of(rate, mainSecond, besideSecond));
                 }
+                if (rate == FLAT_OUT && !done) {
+                    peakRate = mainSecond.committed / mainSecond.seconds();
+                    lanes.forEach(lane -> lane.keepOpen(flatOutWindow()));
+                }
                 secondStart = now;
                 if (hopeless.test(main)) {
                     end = Math.min(end, now);
@@ -115,7 +132,13 @@ public final class Driver implements AutoCloseable {
             }
         }
         stopping = false;
+        crew.expect(0);
         return Figures.of(rate, main, beside);
+    }
+
+    /** For each lane that has arrivals. */
+    private int flatOutWindow() {
+        return options.peakInFlightAt(peakRate) / (options.oneKey ? 1 : options.lanes());
     }
 
     private Tally gather(boolean beside, GapMeter gaps, long from, long now) {
@@ -168,6 +191,6 @@ public final class Driver implements AutoCloseable {
 
     @Override
     public void close() {
-        lanes.forEach(Lane::close);
+        crew.close();
     }
 }

@@ -21,12 +21,11 @@ public abstract class KeyedCall extends Call {
         this.key = key;
     }
 
-    /** Ends the attempt with an answer at this version. */
-    public final void succeed(long inEpoch, long atPosition, boolean changedSomething) {
+    /** Notes where the answer lies in the serial order. */
+    public final void ranAt(long inEpoch, long atPosition, boolean changedSomething) {
         epoch = inEpoch;
         position = atPosition;
         wrote = changedSomething;
-        succeed();
     }
 
     public final Version version() {

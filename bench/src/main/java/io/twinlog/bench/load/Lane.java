@@ -3,7 +3,6 @@ package io.twinlog.bench.load;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -11,25 +10,23 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import org.jctools.queues.MpscArrayQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The thread that runs one {@link Traffic}: it sends each call when it is due, tries again after a refusal, and has each
- * answer checked. An arrival that cannot be sent yet is only a time on the schedule, so a backlog takes no memory.
- * The methods that the {@link Driver} calls share a lock with each pass.
+ * Runs one {@link Traffic}: it sends each call when it is due, tries again after a refusal, and has each answer checked.
+ * An arrival that cannot be sent yet is only a time on the schedule, so a backlog takes no memory. One thread at a time
+ * makes a {@link #pass}, and the methods that the {@link Driver} calls share its lock.
  */
 final class Lane {
-    /**
-     * Waking a client's thread for each arrival would cost more than sending it. All lanes wake together, at multiples of
-     * this, so that their calls share that cost. The wait counts as latency.
-     */
-    private static final long PASS_NANOS = 250_000;
+    static final long AT_ONCE = -1;
 
     private static final long IDLE_NANOS = 1_000_000;
     private static final int SENDS_PER_PASS = 512;
+    private static final int ANSWERS_PER_TRAY = 128;
     private static final int DOUBLINGS = 5;
-    private static final Comparator<Call> BY_BROKER = Comparator.comparingInt(Call::broker);
+
+    /** With so few calls open, waiting for the next pass would be most of the time that each takes. */
+    private static final int EAGER_WINDOW = 8;
 
     final Findings wrongAnswers;
 
@@ -37,16 +34,15 @@ final class Lane {
     private final GapMeter gaps;
     private final Findings failures;
     private final int pacedWindow;
-    private final int flatOutWindow;
     private final int backlogWindow;
     private final long deadlineNanos;
     private final long retryPauseNanos;
-    private final Queue<Call> finished;
+    private final int number;
+    private final Mailroom mailroom = new Mailroom();
     private final Queue<Call> retries = new PriorityQueue<>((a, b) -> Long.signum(a.retryNanos - b.retryNanos));
-    private final List<Call> due = new ArrayList<>();
+    private final List<Call> finished = new ArrayList<>();
     private final Tally tally = new Tally();
     private final Map<ErrorCode, String> refusals = new EnumMap<>(ErrorCode.class);
-    private final Thread thread;
 
     private int window;
     private long startNanos;
@@ -56,32 +52,31 @@ final class Lane {
     private int timedInFlight;
     private int backlogInFlight;
     private long backlogDone;
-    private volatile boolean closed;
+
+    @SuppressWarnings("unused") // Storing what was prefetched keeps the compiler from dropping the loads.
+    private long prefetched;
+
+    private volatile boolean hadBacklog;
+    private volatile @Nullable Thread wokenByAnswers;
     private volatile @Nullable RuntimeException crash;
 
-    Lane(Traffic traffic, LoadOptions options, GapMeter gaps, Findings failures, Findings wrongAnswers) {
+    Lane(int number, Traffic traffic, LoadOptions options, GapMeter gaps, Findings failures, Findings wrongAnswers) {
         this.wrongAnswers = wrongAnswers;
+        this.number = number;
         this.traffic = traffic;
         this.gaps = gaps;
         this.failures = failures;
         pacedWindow = options.inFlight / options.lanes();
-        flatOutWindow = options.peakInFlight / (options.oneKey ? 1 : options.lanes());
-        backlogWindow = options.peakInFlight / options.lanes();
+        backlogWindow = options.leastPeakInFlight() / options.lanes();
         deadlineNanos = TimeUnit.MILLISECONDS.toNanos(options.deadlineMs);
         retryPauseNanos = TimeUnit.MILLISECONDS.toNanos(options.retryMs);
-        finished = new MpscArrayQueue<>(Math.max(pacedWindow, flatOutWindow) + backlogWindow);
-        thread = Thread.ofPlatform().daemon().name("bench-lane").unstarted(this::loop);
-    }
-
-    void start() {
-        thread.start();
     }
 
     boolean isBeside() {
         return traffic.isBeside();
     }
 
-    synchronized void begin(double rate, long nowNanos, long lengthNanos) {
+    synchronized void begin(double rate, long nowNanos, long lengthNanos, int flatOutWindow) {
         double perSecond = traffic.arrivalsPerSecond(rate);
         startNanos = nowNanos;
         intervalNanos = 1e9 / perSecond;
@@ -89,6 +84,10 @@ final class Lane {
         arrived = 0;
         arrivals = (long) (perSecond * lengthNanos / 1e9);
         tally.clear();
+    }
+
+    synchronized void keepOpen(int flatOutWindow) {
+        window = intervalNanos == 0 ? flatOutWindow : window;
     }
 
     /** Schedules nothing after this time. What was due before it is still sent. */
@@ -132,49 +131,71 @@ final class Lane {
         tally.clear();
     }
 
-    void close() {
-        closed = true;
+    /** As of the last pass. It takes no lock. */
+    boolean hadBacklog() {
+        return hadBacklog;
     }
 
     void finished(Call call) {
         if (call.timed && call.failure == null) {
             gaps.answered(call.finishedNanos);
         }
-        finished.add(call);
+        mailroom.finished(call);
+        LockSupport.unpark(wokenByAnswers);
     }
 
-    private void loop() {
+    /** Returns how long it is until there is more to do, or {@link #AT_ONCE}. */
+    synchronized long pass() {
         try {
-            while (!closed) {
-                LockSupport.parkNanos(pass());
-            }
+            return crash == null ? work(System.nanoTime()) : IDLE_NANOS;
         } catch (RuntimeException e) {
             crash = e;
+            return IDLE_NANOS;
         }
     }
 
-    /** Returns how long to sleep. It is never zero, so that the driver gets the lock in between. */
-    private synchronized long pass() {
-        long now = System.nanoTime();
-        for (Call call = finished.poll(); call != null; call = finished.poll()) {
-            conclude(call, now);
-        }
+    private long work(long now) {
+        boolean behind = takeAnswers(now);
         while (!retries.isEmpty() && retries.element().retryNanos - now <= 0) {
             attempt(retries.remove(), now);
         }
-        boolean behind = takeArrivals(now);
-        // A client that gets its calls one after another is woken once, and writes them together.
-        due.sort(BY_BROKER);
-        due.forEach(call -> attempt(call, now));
-        due.clear();
+        behind |= takeArrivals(now);
         sendBacklog(now);
+        publishState();
+        mailroom.sendPosted(number, call -> attempt(call, now));
         if (behind) {
-            return 1;
+            return AT_ONCE;
         }
-        long untilWork =
-                hasBacklog() ? 0 : arrived < arrivals ? Math.clamp(nextNanos(now) - now, 0, IDLE_NANOS) : IDLE_NANOS;
-        long nextPass = (Math.floorDiv(now + untilWork, PASS_NANOS) + 1) * PASS_NANOS;
-        return Math.max(1, nextPass - System.nanoTime());
+        return hadBacklog ? 0 : arrived < arrivals ? Math.clamp(nextNanos(now) - now, 0, IDLE_NANOS) : IDLE_NANOS;
+    }
+
+    /** Other threads read these often, so each is written only when it changes. */
+    private void publishState() {
+        if (hadBacklog != hasBacklog()) {
+            hadBacklog = hasBacklog();
+        }
+        Thread waiter = intervalNanos == 0 && window <= EAGER_WINDOW ? Thread.currentThread() : null;
+        if (wokenByAnswers != waiter) {
+            wokenByAnswers = waiter;
+        }
+    }
+
+    /** Returns whether more are waiting. */
+    private boolean takeAnswers(long now) {
+        boolean more = mailroom.collect(finished, ANSWERS_PER_TRAY);
+        long touched = 0;
+        for (Call call : finished) {
+            touched += call.prefetchResult();
+        }
+        for (Call call : finished) {
+            touched += call.prefetch();
+        }
+        prefetched = touched;
+        for (Call call : finished) {
+            conclude(call, now);
+        }
+        finished.clear();
+        return more;
     }
 
     private long nextNanos(long now) {
@@ -183,20 +204,21 @@ final class Lane {
 
     /** Returns whether more could be sent at once. */
     private boolean takeArrivals(long now) {
-        while (arrived < arrivals) {
+        for (int posted = 0; arrived < arrivals; ) {
             long scheduled = nextNanos(now);
             boolean expired = now - scheduled > deadlineNanos;
             if (scheduled - now > 0 || (timedInFlight >= window && !expired)) {
                 return false;
             }
-            if (due.size() >= SENDS_PER_PASS) {
+            if (posted >= SENDS_PER_PASS) {
                 return true;
             }
             arrived++;
             Call call = traffic.arrive();
             if (call != null) {
                 timedInFlight++;
-                due.add(open(call, true, scheduled));
+                posted++;
+                mailroom.post(open(call, true, scheduled));
             }
         }
         return false;
@@ -215,6 +237,7 @@ final class Lane {
 
     private Call open(Call call, boolean timed, long scheduled) {
         call.lane = this;
+        call.tray = Mailroom.trayOf(call);
         call.timed = timed;
         call.scheduledNanos = scheduled;
         return call;
@@ -234,7 +257,7 @@ final class Lane {
     }
 
     private void conclude(Call call, long now) {
-        Failure failure = call.failure;
+        Failure failure = call.outcome();
         if (failure != null) {
             tally.refusals++;
             refusals.putIfAbsent(failure.code(), failure.getMessage());

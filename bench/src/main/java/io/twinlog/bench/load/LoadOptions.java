@@ -9,6 +9,9 @@ public class LoadOptions implements Cloneable {
     public static final int USUAL_DEVICES = 2_000_000;
     public static final int MOST_DEVICES = 50_000_000;
 
+    private static final int LEAST_PEAK_IN_FLIGHT = 4096;
+    private static final double PEAK_QUEUE_SECONDS = 0.008;
+
     @Option(names = "--devices", paramLabel = "N", description = "Live devices. Default: ${DEFAULT-VALUE}.")
     public int devices = USUAL_DEVICES;
 
@@ -55,20 +58,20 @@ public class LoadOptions implements Cloneable {
             names = "--threads",
             paramLabel = "N",
             description = "That generate and check. Default here: ${DEFAULT-VALUE}.")
-    public int threads = Math.clamp(Runtime.getRuntime().availableProcessors() / 5, 1, 8);
+    public int threads = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 8);
 
     @Option(
             names = "--in-flight",
             paramLabel = "N",
             description =
                     "Most calls open at once. Later arrivals wait, and their wait counts. Default: ${DEFAULT-VALUE}.")
-    public int inFlight = 16_384;
+    public int inFlight = 65_536;
 
     @Option(
             names = "--peak-in-flight",
             paramLabel = "N",
-            description = "Calls kept open when running flat out, and when loading. Default: ${DEFAULT-VALUE}.")
-    public int peakInFlight = 4096;
+            description = "Calls kept open when running flat out, and when loading. Default: as many as the store answers in 8 ms, and at least 4096.")
+    public @Nullable Integer peakInFlight;
 
     @Option(
             names = "--deadline-ms",
@@ -100,7 +103,7 @@ public class LoadOptions implements Cloneable {
         require("--brokers", brokers, 1, 1000);
         require("--threads", threads, 1, 64);
         require("--in-flight", inFlight, threads, 2_000_000);
-        require("--peak-in-flight", peakInFlight, threads, 2_000_000);
+        require("--peak-in-flight", leastPeakInFlight(), threads, 2_000_000);
         require("--deadline-ms", deadlineMs, 100, 600_000);
         require("--retry-ms", retryMs, 0, 10_000);
     }
@@ -117,6 +120,15 @@ public class LoadOptions implements Cloneable {
         if (!(value >= least && value <= most)) {
             throw new IllegalArgumentException("%s must be from %,d to %,d".formatted(option, least, most));
         }
+    }
+
+    int leastPeakInFlight() {
+        return peakInFlightAt(0);
+    }
+
+    /** A fixed number would either cap a fast store's rate, or be a queue that a slow one sheds. */
+    int peakInFlightAt(double rate) {
+        return peakInFlight != null ? peakInFlight : Math.max(LEAST_PEAK_IN_FLIGHT, (int) (rate * PEAK_QUEUE_SECONDS));
     }
 
     /** Every thread needs a device of its own. */

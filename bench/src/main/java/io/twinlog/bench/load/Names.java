@@ -20,6 +20,7 @@ public final class Names {
     public static final int SHORTEST_CLIENT_ID = 12;
 
     private static final String LETTERS = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-_";
+    private static final byte[] LETTER_BYTES = LETTERS.getBytes(ISO_8859_1);
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
     private static final long ODD = 0x9E3779B97F4A7C15L;
     private static final long ODD_INVERSE = 0xF1DE83E19937733DL;
@@ -69,14 +70,11 @@ public final class Names {
 
     private static String spell(long mixed, int length) {
         byte[] letters = new byte[length];
-        long bits = mixed;
-        for (int i = 0, left = NUMBER_LETTERS; i < length; i++, left--) {
-            if (left == 0) {
-                bits = mix(mixed + i);
-                left = NUMBER_LETTERS - 1;
+        for (int from = 0, to = NUMBER_LETTERS; from < length; from = to, to += NUMBER_LETTERS - 1) {
+            long bits = from == 0 ? mixed : mix(mixed + from);
+            for (int i = from; i < Math.min(to, length); i++, bits >>>= 6) {
+                letters[i] = LETTER_BYTES[(int) bits & 63];
             }
-            letters[i] = (byte) LETTERS.charAt((int) bits & 63);
-            bits >>>= 6;
         }
         return new String(letters, ISO_8859_1);
     }

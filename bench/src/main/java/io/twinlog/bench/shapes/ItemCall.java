@@ -1,5 +1,9 @@
 package io.twinlog.bench.shapes;
 
+import io.twinlog.client.Result;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 import io.twinlog.bench.load.KeyedCall;
 import io.twinlog.bench.shapes.Shape.Operation;
 import io.twinlog.protocol.ErrorCode;
@@ -21,6 +25,8 @@ final class ItemCall extends KeyedCall {
 
     /** The highest count that the lane had heard when it sent this. */
     long countFloor;
+
+    @Nullable BiConsumer<ItemCall, Result> reader;
 
     /** The revision of the row that the call found. */
     long found;
@@ -46,6 +52,16 @@ final class ItemCall extends KeyedCall {
     protected boolean send() {
         traffic.send(this);
         return true;
+    }
+
+    @Override
+    protected long prefetch() {
+        return traffic.items.revision(key);
+    }
+
+    @Override
+    protected void read(Result result) {
+        Objects.requireNonNull(reader).accept(this, result);
     }
 
     @Override

@@ -4,7 +4,6 @@ import static io.twinlog.client.Columns.with;
 import static io.twinlog.client.Terms.arg;
 import static io.twinlog.client.Terms.value;
 
-import io.twinlog.bench.load.Clients;
 import io.twinlog.bench.load.Names;
 import io.twinlog.bench.shapes.Shape.DiskRead;
 import io.twinlog.bench.shapes.Shape.Operation;
@@ -53,19 +52,15 @@ final class ItemPrograms {
     /** @param lease that of the call's client, if the shape is leased */
     void send(Twinlog db, Value lease, ItemCall call) {
         Program program = (call.counter == ItemCall.NO_COUNTER ? plain : counting).get(call.operation.ordinal());
-        Arguments arguments = new Arguments().add(rows.key(call.key));
+        Arguments arguments = ItemCall.reusedArguments().add(rows.key(call.key));
         if (shape.leased) {
             arguments.add(lease);
         }
         for (BiConsumer<ItemCall, Arguments> writer : program.writers) {
             writer.accept(call, arguments);
         }
-        db.run(program.prepared, arguments, Clients.answering(call, result -> {
-            for (BiConsumer<ItemCall, Result> reader : program.readers) {
-                reader.accept(call, result);
-            }
-            call.succeed(result.epoch(), result.version().position(), wrote(call));
-        }));
+        call.reader = program;
+        db.run(program.prepared, arguments, call);
     }
 
     private static boolean wrote(ItemCall call) {
@@ -87,7 +82,7 @@ final class ItemPrograms {
      * Each part of a program adds its steps, a writer of their arguments and a reader of their results. A reader throws
      * if what it reads is wrong whatever came before.
      */
-    private final class Program {
+    private final class Program implements BiConsumer<ItemCall, Result> {
         final List<BiConsumer<ItemCall, Arguments>> writers = new ArrayList<>();
         final List<BiConsumer<ItemCall, Result>> readers = new ArrayList<>();
         final Prepared prepared;
@@ -112,6 +107,14 @@ final class ItemPrograms {
                 count();
             }
             prepared = steps.prepare();
+        }
+
+        @Override
+        public void accept(ItemCall call, Result result) {
+            for (BiConsumer<ItemCall, Result> reader : readers) {
+                reader.accept(call, result);
+            }
+            call.ranAt(result.epoch(), result.version().position(), wrote(call));
         }
 
         private Expression argument(BiConsumer<ItemCall, Arguments> writer) {

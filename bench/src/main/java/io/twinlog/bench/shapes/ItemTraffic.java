@@ -46,7 +46,7 @@ final class ItemTraffic implements Traffic {
         items = new Items(options.devices, lanes, wrong);
         counts = new Counts(shape.counters, wrong);
         order = new SerialOrder(wrong);
-        draws = new Draws(options, options.devices, lane);
+        draws = new Draws(options, options.devices, lane, _ -> 0);
         random = draws.random();
         liveAtStart = (int) (options.devices * shape.liveShare());
         operations = Arrays.stream(Operation.values())

@@ -1,13 +1,13 @@
 package io.twinlog.bench.wave;
 
-import io.twinlog.bench.load.Call;
+import io.twinlog.bench.load.KeyedCall;
+import io.twinlog.client.Result;
 import io.twinlog.protocol.ErrorCode;
-import io.twinlog.protocol.Version;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** An admission, a release or a subscribe. */
-final class DeviceCall extends Call {
+final class DeviceCall extends KeyedCall {
     enum Kind {
         ADMIT,
         RELEASE,
@@ -28,18 +28,13 @@ final class DeviceCall extends Call {
     /** For a displaced device that comes back: a bit for each subscription to make again. */
     int topicsToRestore;
 
-    // Kept by the ledger, for each attempt.
-    long sentTurn;
-    long answeredTurn;
-    Version floor = Version.ZERO;
-    boolean open;
-
-    @Nullable
-    DeviceCall nextSent;
+    /** What reads the result, if the call went to a client as its callback. */
+    @Nullable DevicePrograms reader;
 
     private @Nullable Answer answer;
 
     DeviceCall(DeviceTraffic traffic, Kind kind, int device, Tenancy tenancy) {
+        super(device);
         this.traffic = traffic;
         this.kind = kind;
         this.device = device;
@@ -66,7 +61,23 @@ final class DeviceCall extends Call {
     }
 
     @Override
+    protected long prefetch() {
+        return traffic.devices.owner(device);
+    }
+
+    @Override
+    protected void read(Result result) {
+        answer = Objects.requireNonNull(reader).read(this, result);
+    }
+
+    @Override
+    protected void judge() {
+        traffic.ledger.judge(this);
+    }
+
+    @Override
     protected void check() {
+        ranAt(answer().version().epoch(), answer().version().position(), answer().applied());
         traffic.answered(this);
     }
 

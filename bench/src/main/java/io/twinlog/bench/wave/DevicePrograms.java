@@ -1,5 +1,6 @@
 package io.twinlog.bench.wave;
 
+import io.twinlog.bench.load.Call;
 import static io.twinlog.client.Columns.with;
 import static io.twinlog.client.Terms.all;
 import static io.twinlog.client.Terms.arg;
@@ -146,8 +147,8 @@ final class DevicePrograms {
         return leased ? put.lease(LEASE) : put;
     }
 
-    private Arguments arguments(DeviceCall call) {
-        Arguments arguments = new Arguments()
+    private Arguments arguments(DeviceCall call, Arguments arguments) {
+        arguments
                 .add(names.clientId(call.device, call.generation))
                 .add(names.connectionId(call.device, call.connection));
         return switch (call.kind) {
@@ -168,10 +169,11 @@ final class DevicePrograms {
             case RELEASE -> release;
             case SUBSCRIBE -> subscribe;
         };
-        db.run(program, arguments(call), Clients.answering(call, result -> call.succeed(read(call, result))));
+        call.reader = this;
+        db.run(program, arguments(call, Call.reusedArguments()), call);
     }
 
-    private Answer read(DeviceCall call, Result result) {
+    Answer read(DeviceCall call, Result result) {
         List<StepResult> steps = result.steps();
         if (steps.isEmpty()) {
             return Answer.unchanged(result.version());
@@ -223,7 +225,7 @@ final class DevicePrograms {
                             && row(found, 1).isPresent();
             Optional<Row> oldClaim = row(found, 2);
             if (allowed) {
-                Arguments arguments = arguments(call);
+                Arguments arguments = arguments(call, new Arguments());
                 oldClaim.ifPresent(row -> arguments.add(row.getBytes("connection")));
                 transaction.runAtCommit(oldClaim.isPresent() ? takeOver : admitAbsent, arguments);
             }

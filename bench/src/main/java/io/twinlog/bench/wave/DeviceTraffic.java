@@ -58,7 +58,7 @@ final class DeviceTraffic implements Traffic {
         clientIds = options.clientIds();
         devices = new Devices(clientIds, lanes);
         ledger = new Ledger(devices, tenancies, wrong, this::judged);
-        draws = new Draws(options, clientIds, lane);
+        draws = new Draws(options, clientIds, lane, devices::owner);
         random = draws.random();
         int keyBytes =
                 Names.CONNECTION_ID_BYTES + Names.USER_NAME_BYTES + (options.minIdBytes + options.maxIdBytes) / 2;

@@ -2,9 +2,8 @@ package io.twinlog.bench.wave;
 
 import io.twinlog.bench.load.Findings;
 import io.twinlog.protocol.Outcome;
-import io.twinlog.protocol.Version;
+import io.twinlog.bench.load.SerialOrder;
 import java.util.function.Consumer;
-import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.Long2LongHashMap;
 
 /** Judges every answer about one lane's devices, in version order, against the answers before it. */
@@ -13,13 +12,11 @@ final class Ledger {
     private final Tenancies tenancies;
     private final Findings wrong;
     private final Consumer<DeviceCall> afterJudging;
-    private final Int2ObjectHashMap<Overlap> overlaps = new Int2ObjectHashMap<>();
+    private final SerialOrder order;
 
     /** The epoch in which a call on the device may have taken effect unseen. Nothing in it can then be judged. */
     private final Long2LongHashMap doubtfulEpochs = new Long2LongHashMap(-1);
 
-    private long turn;
-    private Version newestAnswered = Version.ZERO;
     private long unjudged;
 
     Ledger(Devices devices, Tenancies tenancies, Findings wrong, Consumer<DeviceCall> afterJudging) {
@@ -27,38 +24,26 @@ final class Ledger {
         this.tenancies = tenancies;
         this.wrong = wrong;
         this.afterJudging = afterJudging;
+        order = new SerialOrder(wrong);
     }
 
     void sent(DeviceCall call) {
-        call.sentTurn = ++turn;
-        call.floor = newestAnswered;
-        overlaps.computeIfAbsent(call.device, (int _) -> new Overlap()).sent(call);
+        order.sent(call);
     }
 
     void answered(DeviceCall call) {
-        call.answeredTurn = ++turn;
-        checkRealTime(call);
-        Overlap overlap = overlaps.get(call.device);
-        if (overlap.holdsOnly(call)) {
-            overlaps.remove(call.device);
-            judge(call);
-        } else {
-            overlap.answered(call);
-            drain(call.device, overlap);
-        }
+        order.answered(call, call.tenancy.epoch);
     }
 
     void failed(DeviceCall call, Outcome outcome) {
         if (outcome != Outcome.NOT_APPLIED) {
             doubtfulEpochs.put(call.device, Math.max(call.tenancy.epoch, doubtfulEpochs.get(call.device)));
         }
-        Overlap overlap = overlaps.get(call.device);
-        overlap.failed(call);
-        drain(call.device, overlap);
+        order.failed(call);
     }
 
     boolean isBusy(int device) {
-        return overlaps.containsKey(device);
+        return order.isBusy(device);
     }
 
     boolean isDoubtful(int device, long epoch) {
@@ -70,29 +55,7 @@ final class Ledger {
         return unjudged;
     }
 
-    private void drain(int device, Overlap overlap) {
-        for (DeviceCall next = overlap.takeNext(); next != null; next = overlap.takeNext()) {
-            judge(next);
-        }
-        if (overlap.isEmpty()) {
-            overlaps.remove(device);
-        }
-    }
-
-    private void checkRealTime(DeviceCall call) {
-        Version version = call.answer().version();
-        int order = version.compareTo(call.floor);
-        if (order < 0 || (order == 0 && call.answer().applied())) {
-            wrong.add(call + " got version " + version + ", though " + call.floor + " was answered before it was sent");
-        }
-        if (version.epoch() != call.tenancy.epoch) {
-            wrong.add(call + " was tied to epoch " + call.tenancy.epoch + " and got version " + version);
-        } else if (version.compareTo(newestAnswered) > 0) {
-            newestAnswered = version;
-        }
-    }
-
-    private void judge(DeviceCall call) {
+    void judge(DeviceCall call) {
         int device = call.device;
         Answer answer = call.answer();
         Tenancy holder = tenancies.get(devices.tenancy(device));

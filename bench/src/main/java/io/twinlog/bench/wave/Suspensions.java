@@ -1,5 +1,6 @@
 package io.twinlog.bench.wave;
 
+import java.util.concurrent.atomic.AtomicLongArray;
 import io.twinlog.bench.load.Findings;
 import io.twinlog.protocol.Version;
 import java.util.ArrayList;
@@ -18,10 +19,15 @@ final class Suspensions {
     /** The user of an admission that must be denied. */
     static final int STRANGER = -2;
 
+    private static final int MARK_WORDS = 1 << 10;
+
     private record Admission(Version version, boolean allowed) {}
 
     private final Map<Integer, History> histories = new ConcurrentHashMap<>();
     private final Findings wrong;
+
+    /** A bit for each user who may have a history. It is set first, and spares the others a look into the map. */
+    private final AtomicLongArray marks = new AtomicLongArray(MARK_WORDS);
 
     Suspensions(Findings wrong) {
         this.wrong = wrong;
@@ -29,21 +35,30 @@ final class Suspensions {
 
     /** Called before the user is disabled. */
     void opening(int user) {
-        histories.computeIfAbsent(user, History::new).open();
+        historyOf(user).open();
     }
 
     /** With the versions that disabled and enabled the user. */
     void closed(int user, Version from, Version to) {
-        histories.computeIfAbsent(user, History::new).close(from, to);
+        historyOf(user).close(from, to);
     }
 
     /** One of the two changes has an unknown outcome, so this user's admissions can no longer be judged. */
     void lost(int user) {
-        histories.computeIfAbsent(user, History::new).lose();
+        historyOf(user).lose();
+    }
+
+    private History historyOf(int user) {
+        marks.accumulateAndGet(markWord(user), 1L << user, (word, bit) -> word | bit);
+        return histories.computeIfAbsent(user, History::new);
+    }
+
+    private static int markWord(int user) {
+        return (user >> 6) & (MARK_WORDS - 1);
     }
 
     void admission(int user, Version version, boolean allowed) {
-        History history = histories.get(user);
+        History history = (marks.get(markWord(user)) & 1L << user) == 0 ? null : histories.get(user);
         if (history != null) {
             history.observe(version, allowed);
         } else if (allowed == (user == STRANGER)) {

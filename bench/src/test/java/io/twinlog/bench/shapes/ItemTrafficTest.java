@@ -91,7 +91,8 @@ class ItemTrafficTest {
         boolean wrote = (!refuses || flaw == Flaw.APPLIES_WHAT_IT_REFUSED) && apply(call, shown);
         position += wrote ? 1 : 0;
         long version = shown == Flaw.GOES_BACK_IN_VERSION ? 1 : position;
-        return refuses ? () -> call.fail(ErrorCode.OVERLOADED.failure("busy")) : () -> call.succeed(1, version, wrote);
+        call.ranAt(1, version, wrote);
+        return refuses ? () -> call.fail(ErrorCode.OVERLOADED.failure("busy")) : call::succeed;
     }
 
     private boolean apply(ItemCall call, Flaw shown) {
