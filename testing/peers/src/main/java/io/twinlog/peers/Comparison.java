@@ -99,7 +99,7 @@ public final class Comparison implements Callable<Integer> {
             if (peer == Peer.ETCD) {
                 options.devices = Math.min(options.devices, ETCD_MOST_DEVICES);
                 options.inFlight = Math.min(options.inFlight, ETCD_MOST_IN_FLIGHT);
-                options.peakInFlight = Math.min(options.peakInFlight, ETCD_MOST_IN_FLIGHT);
+                options.peakInFlight = ETCD_MOST_IN_FLIGHT;
             }
             System.out.println("== " + peer.title());
             exitCode |= measure(peer).exitCode();

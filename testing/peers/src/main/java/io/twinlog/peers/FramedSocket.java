@@ -8,23 +8,23 @@ import java.net.Socket;
 import java.nio.ByteBuffer;
 
 /** Byte arrays over a blocking socket, each after its length. */
-final class FramedSocket implements AutoCloseable {
+public final class FramedSocket implements AutoCloseable {
     private final Socket socket;
     private final DataInputStream in;
 
-    FramedSocket(Socket socket) throws IOException {
+    public FramedSocket(Socket socket) throws IOException {
         this.socket = socket;
         socket.setTcpNoDelay(true);
         in = new DataInputStream(new BufferedInputStream(socket.getInputStream(), 1 << 16));
     }
 
-    byte[] read() throws IOException {
+    public byte[] read() throws IOException {
         byte[] frame = new byte[in.readInt()];
         in.readFully(frame);
         return frame;
     }
 
-    void write(byte[] frame) throws IOException {
+    public void write(byte[] frame) throws IOException {
         socket.getOutputStream()
                 .write(ByteBuffer.allocate(Integer.BYTES + frame.length)
                         .putInt(frame.length)

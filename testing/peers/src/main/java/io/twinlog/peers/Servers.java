@@ -11,18 +11,18 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
 
 /** The server processes of one store. */
-final class Servers implements AutoCloseable {
+public final class Servers implements AutoCloseable {
     private static final Duration START_LIMIT = Duration.ofMinutes(1);
 
     private final Path folder;
     private final List<Process> processes = new CopyOnWriteArrayList<>();
 
-    Servers(Path folder) {
+    public Servers(Path folder) {
         this.folder = folder;
     }
 
     /** A new folder for this node, which also holds its log. */
-    Path folderOf(int node) {
+    public Path folderOf(int node) {
         try {
             return Files.createDirectories(folder.resolve("n" + (node + 1)));
         } catch (IOException e) {
@@ -30,7 +30,7 @@ final class Servers implements AutoCloseable {
         }
     }
 
-    void start(int node, ProcessBuilder builder) {
+    public void start(int node, ProcessBuilder builder) {
         try {
             processes.add(builder.redirectErrorStream(true)
                     .redirectOutput(folderOf(node).resolve("log").toFile())
@@ -40,7 +40,7 @@ final class Servers implements AutoCloseable {
         }
     }
 
-    void await(BooleanSupplier ready) {
+    public void await(BooleanSupplier ready) {
         BooleanSupplier oneExited = () -> !processes.stream().allMatch(Process::isAlive);
         if (!Waiting.until(() -> oneExited.getAsBoolean() || ready.getAsBoolean(), START_LIMIT)
                 || oneExited.getAsBoolean()) {
@@ -48,7 +48,7 @@ final class Servers implements AutoCloseable {
         }
     }
 
-    List<ProcessHandle> handles() {
+    public List<ProcessHandle> handles() {
         return processes.stream().map(Process::toHandle).toList();
     }
 
