@@ -15,6 +15,17 @@
       <groupId>io.twinlog</groupId>
       <artifactId>twinlog-bench</artifactId>
     </dependency>
+    <!-- It holds a copy of Agrona, so it comes after the product's. -->
+    <dependency>
+      <groupId>io.aeron</groupId>
+      <artifactId>aeron-all</artifactId>
+      <version>1.49.3</version>
+    </dependency>
+    <dependency>
+      <groupId>com.hazelcast</groupId>
+      <artifactId>hazelcast</artifactId>
+      <version>5.7.0</version>
+    </dependency>
     <dependency>
       <groupId>io.etcd</groupId>
       <artifactId>jetcd-core</artifactId>

@@ -1,13 +1,13 @@
 package io.twinlog.bench.claim;
 
-import io.twinlog.client.Callback;
-import io.twinlog.client.Result;
-import java.util.Objects;
 import io.twinlog.bench.load.Call;
 import io.twinlog.bench.load.Names;
+import io.twinlog.client.Callback;
+import io.twinlog.client.Result;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Version;
 import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One claim transaction. */

@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
 
 /** The claim benchmark, against any store. */
 public final class Claims implements Workload {
-    private static final int CLIENT_ID_BYTES = 24;
+    public static final int CLIENT_ID_BYTES = 24;
 
     private final LoadOptions options;
     private final ClaimStore store;

@@ -61,7 +61,8 @@ public final class TwinlogClaims implements ClaimStore {
         RowStep claimStep = steps.put(owners.name(), with("id", arg(1)).and("record", arg(2)));
         steps.put(connections.name(), with("id", arg(3)).and("client", arg(1))).quiet();
         program = steps.prepare();
-        reader = result -> result.row(claimStep).map(row -> row.getBytes("record")).orElse(null);
+        reader = result ->
+                result.row(claimStep).map(row -> row.getBytes("record")).orElse(null);
     }
 
     @Override

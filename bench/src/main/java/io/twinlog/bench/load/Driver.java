@@ -1,6 +1,5 @@
 package io.twinlog.bench.load;
 
-import java.util.stream.IntStream;
 import io.twinlog.launcher.Waiting;
 import io.twinlog.protocol.ErrorCode;
 import java.time.Duration;
@@ -10,6 +9,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /** Runs a workload's lanes at a rate, and gathers their figures. */
 public final class Driver implements AutoCloseable {

@@ -70,7 +70,8 @@ public class LoadOptions implements Cloneable {
     @Option(
             names = "--peak-in-flight",
             paramLabel = "N",
-            description = "Calls kept open when running flat out, and when loading. Default: as many as the store answers in 8 ms, and at least 4096.")
+            description =
+                    "Calls kept open when running flat out, and when loading. Default: as many as the store answers in 8 ms, and at least 4096.")
     public @Nullable Integer peakInFlight;
 
     @Option(

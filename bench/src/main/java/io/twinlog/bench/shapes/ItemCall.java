@@ -1,12 +1,12 @@
 package io.twinlog.bench.shapes;
 
+import io.twinlog.bench.load.KeyedCall;
+import io.twinlog.bench.shapes.Shape.Operation;
 import io.twinlog.client.Result;
+import io.twinlog.protocol.ErrorCode;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
-import io.twinlog.bench.load.KeyedCall;
-import io.twinlog.bench.shapes.Shape.Operation;
-import io.twinlog.protocol.ErrorCode;
 
 /** One operation on an item, whose number is the call's key, and what the store answered. */
 final class ItemCall extends KeyedCall {
@@ -26,7 +26,8 @@ final class ItemCall extends KeyedCall {
     /** The highest count that the lane had heard when it sent this. */
     long countFloor;
 
-    @Nullable BiConsumer<ItemCall, Result> reader;
+    @Nullable
+    BiConsumer<ItemCall, Result> reader;
 
     /** The revision of the row that the call found. */
     long found;

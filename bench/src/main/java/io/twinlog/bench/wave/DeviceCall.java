@@ -29,7 +29,8 @@ final class DeviceCall extends KeyedCall {
     int topicsToRestore;
 
     /** What reads the result, if the call went to a client as its callback. */
-    @Nullable DevicePrograms reader;
+    @Nullable
+    DevicePrograms reader;
 
     private @Nullable Answer answer;
 

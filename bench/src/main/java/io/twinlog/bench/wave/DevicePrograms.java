@@ -1,12 +1,12 @@
 package io.twinlog.bench.wave;
 
-import io.twinlog.bench.load.Call;
 import static io.twinlog.client.Columns.with;
 import static io.twinlog.client.Terms.all;
 import static io.twinlog.client.Terms.arg;
 import static io.twinlog.client.Terms.equal;
 import static io.twinlog.client.Terms.value;
 
+import io.twinlog.bench.load.Call;
 import io.twinlog.bench.load.Clients;
 import io.twinlog.bench.load.Names;
 import io.twinlog.client.Arguments;

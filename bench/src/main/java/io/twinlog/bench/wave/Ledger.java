@@ -1,8 +1,8 @@
 package io.twinlog.bench.wave;
 
 import io.twinlog.bench.load.Findings;
-import io.twinlog.protocol.Outcome;
 import io.twinlog.bench.load.SerialOrder;
+import io.twinlog.protocol.Outcome;
 import java.util.function.Consumer;
 import org.agrona.collections.Long2LongHashMap;
 

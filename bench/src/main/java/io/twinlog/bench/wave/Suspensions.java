@@ -1,6 +1,5 @@
 package io.twinlog.bench.wave;
 
-import java.util.concurrent.atomic.AtomicLongArray;
 import io.twinlog.bench.load.Findings;
 import io.twinlog.protocol.Version;
 import java.util.ArrayList;
@@ -9,6 +8,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLongArray;
 import org.jspecify.annotations.Nullable;
 
 /**

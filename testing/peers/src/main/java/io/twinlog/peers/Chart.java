@@ -7,7 +7,8 @@ import java.util.Map;
 
 /** Draws each store's 99th percentile against the rate that it committed, as SVG with both axes logarithmic. */
 final class Chart {
-    private static final List<String> COLOURS = List.of("#0072b2", "#d55e00", "#009e73", "#cc79a7");
+    private static final List<String> COLOURS =
+            List.of("#0072b2", "#d55e00", "#009e73", "#cc79a7", "#e69f00", "#555555");
     private static final int LEFT = 70;
     private static final int RIGHT = 770;
     private static final int TOP = 50;
@@ -54,8 +55,8 @@ final class Chart {
     private void curve(Peer peer, List<Figures> runs) {
         String colour = COLOURS.get(peer.ordinal());
         add(
-                "<g fill='%s'><text x='%d' y='28' font-weight='bold'>● %s</text>",
-                colour, LEFT + 175 * peer.ordinal(), peer.title());
+                "<g fill='%s'><text x='%d' y='%d' font-weight='bold'>● %s</text>",
+                colour, LEFT + 230 * (peer.ordinal() % 3), 20 + 18 * (peer.ordinal() / 3), peer.title());
         runs.forEach(run -> add("<circle cx='%.1f' cy='%.1f' r='3.5'/>", x(run.committedPerSecond()), y(run.p99Ms())));
         add("</g><polyline fill='none' stroke='%s' stroke-width='2' points='", colour);
         runs.forEach(run -> add("%.1f,%.1f", x(run.committedPerSecond()), y(run.p99Ms())));

@@ -38,9 +38,7 @@ public final class Comparison implements Callable<Integer> {
     private static final double[] SHARES_OF_PEAK = {0.1, 0.3, 0.5, 0.7, 0.85};
     private static final double COMMON_RATE = 60_000;
     private static final double P99_LIMIT_MS = 10;
-    /** Enough to fill every batch of the stores that take batches. */
-    private static final int PEAK_IN_FLIGHT = 9216;
-
+    private static final Path SHARED_MEMORY = Path.of("/dev/shm");
     private static final int ETCD_MOST_DEVICES = 200_000;
     private static final int ETCD_MOST_IN_FLIGHT = 2048;
 
@@ -48,14 +46,17 @@ public final class Comparison implements Callable<Integer> {
             names = "--stores",
             split = ",",
             paramLabel = "NAME",
-            description = "Of twinlog, jraft, valkey and etcd. Default: all.")
+            description = "Of twinlog, aeron, jraft, hazelcast, valkey and etcd. Default: all.")
     List<Peer> peers = List.of(Peer.values());
 
     @Option(names = "--nodes", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
     int nodes = 9;
 
     @Option(names = "--seconds", paramLabel = "N", description = "At each rate. Default: ${DEFAULT-VALUE}.")
-    int seconds = 8;
+    int seconds = 20;
+
+    @Option(names = "--peak", description = "Only run flat out, and not at shares of that rate.")
+    boolean peakOnly;
 
     @Option(names = "--find-max", description = "Also find each store's highest rate with p99 within 10 ms.")
     boolean findMax;
@@ -66,7 +67,7 @@ public final class Comparison implements Callable<Integer> {
     @Option(
             names = "--dir",
             paramLabel = "DIR",
-            description = "Where to keep the servers' files. Default: the temporary folder.")
+            description = "Where to keep the servers' files. Default: the temporary folder, or /dev/shm for Aeron.")
     @Nullable
     Path parent;
 
@@ -76,9 +77,7 @@ public final class Comparison implements Callable<Integer> {
     private final Map<Peer, List<Figures>> curves = new EnumMap<>(Peer.class);
     private final ObjectNode summary = JsonNodeFactory.instance.objectNode();
 
-    private Comparison() {
-        options.peakInFlight = PEAK_IN_FLIGHT;
-    }
+    private Comparison() {}
 
     public static void main(String[] arguments) {
         System.exit(command().execute(arguments));
@@ -94,13 +93,7 @@ public final class Comparison implements Callable<Integer> {
         LoadOptions.require("--nodes", nodes, 1, 64);
         LoadOptions.require("--seconds", seconds, 1, 3600);
         int exitCode = 0;
-        // etcd goes last, since it lowers the options: it would take minutes to load, and refuses a long queue.
         for (Peer peer : peers.stream().distinct().sorted().toList()) {
-            if (peer == Peer.ETCD) {
-                options.devices = Math.min(options.devices, ETCD_MOST_DEVICES);
-                options.inFlight = Math.min(options.inFlight, ETCD_MOST_IN_FLIGHT);
-                options.peakInFlight = ETCD_MOST_IN_FLIGHT;
-            }
             System.out.println("== " + peer.title());
             exitCode |= measure(peer).exitCode();
             Files.createDirectories(chart.toAbsolutePath().resolve("..").normalize());
@@ -111,12 +104,24 @@ public final class Comparison implements Callable<Integer> {
         return exitCode;
     }
 
+    private LoadOptions optionsFor(Peer peer) {
+        LoadOptions own = options.copy();
+        own.peakInFlight = options.peakInFlight != null ? options.peakInFlight : peer.peakInFlight;
+        // etcd would take minutes to load, and refuses a long queue.
+        if (peer == Peer.ETCD) {
+            own.devices = Math.min(own.devices, ETCD_MOST_DEVICES);
+            own.inFlight = Math.min(own.inFlight, ETCD_MOST_IN_FLIGHT);
+        }
+        return own;
+    }
+
     private Report measure(Peer peer) {
+        LoadOptions own = optionsFor(peer);
         Duration length = Duration.ofSeconds(seconds);
         Consumer<String> progress = System.out::println;
-        try (Scratch scratch = new Scratch(parent)) {
-            Peer.Running running = peer.start(scratch, nodes, options);
-            try (Claims claims = Claims.load(options, running.store(), progress)) {
+        try (Scratch scratch = new Scratch(parent == null && peer == Peer.AERON ? SHARED_MEMORY : parent)) {
+            Peer.Running running = peer.start(scratch, nodes, own);
+            try (Claims claims = Claims.load(own, running.store(), progress)) {
                 Driver driver = claims.driver();
                 driver.run(Driver.FLAT_OUT, length.dividedBy(2), _ -> {});
                 double cpuBefore = Usage.cpuSeconds(running.processes());
@@ -124,10 +129,10 @@ public final class Comparison implements Callable<Integer> {
                 double cpu = (Usage.cpuSeconds(running.processes()) - cpuBefore) / (peak.committed() / 1e5);
                 System.out.println("flat out:     " + peak.summary());
                 ObjectNode json = summary.putObject(peer.name().toLowerCase(Locale.ROOT))
-                        .put("devices", options.devices)
+                        .put("devices", own.devices)
                         .put("peakPerSecond", Math.round(peak.committedPerSecond()))
                         .put("cpuSecondsPer100k", Math.round(cpu * 100) / 100.0);
-                curves.put(peer, curve(driver, peak, length, json));
+                curves.put(peer, peakOnly ? List.of(peak) : curve(driver, peak, length, json));
                 if (findMax) {
                     Figures best = driver.findMax(peak.committedPerSecond(), P99_LIMIT_MS, length, progress);
                     json.put("maxPerSecond", Math.round(best.committedPerSecond()));

@@ -4,8 +4,11 @@ import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
+import java.util.function.UnaryOperator;
 
 /** Byte arrays over a blocking socket, each after its length. */
 public final class FramedSocket implements AutoCloseable {
@@ -16,6 +19,26 @@ public final class FramedSocket implements AutoCloseable {
         this.socket = socket;
         socket.setTcpNoDelay(true);
         in = new DataInputStream(new BufferedInputStream(socket.getInputStream(), 1 << 16));
+    }
+
+    /** Answers the requests of each connection to this loopback port on a thread of its own. It never returns. */
+    static void serve(int port, UnaryOperator<byte[]> answer) throws IOException {
+        try (ServerSocket listener = new ServerSocket(port, 1024, InetAddress.getLoopbackAddress())) {
+            while (true) {
+                Socket socket = listener.accept();
+                Thread.ofPlatform().daemon().start(() -> serve(socket, answer));
+            }
+        }
+    }
+
+    private static void serve(Socket socket, UnaryOperator<byte[]> answer) {
+        try (FramedSocket client = new FramedSocket(socket)) {
+            while (true) {
+                client.write(answer.apply(client.read()));
+            }
+        } catch (IOException gone) {
+            // The client has hung up, and nobody is left to tell.
+        }
     }
 
     public byte[] read() throws IOException {

@@ -13,9 +13,6 @@ import com.alipay.sofa.jraft.rpc.RaftRpcServerFactory;
 import com.alipay.sofa.jraft.rpc.impl.BoltRpcServer;
 import com.alipay.sofa.jraft.storage.LogStorage;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
-import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -26,10 +23,6 @@ public final class JraftServer {
 
     private JraftServer() {}
 
-    static int clientPort(int firstPort, int node) {
-        return firstPort + 2 * node + 1;
-    }
-
     /** The arguments are the first port, the number of nodes, this node's number from zero, and its folder. */
     public static void main(String[] arguments) throws IOException {
         int firstPort = Integer.parseInt(arguments[0]);
@@ -38,13 +31,11 @@ public final class JraftServer {
                 .mapToObj(node -> new PeerId("127.0.0.1", firstPort + 2 * node))
                 .toList();
         Node node = startNode(peers, peers.get(self), arguments[3]);
-        try (ServerSocket listener =
-                new ServerSocket(clientPort(firstPort, self), 1024, InetAddress.getLoopbackAddress())) {
-            while (true) {
-                Socket socket = listener.accept();
-                Thread.ofPlatform().daemon().start(() -> serve(node, socket));
-            }
-        }
+        FramedSocket.serve(FramedClaims.port(firstPort, self), request -> {
+            JraftTables.Pending pending = new JraftTables.Pending();
+            node.apply(new Task(ByteBuffer.wrap(request), pending));
+            return pending.reply.join();
+        });
     }
 
     private static Node startNode(List<PeerId> peers, PeerId self, String folder) {
@@ -66,17 +57,5 @@ public final class JraftServer {
         BoltRpcServer rpc = new BoltRpcServer(new RpcServer(self.getIp(), self.getPort(), true));
         RaftRpcServerFactory.addRaftRequestProcessors(rpc);
         return new RaftGroupService("claims", self, options, rpc).start();
-    }
-
-    private static void serve(Node node, Socket socket) {
-        try (FramedSocket client = new FramedSocket(socket)) {
-            while (true) {
-                JraftTables.Pending pending = new JraftTables.Pending();
-                node.apply(new Task(ByteBuffer.wrap(client.read()), pending));
-                client.write(pending.reply.join());
-            }
-        } catch (IOException gone) {
-            // The client has hung up, and nobody is left to tell.
-        }
     }
 }

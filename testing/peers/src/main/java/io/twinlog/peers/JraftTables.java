@@ -14,19 +14,9 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** The state machine of the SOFAJRaft peer: three hash maps. An entry is an {@link Operation}, then its items. */
+/** The state machine of the SOFAJRaft peer: three hash maps. An entry is a {@link ClaimOperation}, then its items. */
 final class JraftTables extends StateMachineAdapter {
-    enum Operation {
-        /** Items: name, profile. With none, it asks whether this node leads. */
-        PUT_USERS,
-        /** Items: user, client ID, record, connection ID. Replies: position, old record or nothing. */
-        CLAIM,
-        /** Replies: key, value. */
-        LIST_CLIENTS,
-        LIST_CONNECTIONS
-    }
-
-    /** The leader's wait for one entry. An empty reply is a refusal; any other starts with a byte. */
+    /** The leader's wait for one entry. */
     static final class Pending implements Closure {
         final CompletableFuture<byte[]> reply = new CompletableFuture<>();
 
@@ -58,13 +48,14 @@ final class JraftTables extends StateMachineAdapter {
     }
 
     private void apply(ByteSource in, ByteSink reply, boolean replying) {
-        Operation operation = in.readEnum(Operation.values());
+        ClaimOperation operation = in.readEnum(ClaimOperation.values());
         switch (operation) {
             case PUT_USERS -> {
                 while (in.hasRemaining()) {
                     users.put(key(in), in.readBytes());
                 }
             }
+            case COUNT_USERS -> reply.writeVarLong(users.size());
             case CLAIM -> {
                 while (in.hasRemaining()) {
                     claim(in, reply, replying);
@@ -72,7 +63,7 @@ final class JraftTables extends StateMachineAdapter {
             }
             case LIST_CLIENTS, LIST_CONNECTIONS -> {
                 if (replying) {
-                    (operation == Operation.LIST_CLIENTS ? clients : connections)
+                    (operation == ClaimOperation.LIST_CLIENTS ? clients : connections)
                             .forEach((key, value) ->
                                     reply.writeBytes(key.getBytes(ISO_8859_1)).writeBytes(value));
                 }

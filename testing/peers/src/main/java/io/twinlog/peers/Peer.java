@@ -8,13 +8,16 @@ import io.twinlog.client.Twinlog;
 import io.twinlog.launcher.LocalCluster;
 import io.twinlog.launcher.NodeSpec;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The stores that are compared. */
 enum Peer {
-    TWINLOG("Twinlog"),
-    JRAFT("SOFAJRaft, batched"),
-    VALKEY("Valkey with WAIT"),
-    ETCD("etcd, no fsync");
+    TWINLOG("Twinlog", null),
+    AERON("Aeron Cluster, batched", 16_384),
+    JRAFT("SOFAJRaft, batched", 9216),
+    HAZELCAST("Hazelcast, batched", 36_864),
+    VALKEY("Valkey with WAIT", 9216),
+    ETCD("etcd, no fsync", 2048);
 
     /** That of a store which has none. */
     static final long EPOCH = 1;
@@ -23,7 +26,11 @@ enum Peer {
 
     private final String title;
 
-    Peer(String title) {
+    /** The calls to keep open flat out, which fill every batch, or null for the driver's own choice. */
+    final @Nullable Integer peakInFlight;
+
+    Peer(String title, @Nullable Integer peakInFlight) {
+        this.peakInFlight = peakInFlight;
         this.title = title;
     }
 
@@ -41,7 +48,9 @@ enum Peer {
                 yield new Running(
                         new TwinlogClaims(() -> Twinlog.options(cluster.seatAddresses()), options), cluster.handles());
             }
-            case JRAFT -> new Running(new Jraft(servers, nodes, options.brokers, options.devices), servers.handles());
+            case AERON -> new Running(new AeronPeer(servers, nodes, options), servers.handles());
+            case JRAFT -> new Running(Jraft.start(servers, nodes, options), servers.handles());
+            case HAZELCAST -> new Running(HazelcastPeer.start(servers, nodes, options), servers.handles());
             case VALKEY -> new Running(new Valkey(servers, nodes, options.brokers), servers.handles());
             case ETCD -> new Running(new Etcd(servers, nodes, options.brokers), servers.handles());
         };

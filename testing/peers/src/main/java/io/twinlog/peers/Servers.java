@@ -1,14 +1,17 @@
 package io.twinlog.peers;
 
+import io.twinlog.launcher.Jvm;
 import io.twinlog.launcher.LaunchException;
 import io.twinlog.launcher.Waiting;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 
 /** The server processes of one store. */
 public final class Servers implements AutoCloseable {
@@ -37,6 +40,31 @@ public final class Servers implements AutoCloseable {
                     .start());
         } catch (IOException e) {
             throw new LaunchException("cannot run " + builder.command().getFirst() + "; is it on the PATH?", e);
+        }
+    }
+
+    /**
+     * Starts a JVM for each node, whose heap is touched before it is timed. Its arguments are the first port, the number
+     * of nodes, its own number from zero, its folder, and then the further ones.
+     *
+     * @param dataBytes the heap that the rows and the log need, beyond a gigabyte
+     */
+    void startJvms(
+            Class<?> main, int nodes, int firstPort, long dataBytes, List<String> ownFlags, List<Integer> further) {
+        long megabytes = 1024 + (dataBytes >> 20);
+        List<String> flags = new ArrayList<>(List.of(
+                "-Xms" + megabytes + "m",
+                "-Xmx" + megabytes + "m",
+                "-XX:+AlwaysPreTouch",
+                "-XX:+UseTransparentHugePages",
+                "-XX:ParallelGCThreads=4",
+                "-Djava.net.preferIPv4Stack=true"));
+        flags.addAll(ownFlags);
+        for (int node = 0; node < nodes; node++) {
+            List<String> arguments = Stream.concat(Stream.of(firstPort, nodes, node, folderOf(node)), further.stream())
+                    .map(String::valueOf)
+                    .toList();
+            start(node, Jvm.process(List.of(), flags, main.getName(), arguments));
         }
     }
 

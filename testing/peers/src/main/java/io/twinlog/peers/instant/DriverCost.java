@@ -39,8 +39,7 @@ public final class DriverCost implements Callable<Integer> {
     /** The wave has at most this many client IDs for each live device. */
     private static final int IDS_PER_DEVICE = 5;
 
-    private static final List<String> STORE_FLAGS =
-            List.of("-XX:+UseZGC", "-XX:+AlwaysPreTouch", "-Xss256k");
+    private static final List<String> STORE_FLAGS = List.of("-XX:+UseZGC", "-XX:+AlwaysPreTouch", "-Xss256k");
 
     @Option(names = "--claim", description = "Run the claim, not the wave.")
     boolean claim;
@@ -73,14 +72,17 @@ public final class DriverCost implements Callable<Integer> {
     }
 
     private String startStore(Scratch scratch) {
-        String seat = scratch.startCluster(NodeSpec.onLoopback(1)).seatAddresses().getFirst();
+        String seat =
+                scratch.startCluster(NodeSpec.onLoopback(1)).seatAddresses().getFirst();
         int port = FreePorts.find(1);
         List<String> arguments = Stream.of(
                         port, seat.substring(seat.indexOf(':') + 1), options.seed, IDS_PER_DEVICE * options.devices)
                 .map(String::valueOf)
                 .toList();
         long heapMegabytes = 256L + options.devices / 512;
-        List<String> flags = Stream.concat(STORE_FLAGS.stream(), Stream.of("-Xms" + heapMegabytes + "m", "-Xmx" + heapMegabytes + "m")).toList();
+        List<String> flags = Stream.concat(
+                        STORE_FLAGS.stream(), Stream.of("-Xms" + heapMegabytes + "m", "-Xmx" + heapMegabytes + "m"))
+                .toList();
         Servers servers = new Servers(scratch.folder().resolve("instant"));
         scratch.onClose(servers::close);
         servers.start(0, Jvm.process(List.of(), flags, InstantStore.class.getName(), arguments));

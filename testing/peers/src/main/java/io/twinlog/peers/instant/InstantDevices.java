@@ -67,7 +67,7 @@ final class InstantDevices {
     private long lock(int device) {
         long owner = state.getAndSet(2 * device, LOCKED);
         while (owner == LOCKED) {
-            Thread.yield();
+            Thread.onSpinWait();
             owner = state.getAndSet(2 * device, LOCKED);
         }
         return owner;
