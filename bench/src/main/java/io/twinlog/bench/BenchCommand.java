@@ -3,6 +3,7 @@ package io.twinlog.bench;
 import io.twinlog.bench.claim.Claims;
 import io.twinlog.bench.claim.TwinlogClaims;
 import io.twinlog.bench.features.FeaturesCommand;
+import io.twinlog.bench.load.Figures;
 import io.twinlog.bench.load.LoadOptions;
 import io.twinlog.bench.load.Workload;
 import io.twinlog.bench.measure.MeasureCommand;
@@ -62,7 +63,9 @@ public final class BenchCommand {
         PrintStream progress = client.json() ? System.err : System.out;
         try (Workload workload = load.apply(progress::println)) {
             run.warmUp(workload, progress::println);
-            Report report = Report.afterChecking(workload, run.measure(workload, progress::println), progress::println);
+            Figures figures = run.measure(workload, progress::println);
+            NodeComparison.check(client.options(), workload.wrongAnswers(), progress::println);
+            Report report = Report.afterChecking(workload, figures, progress::println);
             System.out.println(client.json() ? report.toJson().toString() : report.toText());
             return report.exitCode();
         }

@@ -52,6 +52,7 @@ public final class Main {
 
         // Using one.
         all.put("status", () -> new CommandLine(new StatusCommand()));
+        all.put("verify", () -> new CommandLine(new VerifyCommand()));
         all.put("table", () -> new CommandLine(new TableCommand()));
         all.put("index", () -> new CommandLine(new IndexCommand()));
         all.put("get", () -> new CommandLine(new RowCommand.Get()));

@@ -3,6 +3,7 @@ package io.twinlog.cli;
 import io.twinlog.client.Twinlog;
 import io.twinlog.core.cluster.ClusterStatus;
 import io.twinlog.core.cluster.FeatureStatus;
+import io.twinlog.core.integrity.IntegrityStatus;
 import io.twinlog.server.admin.NodeStatus;
 import io.twinlog.server.admin.Operator;
 import io.twinlog.server.json.Json;
@@ -50,6 +51,15 @@ final class StatusCommand extends ClientCommand {
             String held =
                     features.heldBackBy().isEmpty() ? "" : ", held back by " + String.join(", ", features.heldBackBy());
             text.add("Feature level", features.level() + " of " + features.highest() + held);
+        }
+        IntegrityStatus integrity = status.integrity();
+        if (integrity != null && integrity.divergences() > 0) {
+            text.add(
+                    "DIVERGED",
+                    "rebuilds: " + integrity.divergences() + ", the last because " + integrity.lastDivergence());
+        }
+        if (integrity != null && integrity.disputed()) {
+            text.add("DISPUTED", "this node differs from another, and no majority settles it; run 'twinlog verify'");
         }
         if (!status.outgoingSeats().isEmpty()) {
             text.add("Seats change", "from " + String.join(", ", status.outgoingSeats()));

@@ -1,6 +1,7 @@
 package io.twinlog.bench.measure;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.twinlog.bench.NodeComparison;
 import io.twinlog.bench.Report;
 import io.twinlog.bench.RunOptions;
 import io.twinlog.bench.Scratch;
@@ -151,6 +152,7 @@ public final class MeasureCommand implements Callable<Integer> {
         try (Trial trial = new Trial(cluster, run, options, progress)) {
             long registration = trial.registration();
             Figures figures = Objects.requireNonNull(measurement.scenario).apply(trial);
+            NodeComparison.check(trial.client(), trial.workload().wrongAnswers(), progress);
             Report report = Report.afterChecking(trial.workload(), figures, progress);
             trial.note("failovers", (double) (trial.registration() - registration));
             trial.note("nodesRunning", trial.cluster.handles().size());

@@ -28,6 +28,7 @@ public final class AdminActions implements AdminHandler {
     static final String STATUS = "status";
     static final String LOCKS = "locks";
     static final String LEASES = "leases";
+    static final String VERIFY = "verify";
     static final String DECLARE_LOST = "seats-lost";
     static final String CHANGE_SEATS = "seats-change";
 
@@ -90,6 +91,7 @@ public final class AdminActions implements AdminHandler {
                         epoch(),
                         asLockManager().leases(),
                         node.engine().inspect().leases(LISTED))));
+            case VERIFY -> node.integrity().verify(report -> answer.accept(Records.json(report)));
             case DECLARE_LOST -> node.cluster().declareLost(seats(command).list(this::knownSeat), ordered);
             case CHANGE_SEATS -> node.cluster().changeSeats(readSeats(seats(command)), ordered);
             default -> throw ErrorCode.BAD_REQUEST.failure("there is no action " + Failure.quote(command.action()));

@@ -12,6 +12,7 @@ import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.twinlog.core.cluster.ClusterStatus;
 import io.twinlog.core.cluster.FeatureStatus;
+import io.twinlog.core.integrity.IntegrityStatus;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -36,6 +37,7 @@ public final class Metrics {
     public static MetricSnapshots of(NodeStatus status, Iterable<MetricSnapshot> others) {
         Metrics metrics = new Metrics(status);
         metrics.addHealth();
+        metrics.addIntegrity();
         metrics.addSeats();
         metrics.addMemory();
         metrics.addCounts();
@@ -74,6 +76,19 @@ public final class Metrics {
         byLog("log_term", "The Raft term", ClusterStatus.Log::term);
         byLog("log_commit_index", "The last entry known to be committed", ClusterStatus.Log::commitIndex);
         byLog("log_applied_index", "The last entry applied here", ClusterStatus.Log::appliedIndex);
+    }
+
+    private void addIntegrity() {
+        IntegrityStatus integrity = Objects.requireNonNull(status.integrity());
+        counters(
+                "checksum_comparisons",
+                "Checksums of the lock manager that this node has compared with its own",
+                Map.of(Labels.EMPTY, integrity.comparisons()));
+        counters(
+                "divergences",
+                "Times that this node differed from a majority, and was rebuilt",
+                Map.of(Labels.EMPTY, integrity.divergences()));
+        flag("divergence_disputed", "Whether it differs from a node, and no majority settles it", integrity.disputed());
     }
 
     private void addSeats() {

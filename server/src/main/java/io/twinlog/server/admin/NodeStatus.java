@@ -3,6 +3,7 @@ package io.twinlog.server.admin;
 import io.twinlog.core.cluster.ClusterStatus;
 import io.twinlog.core.cluster.FeatureStatus;
 import io.twinlog.core.engine.EngineStatus;
+import io.twinlog.core.integrity.IntegrityStatus;
 import io.twinlog.core.manager.Counters;
 import io.twinlog.core.manager.Latencies;
 import io.twinlog.core.node.Node;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param version the last transaction that this node has applied
  * @param certificateExpiresAt in ISO 8601; null without TLS
  * @param restartObstacle why a node that is up could not rejoin after a restart; null if nothing is known against it
+ * @param integrity null only from a node of release 0.2
  * @param features null only from a node of release 0.2
  */
 public record NodeStatus(
@@ -42,6 +44,7 @@ public record NodeStatus(
         Memory memory,
         Counts counts,
         Activity activity,
+        @Nullable IntegrityStatus integrity,
         @Nullable FeatureStatus features,
         @Nullable String certificateExpiresAt,
         @Nullable String restartObstacle) {
@@ -126,6 +129,7 @@ public record NodeStatus(
                         engine.leases(),
                         engine.watches()),
                 activity(engine),
+                node.integrity().status(),
                 node.cluster().features(),
                 security.expires() == null ? null : security.expires().toString(),
                 restartObstacle.isEmpty() ? null : restartObstacle);

@@ -1,6 +1,7 @@
 package io.twinlog.server.admin;
 
 import io.twinlog.client.Twinlog;
+import io.twinlog.core.integrity.VerifyReport;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.server.admin.AdminActions.Leases;
 import io.twinlog.server.admin.AdminActions.Locks;
@@ -36,6 +37,17 @@ public final class Operator {
         return askLockManager(AdminActions.LEASES, Leases.class);
     }
 
+    /** Compares the contents of all nodes, for as long as that takes. */
+    public CompletableFuture<VerifyReport> verify() {
+        long askedAt = System.nanoTime();
+        return new Operator(client.withTimeout(ORDER_TIMEOUT))
+                .askLockManager(AdminActions.VERIFY, VerifyReport.class, status())
+                // No call may take longer, but the next one joins the comparison that is running.
+                .exceptionallyCompose(error -> System.nanoTime() - askedAt >= ORDER_TIMEOUT.toNanos()
+                        ? verify()
+                        : CompletableFuture.failedFuture(error));
+    }
+
     /** Takes {@code {"seats": [NAME, ...]}}. */
     public CompletableFuture<Ordered> declareLost(String json) {
         return ask(client.withTimeout(ORDER_TIMEOUT), AdminActions.DECLARE_LOST, json, Ordered.class);
@@ -47,7 +59,11 @@ public final class Operator {
     }
 
     private <T> CompletableFuture<T> askLockManager(String action, Class<T> type) {
-        return status().thenCompose(status -> {
+        return askLockManager(action, type, status());
+    }
+
+    private <T> CompletableFuture<T> askLockManager(String action, Class<T> type, CompletableFuture<NodeStatus> seen) {
+        return seen.thenCompose(status -> {
             NodeStatus.LockManager manager = status.lockManager();
             if (manager == null) {
                 throw ErrorCode.UNAVAILABLE.failure("there is no lock manager: " + status.waitingFor());

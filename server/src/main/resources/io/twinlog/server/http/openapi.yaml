@@ -390,7 +390,7 @@ components:
 
     Status:
       type: object
-      required: [node, ready, waitingFor, awaitedSeats, epoch, lockManager, reset, mayLoseOne, clusterId, version, seats, outgoingSeats, replicaSource, diskLog, memoryLog, memory, counts, activity, features]
+      required: [node, ready, waitingFor, awaitedSeats, epoch, lockManager, reset, mayLoseOne, clusterId, version, seats, outgoingSeats, replicaSource, diskLog, memoryLog, memory, counts, activity, integrity, features]
       properties:
         node: {type: string}
         ready: {type: boolean}
@@ -410,9 +410,18 @@ components:
         memory: {$ref: "#/components/schemas/Memory"}
         counts: {$ref: "#/components/schemas/Counts"}
         activity: {$ref: "#/components/schemas/Activity"}
+        integrity: {$ref: "#/components/schemas/Integrity"}
         features: {$ref: "#/components/schemas/Features"}
         certificateExpiresAt: {type: [string, "null"], format: date-time, description: Null without TLS}
         restartObstacle: {type: [string, "null"], description: Why a node that is up could not rejoin after a restart}
+    Integrity:
+      type: object
+      required: [comparisons, divergences, lastDivergence, disputed]
+      properties:
+        comparisons: {$ref: "#/components/schemas/Count"}
+        divergences: {$ref: "#/components/schemas/Count"}
+        lastDivergence: {type: string, description: What differed when this node was last rebuilt; empty if it never was}
+        disputed: {type: boolean, description: It differs from another node and no majority settles it}
     Features:
       type: object
       required: [level, highest, heldBackBy]

@@ -1,5 +1,6 @@
 package io.twinlog.faults;
 
+import io.twinlog.bench.NodeComparison;
 import io.twinlog.bench.load.Findings;
 import io.twinlog.bench.wave.Wave;
 import io.twinlog.bench.wave.WaveOptions;
@@ -10,6 +11,7 @@ import io.twinlog.checker.history.Transaction;
 import io.twinlog.checker.history.Verdict;
 import io.twinlog.client.Options;
 import io.twinlog.client.Twinlog;
+import io.twinlog.core.integrity.VerifyReport;
 import io.twinlog.faults.report.Chronicle;
 import io.twinlog.faults.report.Chronicle.Result.State;
 import io.twinlog.workload.Scheduler;
@@ -42,6 +44,7 @@ final class Load implements AutoCloseable {
     private final Chronicle chronicle;
     private final History history;
     private final Wave wave;
+    private final Supplier<Options> cluster;
     private final CompletableFuture<Void> waveRun;
     private final List<Twinlog> clients;
     private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(
@@ -53,6 +56,7 @@ final class Load implements AutoCloseable {
     Load(Supplier<Options> cluster, FaultOptions options, Chronicle chronicle, History history) {
         this.chronicle = chronicle;
         this.history = history;
+        this.cluster = cluster;
         WaveOptions sizes = options.wave;
         wave = Wave.load(cluster, sizes, chronicle::say);
         waveRun = CompletableFuture.runAsync(
@@ -101,8 +105,9 @@ final class Load implements AutoCloseable {
                 && seconds.getLast().p50Ms() < STEADY_MEDIAN_MS;
     }
 
-    /** Stops the load, and reads everything once more. The cluster must be whole. */
+    /** Compares the nodes under load, stops the load, and reads everything once more. The cluster must be whole. */
     void finish() {
+        compareNodes();
         double start = chronicle.now();
         wave.driver().stop();
         waveRun.join();
@@ -119,6 +124,22 @@ final class Load implements AutoCloseable {
                 start,
                 wrong.count() + failures().count() == 0 ? State.PASSED : State.FAILED,
                 lines(summary, wrong.examples()));
+    }
+
+    private void compareNodes() {
+        double start = chronicle.now();
+        VerifyReport report = NodeComparison.run(cluster.get());
+        long rows = report.tables().stream()
+                .mapToLong(VerifyReport.TableResult::rows)
+                .sum();
+        chronicle.result(
+                "verify",
+                start,
+                report.flawless() ? State.PASSED : State.FAILED,
+                report.flawless()
+                        ? "%,d rows and index entries are the same on %d nodes"
+                                .formatted(rows, report.nodes().size())
+                        : report.nodes().toString());
     }
 
     /** The record of faults must be complete. */

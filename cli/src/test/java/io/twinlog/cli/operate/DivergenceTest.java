@@ -1,0 +1,118 @@
+package io.twinlog.cli.operate;
+
+import static io.twinlog.cli.operate.Fixtures.PATIENCE;
+import static io.twinlog.cli.operate.Fixtures.createTables;
+import static io.twinlog.cli.operate.Fixtures.row;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.twinlog.cli.Main;
+import io.twinlog.client.Columns;
+import io.twinlog.client.Twinlog;
+import io.twinlog.core.state.DiskKeys;
+import io.twinlog.launcher.FreePorts;
+import io.twinlog.launcher.Jvm;
+import io.twinlog.launcher.LocalCluster;
+import io.twinlog.launcher.NodeSpec;
+import io.twinlog.launcher.Waiting;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+
+@Timeout(300)
+class DivergenceTest {
+    private static final String VICTIM = "n3";
+
+    @TempDir
+    Path folder;
+
+    @Test
+    void aNodeThatGoesWrongInEachWayIsFoundAndRebuilt() throws Exception {
+        int firstPort = FreePorts.find(7);
+        List<NodeSpec> nodes = new ArrayList<>(NodeSpec.onLoopback(3, firstPort));
+        nodes.set(2, nodes.get(2).withFlags(List.of("--listen=127.0.0.1:" + (firstPort + 6))));
+        try (GarblingProxy proxy = new GarblingProxy(firstPort + 4, firstPort + 6);
+                LocalCluster cluster = LocalCluster.up(folder, nodes);
+                Twinlog db = Fixtures.connect(cluster)) {
+            if (cluster.awaitLockManager().equals(VICTIM)) {
+                cluster.stop(VICTIM);
+                cluster.start(VICTIM);
+                cluster.awaitReady();
+            }
+            createTables(db);
+            long epoch = db.epoch();
+            verify(cluster, 0);
+
+            proxy.garbleNext("value of device");
+            db.put("clients", row("device"));
+            awaitRebuild(cluster, 1, "memory");
+            expectRow(db, cluster, "clients", "device");
+
+            proxy.garbleNext("value of ada");
+            db.put("users", row("ada"));
+            awaitRebuild(cluster, 2, "disk");
+            expectRow(db, cluster, "users", "ada");
+
+            cluster.stop(VICTIM);
+            addStrayRow(cluster, db.tables().schema().table("users").id());
+            cluster.start(VICTIM);
+            cluster.awaitReady();
+            assertThat(verify(cluster, 3).findValues("differing").stream()
+                            .flatMap(JsonNode::valueStream)
+                            .map(JsonNode::asText))
+                    .containsExactly(VICTIM);
+            awaitRebuild(cluster, 1, "disk");
+
+            verify(cluster, 0);
+            db.put("clients", row("last"));
+            assertThat(db.epoch()).isEqualTo(epoch);
+        }
+    }
+
+    private static void awaitRebuild(LocalCluster cluster, int divergences, String tables) {
+        assertThat(Waiting.until(() -> integrity(cluster).path("divergences").asInt() == divergences, PATIENCE))
+                .as("the node reports its divergence")
+                .isTrue();
+        assertThat(integrity(cluster).path("lastDivergence").asText()).contains(tables);
+        cluster.awaitReady();
+    }
+
+    private static JsonNode integrity(LocalCluster cluster) {
+        return cluster.status(VICTIM)
+                .orElseGet(new ObjectMapper()::createObjectNode)
+                .path("integrity");
+    }
+
+    private static void expectRow(Twinlog db, LocalCluster cluster, String table, String key) {
+        assertThat(db.onNode(cluster.node(VICTIM).seat()).reads().get(table, Columns.with("k", key)))
+                .hasValueSatisfying(row -> assertThat(row.getString("v")).isEqualTo("value of " + key));
+    }
+
+    private static void addStrayRow(LocalCluster cluster, int tableId) throws RocksDBException {
+        try (RocksDB tables = RocksDB.open(
+                        cluster.dataFolder(VICTIM).resolve("tables/current").toString());
+                FlushOptions flush = new FlushOptions()) {
+            tables.put(DiskKeys.row(tableId, new byte[] {1, 2, 3}), new byte[] {0});
+            tables.flush(flush.setWaitForFlush(true));
+        }
+    }
+
+    private static JsonNode verify(LocalCluster cluster, int exitCode) throws IOException, InterruptedException {
+        List<String> arguments =
+                List.of("verify", "--json", "--connect", cluster.node("n1").seat());
+        Process command = Jvm.process(List.of(), List.of(), Main.class.getName(), arguments)
+                .redirectError(ProcessBuilder.Redirect.INHERIT)
+                .start();
+        JsonNode report = new ObjectMapper().readTree(command.getInputStream());
+        assertThat(command.waitFor()).as("%s", report).isEqualTo(exitCode);
+        return report;
+    }
+}
