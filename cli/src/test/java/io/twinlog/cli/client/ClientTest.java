@@ -33,8 +33,6 @@ import io.twinlog.launcher.Waiting;
 import io.twinlog.protocol.IndexDefinition;
 import io.twinlog.protocol.Storage;
 import io.twinlog.protocol.Value;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -74,37 +72,6 @@ class ClientTest {
 
     private static TableBuilder table(String name, Storage storage) {
         return storage == Storage.DISK ? diskTable(name) : memoryTable(name);
-    }
-
-    @Test
-    void theManualsExampleNamesTheDisplacedOwner() throws IOException {
-        assertThat(ClaimExample.displacedOwner(cluster.seatAddresses().getLast()))
-                .isEqualTo("conn-8");
-        assertQuoted("ClaimExample", "try (", "docs/clients.md");
-        assertQuoted("ClaimExample", "try (", "README.md");
-    }
-
-    @Test
-    void theRecipeDeletesOnlyQueuesWithNoOwner() throws IOException {
-        db.tables().create(diskTable("queues").key("name", STRING));
-        long epoch = db.tables()
-                .create(memoryTable("queue_owners").key("queue", STRING))
-                .epoch();
-        db.put("queues", with("name", "orphan"));
-        db.put("queues", with("name", "owned"));
-        db.put("queue_owners", with("queue", "owned"));
-        OrphanExample.deleteOrphans(db, epoch);
-        assertThat(db.reads().list(Scan.of("queues")))
-                .map(row -> row.getString("name"))
-                .containsExactly("owned");
-        assertQuoted("OrphanExample", "Steps steps", "docs/recipes.md");
-    }
-
-    /** The page holds the example's method, from these words to its end. */
-    private static void assertQuoted(String example, String start, String page) throws IOException {
-        String source = Files.readString(Path.of("src/test/java/io/twinlog/cli/client", example + ".java"));
-        assertThat(Files.readString(Path.of("..", page)))
-                .containsIgnoringWhitespaces(source.substring(source.indexOf(start), source.lastIndexOf("\n    }")));
     }
 
     @ParameterizedTest

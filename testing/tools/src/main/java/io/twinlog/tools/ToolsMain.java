@@ -15,7 +15,7 @@ public final class ToolsMain {
         Main.runAndExit(commandFor(arguments), arguments);
     }
 
-    static CommandLine commandFor(String... arguments) {
+    public static CommandLine commandFor(String... arguments) {
         Map<String, Supplier<CommandLine>> all = Main.subcommands();
         all.put("simulate", () -> new CommandLine(new SimulateCommand()));
         all.put("faults", () -> new CommandLine(new FaultsCommand(ToolsMain.class)));
