@@ -28,6 +28,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import picocli.CommandLine;
+import picocli.CommandLine.Model.ArgSpec;
+import picocli.CommandLine.Model.OptionSpec;
 
 /**
  * Follows every page of the manual from top to bottom. Shell blocks are run and JSON blocks are sent. A Java block must
@@ -162,12 +164,21 @@ class ManualTest {
                 .map(argument -> argument.replaceAll("(\\w+=)?\\.\\.\\.,", ""))
                 .toArray(String[]::new);
         try {
-            ToolsMain.commandFor(arguments).parseArgs(arguments);
+            ToolsMain.commandFor(arguments)
+                    .setDefaultValueProvider(ManualTest::asIfExported)
+                    .parseArgs(arguments);
         } catch (CommandLine.MissingParameterException missing) {
             if (!command.contains("...")) {
                 throw missing;
             }
         }
+    }
+
+    /** The manual assumes that {@code TWINLOG_CONNECT} is set. */
+    private static String asIfExported(ArgSpec argument) {
+        boolean isConnect =
+                argument instanceof OptionSpec option && option.longestName().equals("--connect");
+        return isConnect ? cluster.seatAddresses().getFirst() : null;
     }
 
     private static void send(Snippet snippet, Terminal terminal) throws IOException, InterruptedException {
