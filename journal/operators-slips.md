@@ -52,12 +52,20 @@ The first division gave clients 40%, which at a limit of 20,000 was 5,846, under
 A wrong `data` is the worst slip, because an empty folder is a lawful start. So the reader takes what has one meaning (comments, quotes, byte order marks, no-break spaces) and refuses what
 has two (`~`, `$`, `#` with no space, curly quotes, a relative path). Stripping comments would itself have moved a node of 0.2.0 whose folder is named `tw  # the SSD`, so that case is refused too.
 
+## A stop that waits, and what it found
+
+The first version of the wait still lost the memory tables, in one round of three, on three real nodes. The cause was in the status, not in the wait: when a restarted node accepted a
+connection, the last report of its dead process counted again for up to 1.6 s. So `mayLoseOne` was true while the seat was still starting, in three simulated seeds of five. The status now takes
+only reports that came after the connection last broke. Three rounds of restarts with no wait then kept the epoch.
+
+A follower showed the leader 17 entries behind in the simulator, because it compared its own position now with a report up to 700 ms old. It now notes how far each peer was ahead when the report arrived.
+
 ## Every caveat of the operator's manual
 
 | caveat or option | what became of it |
 | --- | --- |
 | Without a wait between restarts, a majority may be down | Fixed. A node whose stop would take the majority waits for a seat to rejoin. A stop cannot be refused for ever, so the wait is bounded |
-| Wait for `mayLoseOne` | It was true with expired certificates. Fixed |
+| Wait for `mayLoseOne` | It was true with expired certificates, and just after a restart. Fixed |
 | Renew a certificate by deleting it and restarting | Fixed, as above |
 | `rotate` ends the old token; the root token changes by restarts | Fixed. Both overlap |
 | `credentials add … > broker.token` | It made a file that everyone could read. The manual uses `--to` |
