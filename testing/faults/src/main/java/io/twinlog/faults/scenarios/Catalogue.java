@@ -13,6 +13,9 @@ public final class Catalogue {
             "freeze-lock-manager",
             "cut-off-lock-manager",
             "power-loss",
+            "power-loss-in-german",
+            "dead-proxies",
+            "new-addresses",
             "lost-replies",
             "hung-leader",
             "old-disk");
