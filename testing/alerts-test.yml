@@ -28,3 +28,18 @@ tests:
       - {series: 'twinlog_epoch{instance="n1"}', values: "3x19 stale _x59 0 3x30"}
     alert_rule_test:
       - {alertname: TwinlogReset, eval_time: 83m, exp_alerts: []}
+  - name: a wait for one seat, which only some of the nodes know of
+    interval: 1m
+    input_series:
+      - {series: 'twinlog_awaited_seat{instance="n1", seat="n3"}', values: "0x4 1x4 0x4"}
+      - {series: 'twinlog_awaited_seat{instance="n1", seat="n2"}', values: "0x14"}
+      - {series: 'twinlog_awaited_seat{instance="n2", seat="n3"}', values: "0x14"}
+    alert_rule_test:
+      - {alertname: TwinlogWaitsForSeats, eval_time: 3m, exp_alerts: []}
+      - alertname: TwinlogWaitsForSeats
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {severity: page, seat: n3}
+            exp_annotations:
+              summary: The cluster waits for seat n3. Bring it back, or run the `twinlog seats lost` that `twinlog status` gives.
+      - {alertname: TwinlogWaitsForSeats, eval_time: 12m, exp_alerts: []}
