@@ -11,7 +11,7 @@ A reset that comes too soon wipes acknowledged writes while a majority holds the
 
 Being up lasts until the process ends. So a process that we first heard at time A, and that says "not up" in answer to something
 that we sent at time B, was not up at any time from A to B, both on our own clock. Beacons already echo the receiver's clock, so
-each gives such a stretch. Refused connections and an operator's word give stretches too, and one search for a common instant
+each gives such a stretch. A death that was seen ([deaths](deaths.md)) and an operator's word give stretches too, and one search for a common instant
 covers every mixture of the three (`LossEvidence`, about 100 lines). There is no poll to time out or restart, and a new disk leader
 can use what it heard as a follower.
 
