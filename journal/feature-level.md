@@ -1,0 +1,39 @@
+# The feature level
+
+## The problem
+
+Releases 0.1 and 0.2 could run together only because 0.2 added nothing between nodes. Reading 0.2.0 showed what the first addition would do. `PeerCalls` indexes an array
+with a question's kind, so an unknown question ends the process. `DiskTables` takes any entry that is not the engine's for a change of the roster. Two things were needed: nothing
+new is used while an old node is there, and an old node that turns up later does no harm.
+
+The second is the harder, because 0.2.0 cannot be changed. It has three checks that can be used:
+
+| check in 0.2.0 | what a real process does |
+| --- | --- |
+| The first byte of each peer message must be 1 | It logs `it is of version 2, and this node speaks 1` every ten seconds, joins nothing and is never ready |
+| The first byte of the disk's identity must be 1 | It logs `the disk log has format 2, and this version reads 1`, and exits before it writes anything |
+| Bytes after a message's last field are ignored | It works as before, so new nodes can say what they can follow |
+
+`scripts/test-upgrade` keeps all three under test, against a build of the release.
+
+## Options
+
+None of these was a question of speed, so only the last was built.
+
+- **A field of the roster, raised by an entry of the disk log.** This was the first plan, and is what most systems do. But a follower can be sent the entry that raises the level
+  together with entries that need it, before it knows that any is committed. The memory log, checkpoints and read replicas do not pass through the disk log at all. Each path would need its own
+  guard. And 0.2.0 would read the longer roster without complaint and write it back without the level.
+- **The version in a connection's hello.** Connections outlive the rise, so all would have to be reopened, and the simulator has no hellos.
+- **The first byte of every message, and of the identity.** A node adopts the level before it reads the rest of the message, and queues it for its log store, which keeps the order of writes.
+  One guard covers every path. Chosen.
+
+With the last, safety does not depend on when the level rises. The rule for raising it only protects availability, so it needs no consensus: the disk leader flushes the level and then uses it.
+
+## What it costs
+
+Nodes learn of a rise at different places in the logs. So applying an entry may never depend on the level, and new behavior needs a new kind of entry. The disk checksum begins at such an entry.
+
+Read replicas are in no roster, and are known only by their pulls. The leader waits until it has heard of no older node for 4.8 s, which is three times as long as a replica waits before it turns to another source.
+An old replica that is cut off for longer than that is turned away when it returns.
+
+An automatic rise closes the way back five seconds after the last restart. `--max-feature-level` is for operators who want it open for longer.
