@@ -13,6 +13,7 @@
     <module>raft</module>
     <module>core</module>
     <module>server</module>
+    <module>command</module>
     <module>testing/checker</module>
     <module>testing/workload</module>
     <module>testing/simulation</module>
@@ -79,6 +80,11 @@
       <dependency>
         <groupId>io.twinlog</groupId>
         <artifactId>twinlog-server</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.twinlog</groupId>
+        <artifactId>twinlog-command</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>io.twinlog</groupId>
-      <artifactId>twinlog-server</artifactId>
+      <artifactId>twinlog-command</artifactId>
     </dependency>
   </dependencies>
 </project>

@@ -7,7 +7,7 @@ import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Table;
 import io.twinlog.protocol.Version;
-import io.twinlog.server.command.ClientOptions;
+import io.twinlog.command.ClientOptions;
 import io.twinlog.server.json.Json;
 import io.twinlog.server.json.Problem;
 import io.twinlog.server.json.ResultWriter;

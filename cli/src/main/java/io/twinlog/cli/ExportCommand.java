@@ -2,6 +2,7 @@ package io.twinlog.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.twinlog.command.Progress;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.twinlog.client.Row;
 import io.twinlog.client.Scan;

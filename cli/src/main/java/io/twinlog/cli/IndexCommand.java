@@ -1,5 +1,6 @@
 package io.twinlog.cli;
 
+import io.twinlog.command.Progress;
 import io.twinlog.client.Twinlog;
 import io.twinlog.protocol.IndexDefinition;
 import io.twinlog.protocol.Table;

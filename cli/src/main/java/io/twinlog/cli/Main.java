@@ -2,15 +2,15 @@ package io.twinlog.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.twinlog.bench.BenchCommand;
-import io.twinlog.bench.DemoCommand;
+import io.twinlog.bench.command.BenchCommand;
+import io.twinlog.bench.command.DemoCommand;
 import io.twinlog.cli.operate.BackupCommand;
 import io.twinlog.cli.operate.CertsCommand;
 import io.twinlog.cli.operate.CredentialsCommand;
 import io.twinlog.cli.operate.RecoverCommand;
 import io.twinlog.cli.operate.RestoreCommand;
 import io.twinlog.launcher.ClusterCommand;
-import io.twinlog.server.runtime.ServerCommand;
+import io.twinlog.command.ServerCommand;
 import java.io.PrintWriter;
 import java.util.LinkedHashMap;
 import java.util.Map;

@@ -115,7 +115,7 @@ public final class MeasureCommand implements Callable<Integer> {
         try (Scratch scratch = new Scratch(parent)) {
             System.out.println("Starting " + nodes + " nodes in " + scratch.folder());
             if (measurement == Measurement.SLOW_DISKS) {
-                serverFlags.add("--disk-faults=" + scratch.folder().resolve(Pressures.DISK_FAULTS_FILE));
+                jvmFlags.add(FaultyDisks.find().jvmFlag(scratch.folder().resolve(Pressures.DISK_FAULTS_FILE)));
             }
             int exitCode = 1;
             try {
@@ -134,8 +134,10 @@ public final class MeasureCommand implements Callable<Integer> {
     private ToIntFunction<LocalCluster> series() {
         ShapeSeries series = new ShapeSeries(shapes, run, options);
         return cluster -> {
-            ShapeResults results =
-                    series.run(() -> Twinlog.options(cluster.seatAddresses()), cluster.handles(), System.out::println);
+            ShapeResults results = series.run(
+                    () -> Twinlog.options(cluster.seatAddresses()),
+                    () -> Usage.cpuSeconds(cluster.handles()),
+                    System.out::println);
             System.out.println(results.toText());
             print(results.toJson());
             return results.exitCode();

@@ -6,14 +6,13 @@ import io.twinlog.bench.Report;
 import io.twinlog.bench.RunOptions;
 import io.twinlog.bench.load.Figures;
 import io.twinlog.bench.load.LoadOptions;
-import io.twinlog.bench.measure.Usage;
 import io.twinlog.bench.shapes.ShapeOptions.Choice;
 import io.twinlog.client.Options;
 import io.twinlog.client.Twinlog;
 import java.io.UncheckedIOException;
-import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.DoubleSupplier;
 import java.util.function.Supplier;
 
 /** Runs the chosen shapes in turn on one cluster: flat out, unless the options give another pace. */
@@ -41,31 +40,31 @@ public final class ShapeSeries {
         options.validate();
     }
 
-    /** @param nodes the cluster's processes, for their CPU time, or none if they are not this machine's */
-    public ShapeResults run(Supplier<Options> cluster, List<ProcessHandle> nodes, Consumer<String> progress) {
+    /** @param nodeCpuSeconds what the cluster's processes have used so far, or zero if they are not this machine's */
+    public ShapeResults run(Supplier<Options> cluster, DoubleSupplier nodeCpuSeconds, Consumer<String> progress) {
         ShapeResults results = new ShapeResults(chosen, options.seed);
         for (int round = 0; round < rounds; round++) {
             chosen.forEach((name, choice) -> {
                 progress.accept("== " + name + ": " + choice.shape());
-                results.add(name, runOne(choice.shape(), cluster, nodes, progress));
+                results.add(name, runOne(choice.shape(), cluster, nodeCpuSeconds, progress));
             });
         }
         return results;
     }
 
     private Report runOne(
-            Shape shape, Supplier<Options> cluster, List<ProcessHandle> nodes, Consumer<String> progress) {
+            Shape shape, Supplier<Options> cluster, DoubleSupplier nodeCpuSeconds, Consumer<String> progress) {
         try (ShapeWorkload workload = ShapeWorkload.load(cluster, shape, options, progress)) {
             for (; warmUps > 1; warmUps--) {
                 run.warmUp(workload, progress);
             }
             run.warmUp(workload, progress);
-            double cpuBefore = Usage.cpuSeconds(nodes);
+            double cpuBefore = nodeCpuSeconds.getAsDouble();
             Figures figures = run.measure(workload, run.findMax ? progress : _ -> {});
-            double cpuSeconds = Usage.cpuSeconds(nodes) - cpuBefore;
+            double cpuSeconds = nodeCpuSeconds.getAsDouble() - cpuBefore;
             progress.accept("timed   " + figures.summary());
             Report report = Report.afterChecking(workload, figures, progress);
-            if (!nodes.isEmpty() && !run.findMax && figures.committed() > 0) {
+            if (cpuSeconds > 0 && !run.findMax && figures.committed() > 0) {
                 report.notes().put("cpuSecondsPer100k", Math.round(cpuSeconds * 1e7 / figures.committed()) / 100.0);
             }
             if (!shape.oneKey) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.twinlog.bench.RunOptions;
 import io.twinlog.bench.load.LoadOptions;
+import io.twinlog.bench.measure.Usage;
 import io.twinlog.bench.shapes.Shape.DiskRead;
 import io.twinlog.bench.shapes.Shape.Operation;
 import io.twinlog.client.Options;
@@ -145,8 +146,8 @@ class ShapesOnClusterTest {
         run.seconds = 1;
         run.warmupSeconds = 0;
 
-        ShapeResults results =
-                new ShapeSeries(shapes, run, options).run(ShapesOnClusterTest::client, cluster.handles(), _ -> {});
+        ShapeResults results = new ShapeSeries(shapes, run, options)
+                .run(ShapesOnClusterTest::client, () -> Usage.cpuSeconds(cluster.handles()), _ -> {});
 
         JsonNode json = results.toJson().path("shapes");
         assertThat(json.fieldNames()).toIterable().containsExactly("plain", "index", "seed-5");

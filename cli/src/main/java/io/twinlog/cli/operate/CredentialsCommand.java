@@ -7,7 +7,7 @@ import io.twinlog.client.Row;
 import io.twinlog.client.Scan;
 import io.twinlog.client.Transaction;
 import io.twinlog.client.Twinlog;
-import io.twinlog.server.command.ClientOptions;
+import io.twinlog.command.ClientOptions;
 import io.twinlog.server.json.Json;
 import io.twinlog.server.json.Records;
 import io.twinlog.server.security.Credential;

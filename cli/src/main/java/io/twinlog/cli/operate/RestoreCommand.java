@@ -1,6 +1,6 @@
 package io.twinlog.cli.operate;
 
-import io.twinlog.cli.Progress;
+import io.twinlog.command.Progress;
 import io.twinlog.core.cluster.RestoreMark;
 import io.twinlog.server.storage.Restore;
 import java.io.IOException;

@@ -16,7 +16,7 @@ import io.twinlog.launcher.NodeSpec;
 import io.twinlog.launcher.Waiting;
 import io.twinlog.server.admin.NodeStatus;
 import io.twinlog.server.admin.Operator;
-import io.twinlog.server.runtime.ServerMain;
+import io.twinlog.command.ServerMain;
 import io.twinlog.server.security.Certificates;
 import java.io.IOException;
 import java.nio.file.Path;

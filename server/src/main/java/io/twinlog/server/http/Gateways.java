@@ -4,7 +4,6 @@ import io.twinlog.client.Twinlog;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.server.admin.Operator;
 import io.twinlog.server.json.Transactions;
-import io.twinlog.server.runtime.NodeHandle;
 import io.twinlog.server.security.Access;
 import java.time.Duration;
 import java.util.List;

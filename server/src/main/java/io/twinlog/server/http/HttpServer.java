@@ -13,7 +13,6 @@ import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.timeout.IdleStateHandler;
-import io.twinlog.server.runtime.NodeHandle;
 import io.twinlog.server.security.Authenticator;
 import io.twinlog.server.transport.AcceptLimit;
 import io.twinlog.server.transport.OpenFileBudget;

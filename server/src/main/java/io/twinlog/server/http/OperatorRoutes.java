@@ -8,7 +8,6 @@ import io.twinlog.server.admin.NodeStatus;
 import io.twinlog.server.admin.Operator;
 import io.twinlog.server.json.Records;
 import io.twinlog.server.json.ResultWriter;
-import io.twinlog.server.runtime.NodeHandle;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;

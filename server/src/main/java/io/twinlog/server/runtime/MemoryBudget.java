@@ -7,7 +7,7 @@ import java.util.regex.Pattern;
 /** Divides the one memory setting among the parts of a node. What no other part needs is for memory tables. */
 public record MemoryBudget(long totalBytes) {
     /** The Java heap holds only work in flight, so it has the same size on every node. */
-    static final long HEAP_BYTES = 512 << 20;
+    public static final long HEAP_BYTES = 512 << 20;
     /** Compiled code, classes, thread stacks, the collector's tables and socket buffers. */
     private static final long PROCESS_BYTES = 192 << 20;
 
@@ -21,7 +21,7 @@ public record MemoryBudget(long totalBytes) {
     }
 
     /** Parses a size such as {@code 1500m} or {@code 2g}, in powers of 1024. */
-    static long parseSize(String text) {
+    public static long parseSize(String text) {
         Matcher size = SIZE.matcher(text.toLowerCase(Locale.ROOT));
         if (!size.matches()) {
             throw new IllegalArgumentException("a size is a whole number and k, m or g, such as 2g");
@@ -29,27 +29,27 @@ public record MemoryBudget(long totalBytes) {
         return Long.parseLong(size.group(1)) << (10 * (1 + "kmg".indexOf(size.group(2))));
     }
 
-    long logStoreBytes() {
+    public long logStoreBytes() {
         return 32 << 20;
     }
 
-    long tableStoreBytes() {
+    public long tableStoreBytes() {
         return totalBytes / 20;
     }
 
-    long memoryLogBytes() {
+    public long memoryLogBytes() {
         return totalBytes / 16;
     }
 
-    long watchBytes() {
+    public long watchBytes() {
         return totalBytes / 64;
     }
 
-    long rowCacheBytes() {
+    public long rowCacheBytes() {
         return totalBytes * 3 / 64;
     }
 
-    long memoryTableBytes() {
+    public long memoryTableBytes() {
         return totalBytes
                 - HEAP_BYTES
                 - PROCESS_BYTES

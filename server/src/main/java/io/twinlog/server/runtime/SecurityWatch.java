@@ -3,6 +3,7 @@ package io.twinlog.server.runtime;
 import io.twinlog.core.cluster.ClusterStatus;
 import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.server.admin.SecurityStatus;
+import io.twinlog.server.http.NodeHandle;
 import io.twinlog.server.security.RootHashes;
 import io.twinlog.server.security.Tls;
 import io.twinlog.server.transport.Address;

@@ -13,6 +13,7 @@ import io.twinlog.core.port.Store;
 import io.twinlog.server.admin.AdminActions;
 import io.twinlog.server.admin.NodeStatus;
 import io.twinlog.server.http.HttpServer;
+import io.twinlog.server.http.NodeHandle;
 import io.twinlog.server.security.Authenticator;
 import io.twinlog.server.security.CredentialReader;
 import io.twinlog.server.security.Credentials;
@@ -143,7 +144,7 @@ public final class Server implements NodeHandle, AutoCloseable {
             return new NoStore();
         }
         Store.Listener faults = (store, fault, detail) -> node.stores().onStoreFault(store, fault, detail);
-        return own(new RocksStore(data, kind, memoryBytes, settings.diskFaults(), loop, faults));
+        return own(new RocksStore(data, kind, memoryBytes, loop, faults));
     }
 
     private NodeSettings nodeSettings() {

@@ -3,7 +3,6 @@ package io.twinlog.server.runtime;
 import io.twinlog.core.cluster.ClusterSettings;
 import io.twinlog.server.security.RootHashes;
 import io.twinlog.server.security.Tls;
-import io.twinlog.server.storage.DiskFaults;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
@@ -22,5 +21,4 @@ public record ServerSettings(
         MemoryBudget memory,
         int maxClients,
         @Nullable Tls tls,
-        @Nullable RootHashes rootHashes,
-        DiskFaults diskFaults) {}
+        @Nullable RootHashes rootHashes) {}

@@ -4,6 +4,7 @@ import io.twinlog.core.cluster.ClusterStatus;
 import io.twinlog.core.cluster.ClusterStatus.Contact;
 import io.twinlog.core.cluster.ClusterStatus.Role;
 import io.twinlog.core.cluster.ClusterStatus.SeatStatus;
+import io.twinlog.server.http.NodeHandle;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;

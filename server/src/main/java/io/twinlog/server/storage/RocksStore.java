@@ -33,7 +33,6 @@ public final class RocksStore implements Store, AutoCloseable {
     private final Path data;
     private final StoreKind kind;
     private final StoreFolder folder;
-    private final DiskFaults diskFaults;
     private final Executor loop;
     private final Listener listener;
     private final DatabaseSlot slot = new DatabaseSlot();
@@ -47,12 +46,10 @@ public final class RocksStore implements Store, AutoCloseable {
     private @Nullable TallyFile tally;
 
     /** @param loop runs every callback, on the one thread that makes every call */
-    public RocksStore(
-            Path data, StoreKind kind, long memoryBytes, DiskFaults diskFaults, Executor loop, Listener listener) {
+    public RocksStore(Path data, StoreKind kind, long memoryBytes, Executor loop, Listener listener) {
         this.data = data;
         this.kind = kind;
         this.folder = new StoreFolder(data, kind, memoryBytes);
-        this.diskFaults = diskFaults;
         this.loop = loop;
         this.listener = listener;
         writer = threads(kind.label() + "-writer", 1);
@@ -112,7 +109,6 @@ public final class RocksStore implements Store, AutoCloseable {
                 taken = true;
             }
             return slot.use(database -> {
-                diskFaults.beforeWrite();
                 database.write(batches, anySync);
                 return () -> callbacks.forEach(Runnable::run);
             });
@@ -198,7 +194,6 @@ public final class RocksStore implements Store, AutoCloseable {
         Path files = folder.newScratch();
         Completions stretch = completions;
         onWriter(() -> slot.use(database -> {
-            diskFaults.beforeWrite();
             database.checkpoint(files);
             Checkpoint checkpoint = new FrozenFiles(files, new CheckpointReader(files), stretch);
             return () -> done.accept(checkpoint);
@@ -281,7 +276,6 @@ public final class RocksStore implements Store, AutoCloseable {
         public void write(byte[] part, Runnable done) {
             if (!ended) {
                 onWriter(() -> {
-                    diskFaults.beforeWrite();
                     files.write(part);
                     return done;
                 });
@@ -291,7 +285,6 @@ public final class RocksStore implements Store, AutoCloseable {
         @Override
         public void finish(Runnable done) {
             end(() -> {
-                diskFaults.beforeWrite();
                 folder.replaceWith(files.finish());
                 slot.swap(folder::open);
                 return done;
@@ -317,7 +310,6 @@ public final class RocksStore implements Store, AutoCloseable {
     @Override
     public void setAside(Runnable done) {
         beginAgain(done, () -> {
-            diskFaults.beforeWrite();
             folder.setAside();
             return folder.open();
         });
@@ -348,7 +340,7 @@ public final class RocksStore implements Store, AutoCloseable {
     public void probe(LongConsumer room) {
         boolean failed = completions.failed();
         writer.execute(() -> {
-            long free = folder.probe(diskFaults, failed);
+            long free = folder.probe(failed);
             loop.execute(() -> room.accept(free));
         });
     }

@@ -117,13 +117,12 @@ final class StoreFolder {
      *
      * @param scratchIsVoid whether to delete unfinished checkpoints first, since they may be what fills the disk
      */
-    long probe(DiskFaults faults, boolean scratchIsVoid) {
+    long probe(boolean scratchIsVoid) {
         Path probe = root.resolve(SCRATCH + "probe");
         try {
             if (scratchIsVoid) {
                 clean();
             }
-            faults.beforeWrite();
             Folders.sync(Files.write(probe, new byte[PROBE_BYTES]));
             Files.delete(probe);
             return Files.getFileStore(root).getUsableSpace();

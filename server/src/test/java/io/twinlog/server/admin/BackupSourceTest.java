@@ -6,7 +6,6 @@ import io.twinlog.core.cluster.ClusterStatus;
 import io.twinlog.core.port.ClientConnection;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.Reply;
-import io.twinlog.server.storage.DiskFaults;
 import io.twinlog.server.storage.RocksStore;
 import io.twinlog.server.storage.StoreKind;
 import java.io.IOException;
@@ -29,8 +28,7 @@ class BackupSourceTest implements ClientConnection {
     @Test
     void tablesThatWentBackWhileTheyWereCheckedGiveNoBackup(@TempDir Path data)
             throws IOException, InterruptedException {
-        try (RocksStore tables =
-                new RocksStore(data, StoreKind.TABLES, 16 << 20, DiskFaults.NONE, loop::add, (_, _, _) -> {})) {
+        try (RocksStore tables = new RocksStore(data, StoreKind.TABLES, 16 << 20, loop::add, (_, _, _) -> {})) {
             BackupSource source = new BackupSource(tables, this::status);
             source.handle(this, 1, new Command.Admin(BackupSource.BEGIN, "10"));
             applied = 3;
@@ -46,8 +44,7 @@ class BackupSourceTest implements ClientConnection {
     void aStoreThatFailsRefusesTheBackupAtOnceAndEveryLaterOne(@TempDir Path data)
             throws IOException, InterruptedException {
         Files.createDirectories(data.resolve("tables/current"));
-        try (RocksStore tables =
-                new RocksStore(data, StoreKind.TABLES, 16 << 20, DiskFaults.NONE, loop::add, (_, _, _) -> {})) {
+        try (RocksStore tables = new RocksStore(data, StoreKind.TABLES, 16 << 20, loop::add, (_, _, _) -> {})) {
             BackupSource source = new BackupSource(tables, this::status);
             for (int sequence = 1; sequence <= 2; sequence++) {
                 source.handle(this, sequence, new Command.Admin(BackupSource.BEGIN, "10"));

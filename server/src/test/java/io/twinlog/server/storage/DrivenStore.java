@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -24,11 +25,16 @@ final class DrivenStore implements AutoCloseable {
     private final BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
 
     DrivenStore(Path data, StoreKind kind) {
-        this(data, kind, DiskFaults.NONE);
+        this(data, kind, () -> {});
     }
 
-    DrivenStore(Path data, StoreKind kind, DiskFaults diskFaults) {
-        store = new RocksStore(data, kind, 16 << 20, diskFaults, tasks::add, (_, fault, _) -> faults.add(fault));
+    /** @param afterWork runs on the store's own thread, each time that it has finished a piece of work */
+    DrivenStore(Path data, StoreKind kind, Runnable afterWork) {
+        Executor loop = task -> {
+            afterWork.run();
+            tasks.add(task);
+        };
+        store = new RocksStore(data, kind, 16 << 20, loop, (_, fault, _) -> faults.add(fault));
     }
 
     static byte[] bytes(String text) {

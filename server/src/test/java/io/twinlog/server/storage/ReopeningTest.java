@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twinlog.core.port.Store;
 import io.twinlog.core.port.WriteBatch;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,14 +19,13 @@ class ReopeningTest {
     @TempDir
     Path data;
 
-    private Path faultFile() {
-        return data.resolve("fault");
-    }
-
-    private void refuseAWrite(DrivenStore driven) throws IOException {
-        Files.writeString(faultFile(), "full");
-        driven.store.write(new WriteBatch().put(bytes("refused"), bytes("1")), true, () -> {});
-        assertThat(driven.awaitFault()).isEqualTo(Store.Fault.WRITE_FAILED);
+    /** The store is also probed while its disk still refuses. */
+    private static void refuseAWrite(DrivenStore driven) {
+        try (RefusedWrites _ = new RefusedWrites()) {
+            driven.store.write(new WriteBatch().put(bytes("refused"), bytes("1")), true, () -> {});
+            assertThat(driven.awaitFault()).isEqualTo(Store.Fault.WRITE_FAILED);
+            assertThat(probe(driven)).isZero();
+        }
     }
 
     private static long probe(DrivenStore driven) {
@@ -37,11 +35,9 @@ class ReopeningTest {
     @ParameterizedTest
     @EnumSource
     void itKeepsWhatWasSyncedAndTakesWritesAgain(StoreKind kind) throws IOException {
-        try (DrivenStore driven = new DrivenStore(data, kind, DiskFaults.from(faultFile()))) {
+        try (DrivenStore driven = new DrivenStore(data, kind)) {
             driven.put("synced", "1", true);
             refuseAWrite(driven);
-            assertThat(probe(driven)).isZero();
-            Files.delete(faultFile());
             assertThat(probe(driven)).isPositive();
 
             driven.awaitDone(driven.store::reopen);
@@ -54,14 +50,13 @@ class ReopeningTest {
 
     @Test
     void checkpointsFromBeforeTheFailureFreeTheirRoomAndCauseNoSecondFailure() throws IOException {
-        try (DrivenStore tables = new DrivenStore(data, StoreKind.TABLES, DiskFaults.from(faultFile()))) {
+        try (DrivenStore tables = new DrivenStore(data, StoreKind.TABLES)) {
             tables.put("row", "1", true);
             Store.Checkpoint checkpoint = tables.await(tables.store::checkpoint);
             refuseAWrite(tables);
             probe(tables);
             assertThat(Folders.list(data.resolve("tables"))).containsExactly(data.resolve("tables/current"));
 
-            Files.delete(faultFile());
             tables.awaitDone(tables.store::reopen);
             List<byte[]> parts = new ArrayList<>();
             checkpoint.read(0, parts::add);

@@ -52,20 +52,22 @@ class RocksStoreTest {
     void writesThatWaitShareOneFlushAndFinishInOrder() throws IOException {
         Semaphore gate = new Semaphore(0);
         AtomicInteger flushes = new AtomicInteger();
-        DiskFaults slow = () -> {
-            gate.acquireUninterruptibly();
-            flushes.incrementAndGet();
+        Runnable slow = () -> {
+            if (Thread.currentThread().getName().startsWith("log-writer")) {
+                gate.acquireUninterruptibly();
+                flushes.incrementAndGet();
+            }
         };
         try (DrivenStore disk = new DrivenStore(data, StoreKind.LOG, slow)) {
             List<Integer> finished = new ArrayList<>();
             IntStream.range(0, 500)
                     .forEach(i -> disk.store.write(
                             new WriteBatch().put(bytes("k"), bytes("" + i)), true, () -> finished.add(i)));
-            assertThat(disk.get("k")).as("reads pass a flush that hangs").isEmpty();
-            gate.release(500);
+            assertThat(disk.get("k")).as("reads pass a writer that hangs").isEmpty();
+            gate.release(501);
             disk.runUntil(() -> finished.size() == 500);
             assertThat(finished).isSorted();
-            assertThat(flushes).hasValueBetween(1, 2);
+            assertThat(flushes).as("the opening and one flush").hasValue(2);
             assertThat(disk.get("k")).contains("499");
         }
     }
@@ -96,15 +98,14 @@ class RocksStoreTest {
 
     @Test
     void aFailedWriteIsReportedOnceAndNothingFollowsIt() throws IOException {
-        Path faults = other.resolve("faults");
         List<String> finished = new ArrayList<>();
-        DrivenStore full = new DrivenStore(data, StoreKind.LOG, DiskFaults.from(faults));
+        DrivenStore full = new DrivenStore(data, StoreKind.LOG);
         try (full) {
             full.put("kept", "1", true);
-            Files.writeString(faults, "full");
-            full.store.write(new WriteBatch().put(bytes("lost"), bytes("")), true, () -> finished.add("lost"));
-            assertThat(full.awaitFault()).isEqualTo(Store.Fault.WRITE_FAILED);
-            Files.delete(faults);
+            try (RefusedWrites _ = new RefusedWrites()) {
+                full.store.write(new WriteBatch().put(bytes("lost"), bytes("")), true, () -> finished.add("lost"));
+                assertThat(full.awaitFault()).isEqualTo(Store.Fault.WRITE_FAILED);
+            }
             full.store.write(new WriteBatch().put(bytes("later"), bytes("")), true, () -> finished.add("later"));
         }
         assertThat(finished).isEmpty();

@@ -15,7 +15,7 @@ import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
-/** Harms the nodes' disks: a running node's through its {@code --disk-faults} file, a stopped one's on the spot. */
+/** Harms the nodes' disks: a running node's through its agent's file, a stopped one's on the spot. */
 public final class Disks {
     private static final int DAMAGED_BYTES = 64;
 

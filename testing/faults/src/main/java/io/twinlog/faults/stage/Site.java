@@ -1,5 +1,6 @@
 package io.twinlog.faults.stage;
 
+import io.twinlog.faults.disk.AgentDisks;
 import io.twinlog.faults.network.PrivateNetwork;
 import io.twinlog.launcher.FreePorts;
 import io.twinlog.launcher.LocalCluster;
@@ -31,8 +32,8 @@ public final class Site implements AutoCloseable {
         for (NodeSpec spec : NodeSpec.onLoopback(names.size(), FreePorts.find(2 * names.size()))) {
             List<String> flags = new ArrayList<>(serverFlags);
             flags.add(SHORT_DISK_LOG);
-            flags.add("--disk-faults=" + Disks.faultFile(this.folder, spec.name()));
-            specs.add(network == null ? spec.withFlags(flags) : onHost(spec, network, flags));
+            String faultyDisk = new AgentDisks().jvmFlag(Disks.faultFile(this.folder, spec.name()));
+            specs.add((network == null ? spec.withFlags(flags) : onHost(spec, network, flags)).withJvmFlags(List.of(faultyDisk)));
         }
         cluster = LocalCluster.create(this.folder, specs.subList(0, seats));
     }

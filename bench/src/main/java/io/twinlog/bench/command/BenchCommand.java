@@ -1,5 +1,8 @@
-package io.twinlog.bench;
+package io.twinlog.bench.command;
 
+import io.twinlog.bench.NodeComparison;
+import io.twinlog.bench.Report;
+import io.twinlog.bench.RunOptions;
 import io.twinlog.bench.claim.Claims;
 import io.twinlog.bench.claim.TwinlogClaims;
 import io.twinlog.bench.features.FeaturesCommand;
@@ -12,9 +15,8 @@ import io.twinlog.bench.shapes.ShapeResults;
 import io.twinlog.bench.shapes.ShapeSeries;
 import io.twinlog.bench.wave.Wave;
 import io.twinlog.bench.wave.WaveOptions;
-import io.twinlog.server.command.ClientOptions;
+import io.twinlog.command.ClientOptions;
 import java.io.PrintStream;
-import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import picocli.CommandLine.Command;
@@ -53,7 +55,7 @@ public final class BenchCommand {
             @Mixin RunOptions run,
             @Mixin LoadOptions options) {
         PrintStream progress = client.json() ? System.err : System.out;
-        ShapeResults results = new ShapeSeries(shapes, run, options).run(client::options, List.of(), progress::println);
+        ShapeResults results = new ShapeSeries(shapes, run, options).run(client::options, () -> 0, progress::println);
         System.out.println(client.json() ? results.toJson().toString() : results.toText());
         return results.exitCode();
     }

@@ -1,4 +1,4 @@
-package io.twinlog.server.runtime;
+package io.twinlog.server.http;
 
 import io.netty.handler.ssl.SslContext;
 import io.twinlog.client.Options;

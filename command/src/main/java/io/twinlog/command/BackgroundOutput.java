@@ -1,4 +1,4 @@
-package io.twinlog.server.runtime;
+package io.twinlog.command;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.twinlog.server.rehearsal.Rehearsal;

@@ -1,4 +1,4 @@
-package io.twinlog.server.runtime;
+package io.twinlog.command;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

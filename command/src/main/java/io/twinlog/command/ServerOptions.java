@@ -1,11 +1,12 @@
-package io.twinlog.server.runtime;
+package io.twinlog.command;
 
 import io.twinlog.core.cluster.ClusterSettings;
 import io.twinlog.core.cluster.Seat;
 import io.twinlog.core.port.FeatureLevel;
+import io.twinlog.server.runtime.MemoryBudget;
+import io.twinlog.server.runtime.ServerSettings;
 import io.twinlog.server.security.RootHashes;
 import io.twinlog.server.security.Tls;
-import io.twinlog.server.storage.DiskFaults;
 import io.twinlog.server.transport.Address;
 import io.twinlog.server.transport.ListenAddress;
 import java.io.IOException;
@@ -116,10 +117,7 @@ final class ServerOptions {
             description = "Keep the cluster's feature level from rising above this, so that an upgrade can be undone.")
     private int maxFeatureLevel = FeatureLevel.HIGHEST;
 
-    // For fault tests, which need a disk that misbehaves and logs that are soon outrun.
-    @Option(names = "--disk-faults", hidden = true)
-    private @Nullable Path diskFaults;
-
+    // For tests, which need logs that are soon outrun.
     @Option(names = "--memory-log", hidden = true)
     private @Nullable String memoryLog;
 
@@ -155,8 +153,7 @@ final class ServerOptions {
                 budget,
                 maxClients,
                 tls,
-                rootHash == null ? null : new RootHashes(rootHash),
-                diskFaults == null ? DiskFaults.NONE : DiskFaults.from(diskFaults));
+                rootHash == null ? null : new RootHashes(rootHash));
     }
 
     private boolean mustListenEverywhere(ClusterSettings cluster) {

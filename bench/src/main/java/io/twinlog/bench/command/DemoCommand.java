@@ -1,5 +1,8 @@
-package io.twinlog.bench;
+package io.twinlog.bench.command;
 
+import io.twinlog.bench.Report;
+import io.twinlog.bench.RunOptions;
+import io.twinlog.bench.Scratch;
 import io.twinlog.bench.load.Driver;
 import io.twinlog.bench.load.Figures;
 import io.twinlog.bench.measure.Recoveries;

@@ -1,4 +1,4 @@
-package io.twinlog.cli;
+package io.twinlog.command;
 
 import java.time.Duration;
 import java.util.function.Supplier;

@@ -1,4 +1,4 @@
-package io.twinlog.server.runtime;
+package io.twinlog.command;
 
 import io.twinlog.protocol.Failure;
 import java.util.Optional;

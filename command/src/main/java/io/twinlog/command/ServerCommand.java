@@ -1,7 +1,10 @@
-package io.twinlog.server.runtime;
+package io.twinlog.command;
 
 import io.twinlog.core.cluster.ForeignFolderException;
 import io.twinlog.server.rehearsal.Rehearsal;
+import io.twinlog.server.runtime.MemoryBudget;
+import io.twinlog.server.runtime.Server;
+import io.twinlog.server.runtime.ServerSettings;
 import io.twinlog.server.transport.Address;
 import java.io.IOException;
 import java.io.PrintStream;

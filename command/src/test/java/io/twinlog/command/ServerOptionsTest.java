@@ -1,8 +1,9 @@
-package io.twinlog.server.runtime;
+package io.twinlog.command;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.twinlog.server.runtime.ServerSettings;
 import io.twinlog.server.security.Certificates;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,4 +1,4 @@
-package io.twinlog.server.command;
+package io.twinlog.command;
 
 import io.twinlog.client.Authority;
 import io.twinlog.client.Options;
