@@ -3,11 +3,11 @@ package io.twinlog.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.twinlog.client.Twinlog;
+import io.twinlog.command.ClientOptions;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Table;
 import io.twinlog.protocol.Version;
-import io.twinlog.command.ClientOptions;
 import io.twinlog.server.json.Json;
 import io.twinlog.server.json.Problem;
 import io.twinlog.server.json.ResultWriter;

@@ -2,11 +2,11 @@ package io.twinlog.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.twinlog.command.Progress;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.twinlog.client.Row;
 import io.twinlog.client.Scan;
 import io.twinlog.client.Twinlog;
+import io.twinlog.command.Progress;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.Table;

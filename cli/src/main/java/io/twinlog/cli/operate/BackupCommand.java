@@ -1,12 +1,12 @@
 package io.twinlog.cli.operate;
 
-import io.twinlog.command.Progress;
 import io.twinlog.client.Twinlog;
 import io.twinlog.client.TwinlogException;
+import io.twinlog.command.ClientOptions;
+import io.twinlog.command.Progress;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Limits;
 import io.twinlog.server.admin.BackupSource;
-import io.twinlog.command.ClientOptions;
 import io.twinlog.server.json.Json;
 import io.twinlog.server.json.Records;
 import io.twinlog.server.storage.BackupFile;

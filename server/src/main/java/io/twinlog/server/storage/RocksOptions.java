@@ -1,6 +1,6 @@
 package io.twinlog.server.storage;
 
-import io.twinlog.server.transport.OpenFileBudget;
+import io.twinlog.server.OpenFileBudget;
 import java.util.Properties;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;

@@ -11,6 +11,7 @@ import io.netty.handler.ssl.SslHandler;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.MalformedException;
 import io.twinlog.protocol.wire.Wire;
+import io.twinlog.server.OpenFileBudget;
 import io.twinlog.server.security.Authenticator;
 import io.twinlog.server.security.Tls;
 import java.io.IOException;

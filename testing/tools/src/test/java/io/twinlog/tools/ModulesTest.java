@@ -64,7 +64,8 @@ class ModulesTest {
                 used.addAll(found(OWN_PACKAGE, file));
             }
         }
-        assertThat(used).isSubsetOf(withAllBelow(module).map(ModulesTest::packageOf).toList());
+        assertThat(used)
+                .isSubsetOf(withAllBelow(module).map(ModulesTest::packageOf).toList());
     }
 
     /** Commands and programs refer to each other, and their packages' names are in users' code, so they count as one. */
@@ -73,7 +74,8 @@ class ModulesTest {
         slices().matching("io.twinlog.(**)")
                 .should()
                 .beFreeOfCycles()
-                .ignoreDependency(resideInAPackage("io.twinlog.protocol"), resideInAPackage("io.twinlog.protocol.program"))
+                .ignoreDependency(
+                        resideInAPackage("io.twinlog.protocol"), resideInAPackage("io.twinlog.protocol.program"))
                 .check(LayeringTest.CODE);
     }
 

@@ -28,8 +28,8 @@ public final class DiskAgent implements ClassFileTransformer {
     private static final String STORAGE = "io/twinlog/server/storage/";
     private static final Set<String> WRITERS =
             Set.of(STORAGE + "Database", STORAGE + "CheckpointWriter", STORAGE + "StoreFolder");
-    private static final Set<String> WRITES = Set.of(
-            "org/rocksdb/RocksDB.write", "org/rocksdb/Checkpoint.createCheckpoint", "java/nio/file/Files.write");
+    private static final Set<String> WRITES =
+            Set.of("org/rocksdb/RocksDB.write", "org/rocksdb/Checkpoint.createCheckpoint", "java/nio/file/Files.write");
 
     private static volatile Path faultFile = Path.of("");
 

@@ -33,7 +33,8 @@ public final class Site implements AutoCloseable {
             List<String> flags = new ArrayList<>(serverFlags);
             flags.add(SHORT_DISK_LOG);
             String faultyDisk = new AgentDisks().jvmFlag(Disks.faultFile(this.folder, spec.name()));
-            specs.add((network == null ? spec.withFlags(flags) : onHost(spec, network, flags)).withJvmFlags(List.of(faultyDisk)));
+            specs.add((network == null ? spec.withFlags(flags) : onHost(spec, network, flags))
+                    .withJvmFlags(List.of(faultyDisk)));
         }
         cluster = LocalCluster.create(this.folder, specs.subList(0, seats));
     }

@@ -1,4 +1,4 @@
-package io.twinlog.server.transport;
+package io.twinlog.server;
 
 import com.sun.management.UnixOperatingSystemMXBean;
 import java.io.IOException;
