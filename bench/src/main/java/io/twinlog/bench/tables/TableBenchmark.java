@@ -10,15 +10,17 @@ import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /** Prints the speed, footprint and pauses of one layout. Each layout gets a process, and so a compiler, of its own. */
-@Command(name = "tables", description = "Measures the memory tables alone, on one thread.")
+@Command(name = "tables", description = "Measures the memory tables alone.")
 public final class TableBenchmark implements Callable<Integer> {
     private static final int ROUNDS = 5;
     private static final long ROUND_NANOS = 500_000_000;
@@ -35,6 +37,19 @@ public final class TableBenchmark implements Callable<Integer> {
     @Option(names = "--devices", description = "Live connections. Default: ${DEFAULT-VALUE}.")
     private int devices = 2_000_000;
 
+    @Option(names = "--keys", description = "One of ${COMPLETION-CANDIDATES}. Default: ${DEFAULT-VALUE}.")
+    private WaveTables.Keys keys = WaveTables.Keys.RANDOM;
+
+    @Option(
+            names = "--workers",
+            split = ",",
+            description = "Measure only the prefetched wave, with each of these numbers of latching threads. "
+                    + "0 is the sole owner, which takes no latches.")
+    private List<Integer> workerCounts = List.of();
+
+    @Option(names = "--other-work-ns", description = "With --workers, time that each call spends outside the tables.")
+    private int otherWorkNanos;
+
     @Option(names = "--help", usageHelp = true, description = "Show this help.")
     boolean help;
 
@@ -48,6 +63,10 @@ public final class TableBenchmark implements Callable<Integer> {
             disableHugePages();
         }
         try (MemoryStore store = new MemoryStore(1)) {
+            if (!workerCounts.isEmpty()) {
+                measureWorkers(store);
+                return 0;
+            }
             measureWave(store);
         }
         try (MemoryStore store = new MemoryStore(1)) {
@@ -56,11 +75,29 @@ public final class TableBenchmark implements Callable<Integer> {
         return 0;
     }
 
+    private void measureWorkers(MemoryStore store) {
+        WaveTables wave = new WaveTables(store, hashed, keys, devices);
+        WaveWorker owner = new WaveWorker(wave, store.access(), 1);
+        while (wave.clients.rowCount() < devices) {
+            owner.connectOne();
+        }
+        for (int workers : workerCounts) {
+            if (workers == 0) {
+                report("sole owner", rate(() -> owner.runBatch(true, otherWorkNanos)));
+            } else {
+                WorkerRounds rounds = new WorkerRounds(store, wave, otherWorkNanos);
+                String rate = medianRate(() -> rounds.run(workers, ROUND_NANOS));
+                report(workers + " latching", "%s, %.3f retries a call".formatted(rate, rounds.retriesPerCall()));
+            }
+        }
+    }
+
     private void measureWave(MemoryStore store) {
-        WaveTables wave = new WaveTables(store, hashed, devices);
+        WaveTables wave = new WaveTables(store, hashed, keys, devices);
+        WaveWorker owner = new WaveWorker(wave, store.access(), 1);
         long cacheBytes = store.usedBytes();
         report("growth", pausesOf(() -> {
-            wave.connectOne();
+            owner.connectOne();
             return wave.clients.rowCount() < devices;
         }));
         long rows = wave.clients.rowCount() + wave.connections.rowCount() + wave.subscriptions.rowCount();
@@ -70,10 +107,10 @@ public final class TableBenchmark implements Callable<Integer> {
                 "footprint",
                 "%,d rows in %.0f MB, %.1f B a row beyond key and value"
                         .formatted(rows, used / MB, (double) (used - payload) / rows));
-        report("get", rate(() -> wave.readBatch(false)));
-        report("get, prefetched", rate(() -> wave.readBatch(true)));
-        report("wave", rate(() -> wave.runBatch(false)));
-        report("wave, prefetched", rate(() -> wave.runBatch(true)));
+        report("get", rate(() -> owner.readBatch(false)));
+        report("get, prefetched", rate(() -> owner.readBatch(true)));
+        report("wave", rate(() -> owner.runBatch(false, 0)));
+        report("wave, prefetched", rate(() -> owner.runBatch(true, 0)));
         report("after churn", space(store));
         report("scan of clients", scanRate(wave.clients));
         report("scan of connections", scanRate(wave.connections));
@@ -98,7 +135,7 @@ public final class TableBenchmark implements Callable<Integer> {
             int length = 100 + (int) (1000 * Math.abs(write - writes / 2) / writes) + random.nextInt(40);
             old.truncate(0);
             table.put(key.putLong(0, random.nextInt(keys)).array(), 0, Long.BYTES, value, 0, length, old);
-            if (write % WaveTables.BATCH == 0 && write > keys) {
+            if (write % WaveWorker.BATCH == 0 && write > keys) {
                 steps.begin();
                 store.maintain();
                 steps.end();
@@ -112,16 +149,24 @@ public final class TableBenchmark implements Callable<Integer> {
         report("maintain in drift", steps.summary());
     }
 
-    /** The median of several rounds, after one that warms the compiler. */
     private static String rate(Runnable batch) {
-        double[] rates = new double[1 + ROUNDS];
-        for (int round = 0; round < rates.length; round++) {
+        return medianRate(() -> {
             long start = System.nanoTime();
             long done = 0;
             while (System.nanoTime() - start < ROUND_NANOS) {
                 batch.run();
-                done += WaveTables.BATCH;
+                done += WaveWorker.BATCH;
             }
+            return done;
+        });
+    }
+
+    /** The median of several rounds, after one that warms the compiler. */
+    private static String medianRate(LongSupplier oneRound) {
+        double[] rates = new double[1 + ROUNDS];
+        for (int round = 0; round < rates.length; round++) {
+            long start = System.nanoTime();
+            long done = oneRound.getAsLong();
             rates[round] = done * 1e3 / (System.nanoTime() - start);
         }
         Arrays.sort(rates, 1, rates.length);

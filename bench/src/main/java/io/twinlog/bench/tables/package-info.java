@@ -1,4 +1,4 @@
-/** Measures the memory tables alone, on one thread, with no log or network. */
+/** Measures the memory tables alone, with no log or network. */
 @NullMarked
 package io.twinlog.bench.tables;
 

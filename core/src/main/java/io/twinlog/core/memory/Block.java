@@ -11,17 +11,16 @@ final class Block {
     static final int END = 0;
     /** Free, and on the list of its size class. */
     static final int HOLE = 1;
-    /** Free, in a chunk that is being emptied. */
-    static final int DEAD = 2;
+    /** Free, and on no list: an {@link Allocator} has it in stock, or its chunk is being emptied, or it is padding. */
+    static final int LOOSE = 2;
 
     static final int ROW = 3;
     /** A part of a value that is too large for its row's block. */
     static final int PIECE = 4;
     /** A copy of a key that divides two subtrees. */
     static final int SEPARATOR = 5;
-
-    static final int NODE = 6;
-    static final int SEGMENT = 7;
+    /** A part of an index. Its {@link SizeClass} says which. */
+    static final int INDEX = 6;
 
     static final int HEADER_BYTES = Long.BYTES;
 

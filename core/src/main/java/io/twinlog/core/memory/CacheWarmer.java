@@ -8,7 +8,7 @@ import io.twinlog.core.offheap.Memory;
  * then loaded in a loop that does nothing else.
  */
 final class CacheWarmer {
-    private static final int LINE_BYTES = 64;
+    private static final int LINE_BYTES = SizeClass.LINE_BYTES;
     private static final int CAPACITY = 512;
     /** Beyond this the hardware sees that a copy is sequential. */
     private static final int MAX_BLOCK_BYTES = 640;
@@ -42,7 +42,7 @@ final class CacheWarmer {
         loadLines();
         for (int i = 0; i < blockCount; i++) {
             long block = blocks[i];
-            int last = Math.min(Block.bytes(block), MAX_BLOCK_BYTES) - 1;
+            int last = Math.max(0, Math.min(Block.bytes(block), MAX_BLOCK_BYTES) - 1);
             lastLine = lineOf(block + LINE_BYTES - 1);
             // Adding a line twice is cheaper than a branch on the size of a small block.
             add(block + Math.min(last, 2 * LINE_BYTES - 1));
@@ -56,7 +56,7 @@ final class CacheWarmer {
         loadLines();
     }
 
-    private void add(long address) {
+    void add(long address) {
         if (lineCount == CAPACITY) {
             loadLines();
         }

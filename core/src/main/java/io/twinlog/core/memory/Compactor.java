@@ -1,27 +1,23 @@
 package io.twinlog.core.memory;
 
 import io.twinlog.core.offheap.AddressSpace;
-import io.twinlog.core.offheap.Memory;
-import java.util.function.IntFunction;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Gets space back, a few blocks at a time, by walking chunks: it frees what dropped tables left, and
  * empties the most wasteful chunk so that the system can have it. Work is counted and not timed, so
- * that a simulation repeats exactly. A unit is about one step of a walk.
+ * that a simulation repeats exactly. A unit is about one step of a walk. For the store's sole owner.
  */
 final class Compactor {
     private static final int STEP_UNITS = 6000;
     private static final int FREE_UNITS = 4;
     private static final int MOVE_UNITS = 40;
     private static final int BYTES_PER_UNIT = 64;
-    private static final long TOLERATED_WASTE_BYTES = 2L * AddressSpace.CHUNK_BYTES;
-    /** Steps compact while more than this share of the used bytes is wasted. */
-    private static final int RELAXED_WASTE_DIVISOR = 8;
-    /** Above this share, writes that take fresh space compact too. */
+    /** When more than this share of the used bytes is wasted, those who take fresh space must wait for compaction. */
     private static final int URGENT_WASTE_DIVISOR = 4;
     /** A chunk with a fifth wasted yields one byte for five that are walked; a write pays for more than that. */
     private static final int BYTES_WALKED_PER_FRESH_BYTE = 8;
+    /** The most steps that one round of maintenance adds on behalf of latching writers. */
+    private static final int MAX_URGENT_STEPS = 16;
 
     private enum Pass {
         NONE,
@@ -30,8 +26,10 @@ final class Compactor {
         MOVE_OUT
     }
 
+    private final TableSet set;
     private final Heap heap;
-    private final IntFunction<@Nullable AbstractTable> liveTable;
+    private final Allocator allocator;
+    private final BlockMover mover;
     private Pass pass = Pass.NONE;
     private boolean droppedGoNext;
     private int chunk = Heap.NO_CHUNK;
@@ -40,44 +38,61 @@ final class Compactor {
     private long droppedBytes;
     private long freshBytesPaidFor;
     private long bytesOwed;
+    private volatile boolean unfinished;
 
-    /** @param liveTable gives the table with a number, or null if it has been dropped */
-    Compactor(Heap heap, IntFunction<@Nullable AbstractTable> liveTable) {
-        this.heap = heap;
-        this.liveTable = liveTable;
+    Compactor(TableSet set, Allocator allocator, BlockMover mover) {
+        this.set = set;
+        this.heap = set.heap;
+        this.allocator = allocator;
+        this.mover = mover;
     }
 
-    void tableDropped(int owner) {
-        droppedBytes += heap.usedBytes(owner);
+    void tableDropped(long bytes) {
+        droppedBytes += bytes;
+        unfinished = true;
     }
 
-    /** Does a bounded amount of work, and returns true if more is left. */
-    boolean step() {
+    /** From any thread. */
+    boolean hasWork() {
+        return unfinished || heap.isWasteful();
+    }
+
+    /** Does a short step. Latching writers cannot compact, so when they have outrun it, it also does their share. */
+    void step() {
         work(Long.MAX_VALUE);
-        return hasWork();
+        keepUp(MAX_URGENT_STEPS);
     }
 
-    /** Called after a write. It keeps the waste bounded when steps are too rare, at the writer's expense. */
-    void keepUp() {
+    /** Called after the sole owner's write. It keeps the waste bounded when steps are too rare. */
+    void keepUp(int maxSteps) {
         long taken = heap.freshBytesTaken() - freshBytesPaidFor;
-        if (taken == 0) {
+        if (taken == 0 && bytesOwed <= 0) {
             return;
         }
-        if (droppedBytes + heap.wastedBytes() > 2 * TOLERATED_WASTE_BYTES + heap.usedBytes() / URGENT_WASTE_DIVISOR) {
-            // Emptying a chunk takes two walks.
-            bytesOwed += 2 * BYTES_WALKED_PER_FRESH_BYTE * taken;
-            bytesOwed = Math.min(bytesOwed - work(bytesOwed), AddressSpace.CHUNK_BYTES);
+        // Emptying a chunk takes two walks.
+        bytesOwed = isUrgent() ? bytesOwed + 2 * BYTES_WALKED_PER_FRESH_BYTE * taken : 0;
+        for (int steps = 0; steps < maxSteps && bytesOwed > 0 && isUrgent(); steps++) {
+            bytesOwed -= work(bytesOwed);
         }
+        bytesOwed = Math.min(bytesOwed, AddressSpace.CHUNK_BYTES);
         freshBytesPaidFor = heap.freshBytesTaken();
+    }
+
+    private boolean isUrgent() {
+        return droppedBytes + heap.wastedBytes()
+                > 2 * Heap.TOLERATED_WASTE_BYTES + heap.handedOutBytes() / URGENT_WASTE_DIVISOR;
     }
 
     private long work(long byteLimit) {
         long walkedBytes = 0;
         int units = 0;
-        while (units < STEP_UNITS && walkedBytes < byteLimit && hasWork()) {
+        while (units < STEP_UNITS && walkedBytes < byteLimit && (isUnderWay() || heap.isWasteful())) {
+            if (units == 0) {
+                set.generation++;
+            }
             if (pass == Pass.NONE) {
                 startPass();
-                units += heap.chunkCount() / 8;
+                units += 1 + heap.chunkCount() / 8;
             } else if (Block.kind(cursor) == Block.END) {
                 finishPass();
                 units += STEP_UNITS / 8;
@@ -89,20 +104,19 @@ final class Compactor {
                 units += 1 + bytes / BYTES_PER_UNIT + visit(block);
             }
         }
+        if (unfinished != isUnderWay()) {
+            unfinished = isUnderWay();
+        }
         return walkedBytes;
     }
 
-    boolean hasWork() {
-        return pass != Pass.NONE || droppedBytes > 0 || isWasteful();
-    }
-
-    private boolean isWasteful() {
-        return heap.wastedBytes() > TOLERATED_WASTE_BYTES + heap.usedBytes() / RELAXED_WASTE_DIVISOR;
+    private boolean isUnderWay() {
+        return pass != Pass.NONE || droppedBytes > 0;
     }
 
     /** The two jobs take turns, so that neither starves the other. */
     private void startPass() {
-        if (droppedBytes > 0 && (droppedGoNext || !isWasteful())) {
+        if (droppedBytes > 0 && (droppedGoNext || !heap.isWasteful())) {
             pass = Pass.FREE_DROPPED;
             lastSweptIndex = (lastSweptIndex + 1) % heap.chunkCount();
             chunk = heap.chunkAt(lastSweptIndex);
@@ -115,7 +129,11 @@ final class Compactor {
     }
 
     private void finishPass() {
-        if (pass == Pass.MOVE_OUT) {
+        if (pass == Pass.RETIRE_HOLES) {
+            // No list has a hole of the chunk any more, so once it is out of every stock nothing new can land in it.
+            set.avoidChunk(chunk);
+        } else if (pass == Pass.MOVE_OUT) {
+            set.avoidChunk(Heap.NO_CHUNK);
             int vacatedIndex = heap.finishRetiring();
             if (vacatedIndex <= lastSweptIndex) {
                 lastSweptIndex--;
@@ -132,24 +150,19 @@ final class Compactor {
             heap.retireHole(block);
             return FREE_UNITS;
         }
-        if (kind == Block.HOLE || kind == Block.DEAD) {
+        if (kind == Block.HOLE || kind == Block.LOOSE) {
             return 0;
         }
-        int owner = Block.owner(block);
-        int bytes = Block.bytes(block);
-        AbstractTable table = liveTable.apply(owner);
+        MemoryTable table = set.live(Block.owner(block));
         if (table == null) {
-            droppedBytes -= bytes;
-            heap.free(block);
+            droppedBytes -= Block.bytes(block);
+            allocator.free(block);
             return FREE_UNITS;
         }
         if (pass != Pass.MOVE_OUT) {
             return 0;
         }
-        long copy = heap.allocate(kind, owner, bytes);
-        Memory.copy(block, copy, bytes);
-        table.repoint(block, copy);
-        heap.free(block);
+        mover.move(table, block);
         return MOVE_UNITS;
     }
 }

@@ -1,5 +1,7 @@
 package io.twinlog.core.memory;
 
+import static io.twinlog.core.memory.SizeClass.LINE_BYTES;
+
 import io.twinlog.core.offheap.AddressSpace;
 import io.twinlog.core.offheap.ChunkSupply;
 import io.twinlog.core.offheap.Memory;
@@ -7,89 +9,101 @@ import java.util.Arrays;
 import org.agrona.collections.IntArrayList;
 
 /**
- * A store's allocator. Blocks of all sizes lie side by side in chunks. A new block takes the hole of
- * its size class that was freed last, and is likely to be in the cache, or else fresh space at the end
- * of the newest chunk. Holes are never split or joined: the {@link Compactor} removes the unwanted ones.
+ * A store's memory, from which every thread's {@link Allocator} takes blocks and to which it returns them, many at a
+ * time. Blocks of all sizes lie side by side in chunks. They come from the holes of their size class, or else from
+ * fresh space at the end of the newest chunk. Holes are never split or joined: the {@link Compactor} removes the
+ * unwanted ones. Methods that are not synchronized are the compactor's, which has the store to itself.
  */
 final class Heap {
-    /** Bytes at the end of each chunk that stay zero. They end a walk, and a load may overshoot a block by as much. */
-    private static final int GUARD_BYTES = 128;
-
     static final int NO_CHUNK = 0;
+    static final long TOLERATED_WASTE_BYTES = 2L * AddressSpace.CHUNK_BYTES;
 
+    /** Compaction is due when more than this share of the bytes that are handed out is wasted. */
+    private static final int WASTE_DIVISOR = 8;
+    /** Bytes at the end of each chunk that stay zero, and end a walk. */
+    private static final int GUARD_BYTES = 128;
     /** In a large store, the large blocks of indexes are cut in runs, so that searches cross fewer pages. */
     private static final int INDEX_RUN_BYTES = 128 * 1024;
 
-    private static final int INDEX_BLOCK_BYTES = 512;
+    private static final int LARGE_INDEX_BLOCK_BYTES = 512;
+    /** Links have the form of index entries, so that a search which strays into a hole finds only real addresses. */
     private static final int NEXT_HOLE = Block.HEADER_BYTES;
+
     private static final int PREVIOUS_HOLE = NEXT_HOLE + Long.BYTES;
 
     private final long[] firstHole = new long[SizeClass.COUNT];
     private final IntArrayList chunks = new IntArrayList();
-    private int[] usedByChunk = new int[0];
-    private long[] usedByOwner = new long[0];
-    private long usedBytes;
+    private int[] handedOutByChunk = new int[0];
+    private long handedOutBytes;
     private long fresh;
     private long freshLimit;
     private long freshBytesTaken;
     private int retiringChunk = NO_CHUNK;
+    private volatile boolean wasteful;
 
     /** The first chunk is untouched, so that a small store costs only the pages that it fills. */
     Heap() {
         addChunk(ChunkSupply.SHARED.takeUntouched());
     }
 
-    /** Returns a block with its header set and anything at all after that. */
-    long allocate(int kind, int owner, int minimumBytes) {
-        int sizeClass = SizeClass.of(minimumBytes);
-        int bytes = SizeClass.bytes(sizeClass);
-        long block = firstHole[sizeClass];
-        if (block != 0) {
-            firstHole[sizeClass] = Memory.getLong(block + NEXT_HOLE);
-        } else {
-            block = takeFresh(bytes);
-            if ((kind == Block.NODE || kind == Block.SEGMENT) && bytes >= INDEX_BLOCK_BYTES && chunks.size() > 1) {
-                for (int run = bytes; run < INDEX_RUN_BYTES; run += bytes) {
-                    addHole(takeFresh(bytes), sizeClass);
-                }
+    /** Fills the start of the array with {@link Block#LOOSE} blocks, at most {@code wanted}, and returns how many. */
+    synchronized int take(int sizeClass, long[] blocks, int wanted) {
+        int count = 0;
+        if (firstHole[sizeClass] == 0) {
+            // A stock is used from its end, and fresh blocks are best used in the order of their addresses.
+            for (; count < wanted; count++) {
+                blocks[wanted - 1 - count] = takeFresh(sizeClass);
             }
+            cutRun(sizeClass);
         }
-        Block.format(block, kind, sizeClass, owner);
-        count(block, owner, bytes);
-        return block;
+        for (; count < wanted && firstHole[sizeClass] != 0; count++) {
+            blocks[count] = firstHole[sizeClass];
+            firstHole[sizeClass] = TaggedAddress.blockAt(blocks[count] + NEXT_HOLE);
+        }
+        for (int i = 0; i < count; i++) {
+            Block.format(blocks[i], Block.LOOSE, sizeClass, 0);
+            count(blocks[i], SizeClass.bytes(sizeClass));
+        }
+        judgeWaste();
+        return count;
     }
 
-    void free(long block) {
-        int sizeClass = Block.sizeClass(block);
-        count(block, Block.owner(block), -SizeClass.bytes(sizeClass));
-        if (AddressSpace.chunkOf(block) == retiringChunk) {
-            Block.setKind(block, Block.DEAD);
-        } else {
+    /** Takes back the first {@code count} of these loose blocks. */
+    synchronized void giveBack(int sizeClass, long[] blocks, int count) {
+        for (int i = 0; i < count; i++) {
+            giveBack(sizeClass, blocks[i]);
+        }
+    }
+
+    synchronized void giveBack(int sizeClass, long block) {
+        count(block, -SizeClass.bytes(sizeClass));
+        if (AddressSpace.chunkOf(block) != retiringChunk) {
             addHole(block, sizeClass);
         }
+        judgeWaste();
     }
 
-    /** Takes a hole off its list. The first hole's backward link is stale, which spares allocation a store. */
+    /** Takes a hole off its list. The first hole's backward link is stale, which spares {@link #take} a store. */
     void retireHole(long hole) {
         int sizeClass = Block.sizeClass(hole);
-        long next = Memory.getLong(hole + NEXT_HOLE);
+        long next = TaggedAddress.blockAt(hole + NEXT_HOLE);
         if (firstHole[sizeClass] == hole) {
             firstHole[sizeClass] = next;
         } else {
-            long previous = Memory.getLong(hole + PREVIOUS_HOLE);
-            Memory.putLong(previous + NEXT_HOLE, next);
+            long previous = TaggedAddress.blockAt(hole + PREVIOUS_HOLE);
+            link(previous + NEXT_HOLE, next);
             if (next != 0) {
-                Memory.putLong(next + PREVIOUS_HOLE, previous);
+                link(next + PREVIOUS_HOLE, previous);
             }
         }
-        Block.setKind(hole, Block.DEAD);
+        Block.setKind(hole, Block.LOOSE);
     }
 
-    /** Picks the emptiest chunk but the newest, and stops reusing what is freed in it. */
-    int startRetiring() {
+    /** Picks the emptiest chunk but the newest, and stops listing what is given back in it. */
+    synchronized int startRetiring() {
         retiringChunk = chunks.getInt(0);
         for (int i = 1; i < chunks.size() - 1; i++) {
-            if (usedByChunk[chunks.getInt(i)] < usedByChunk[retiringChunk]) {
+            if (handedOutByChunk[chunks.getInt(i)] < handedOutByChunk[retiringChunk]) {
                 retiringChunk = chunks.getInt(i);
             }
         }
@@ -97,32 +111,26 @@ final class Heap {
     }
 
     /** Gives back the emptied chunk, and returns the index that it had. Later chunks move up. */
-    int finishRetiring() {
-        if (usedByChunk[retiringChunk] != 0) {
-            throw new IllegalStateException("an emptied chunk still holds " + usedByChunk[retiringChunk] + " bytes");
+    synchronized int finishRetiring() {
+        if (handedOutByChunk[retiringChunk] != 0) {
+            throw new IllegalStateException(
+                    "an emptied chunk still holds " + handedOutByChunk[retiringChunk] + " bytes");
         }
         int index = chunks.indexOf(retiringChunk);
         chunks.removeAt(index);
         ChunkSupply.SHARED.giveBack(retiringChunk);
         retiringChunk = NO_CHUNK;
+        judgeWaste();
         return index;
     }
 
     /** Gives back chunks whatever they hold. Nothing may be allocated, freed or read from then on. */
-    void abandonChunks(int limit) {
+    synchronized void abandonChunks(int limit) {
         int[] abandoned = new int[Math.min(limit, chunks.size())];
         for (int i = 0; i < abandoned.length; i++) {
             abandoned[i] = chunks.removeAt(chunks.size() - 1);
         }
         ChunkSupply.SHARED.giveBack(abandoned);
-        usedBytes = 0;
-    }
-
-    /** Makes room to count an owner's blocks. */
-    void admit(int owner) {
-        if (owner >= usedByOwner.length) {
-            usedByOwner = Arrays.copyOf(usedByOwner, 2 * owner + 1);
-        }
     }
 
     int chunkCount() {
@@ -133,21 +141,23 @@ final class Heap {
         return chunks.getInt(index);
     }
 
-    long usedBytes() {
-        return usedBytes;
+    /** The bytes that are in use, or in an allocator's stock. */
+    long handedOutBytes() {
+        return handedOutBytes;
     }
 
-    long usedBytes(int owner) {
-        return usedByOwner[owner];
-    }
-
-    long reservedBytes() {
+    synchronized long reservedBytes() {
         return (long) chunks.size() * AddressSpace.CHUNK_BYTES;
     }
 
-    /** Reserved bytes that are neither used nor fresh. */
+    /** Reserved bytes that are neither handed out nor fresh. */
     long wastedBytes() {
-        return reservedBytes() - usedBytes - (freshLimit - fresh);
+        return (long) chunks.size() * AddressSpace.CHUNK_BYTES - handedOutBytes - (freshLimit - fresh);
+    }
+
+    /** From any thread. */
+    boolean isWasteful() {
+        return wasteful;
     }
 
     /** A running total of the bytes for which no hole was found. */
@@ -155,19 +165,44 @@ final class Heap {
         return freshBytesTaken;
     }
 
+    private void judgeWaste() {
+        if (wasteful != (wastedBytes() > TOLERATED_WASTE_BYTES + handedOutBytes / WASTE_DIVISOR)) {
+            wasteful = !wasteful;
+        }
+    }
+
+    private void cutRun(int sizeClass) {
+        int bytes = SizeClass.bytes(sizeClass);
+        if (SizeClass.isIndex(sizeClass) && bytes >= LARGE_INDEX_BLOCK_BYTES && chunks.size() > 1) {
+            for (int run = bytes; run < INDEX_RUN_BYTES; run += bytes) {
+                addHole(takeFresh(sizeClass), sizeClass);
+            }
+        }
+    }
+
     private void addHole(long block, int sizeClass) {
         long next = firstHole[sizeClass];
         Block.format(block, Block.HOLE, sizeClass, 0);
-        Memory.putLong(block + NEXT_HOLE, next);
+        link(block + NEXT_HOLE, next);
         if (next != 0) {
-            Memory.putLong(next + PREVIOUS_HOLE, block);
+            link(next + PREVIOUS_HOLE, block);
         }
         firstHole[sizeClass] = block;
     }
 
-    private long takeFresh(int bytes) {
-        if (fresh + bytes > freshLimit) {
+    private static void link(long cell, long hole) {
+        Memory.putLong(cell, TaggedAddress.of(0, hole));
+    }
+
+    private long takeFresh(int sizeClass) {
+        int bytes = SizeClass.bytes(sizeClass);
+        int padding = SizeClass.isIndex(sizeClass) ? (int) -fresh & (LINE_BYTES - 1) : 0;
+        padding += padding > 0 && padding < SizeClass.MIN_BYTES ? LINE_BYTES : 0;
+        if (fresh + padding + bytes > freshLimit) {
             addChunk(ChunkSupply.SHARED.takeHuge());
+        } else if (padding > 0) {
+            Block.format(fresh, Block.LOOSE, SizeClass.of(padding), 0);
+            fresh += padding;
         }
         long block = fresh;
         fresh += bytes;
@@ -177,16 +212,15 @@ final class Heap {
 
     private void addChunk(int chunk) {
         chunks.addInt(chunk);
-        if (chunk >= usedByChunk.length) {
-            usedByChunk = Arrays.copyOf(usedByChunk, 2 * chunk);
+        if (chunk >= handedOutByChunk.length) {
+            handedOutByChunk = Arrays.copyOf(handedOutByChunk, 2 * chunk);
         }
         fresh = AddressSpace.startOf(chunk);
         freshLimit = fresh + AddressSpace.CHUNK_BYTES - GUARD_BYTES;
     }
 
-    private void count(long block, int owner, int bytes) {
-        usedByChunk[AddressSpace.chunkOf(block)] += bytes;
-        usedByOwner[owner] += bytes;
-        usedBytes += bytes;
+    private void count(long block, int bytes) {
+        handedOutByChunk[AddressSpace.chunkOf(block)] += bytes;
+        handedOutBytes += bytes;
     }
 }

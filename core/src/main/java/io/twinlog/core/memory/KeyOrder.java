@@ -18,6 +18,12 @@ final class KeyOrder {
         return order != 0 ? order : length - storedLength;
     }
 
+    /** The number of equal bytes at the start of the keys of two rows or separators. */
+    static int commonLength(long first, long second) {
+        int length = Math.min(Block.keyLength(first), Block.keyLength(second));
+        return commonLength(Block.keyAddress(first), Block.keyAddress(second), length);
+    }
+
     static int compareBytes(byte[] key, int offset, long address, int length) {
         if (length < Long.BYTES) {
             return Long.compareUnsigned(word(key, offset, length), word(address, length));
@@ -34,7 +40,7 @@ final class KeyOrder {
     }
 
     /** The number of equal bytes at the start of two stored ranges of this length. */
-    static int commonLength(long first, long second, int length) {
+    private static int commonLength(long first, long second, int length) {
         for (int at = 0; at < length; at += Long.BYTES) {
             long difference = Memory.getBigEndian(first + at) ^ Memory.getBigEndian(second + at);
             if (difference != 0) {

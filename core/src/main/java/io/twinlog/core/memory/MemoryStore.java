@@ -1,55 +1,50 @@
 package io.twinlog.core.memory;
 
-import org.jspecify.annotations.Nullable;
-
 /**
- * A set of memory tables and the memory that they share. One thread at a time may use it. It must be
- * closed or released: the garbage collector does not free its memory.
+ * A set of memory tables and the memory that they share. Many threads may use the tables, each through a
+ * {@link TableAccess} of its own. The methods that create, drop, maintain and close are for the sole owner: the one
+ * thread at work, at a time when no access holds a latch. A store must be closed or released, since the garbage
+ * collector does not free its memory.
  */
 public final class MemoryStore implements AutoCloseable {
     private static final int CHUNKS_PER_RELEASE = 64;
+    private static final int SPLITS_PER_STEP = 8;
+
+    final Compactor compactor;
 
     private final TableSet tables = new TableSet();
     private final KeyedHash hasher;
-    private final TableAccess access = new TableAccess(this, TableAccess.Mode.SOLE);
-
-    @Nullable
-    TableAccess writer;
-
-    int readers;
+    private final TableAccess access;
 
     /** @param hashSeed decides the order of hashed tables; keep it from users, who could else choose keys that collide */
     public MemoryStore(long hashSeed) {
         hasher = new KeyedHash(hashSeed);
+        access = new TableAccess(this, tables, TableAccess.Mode.SOLE);
+        compactor = new Compactor(tables, tables.ownersAllocator, new BlockMover(access.cursor, access.editor));
     }
 
     public KeyedHash hasher() {
         return hasher;
     }
 
-    /** The access of the sole owner, for use while no other is at work or holds a latch. */
+    /** The access of the sole owner. */
     public TableAccess access() {
         return access;
     }
 
-    /** Makes an access for one more thread. */
+    /** Makes an access for one more thread. Any thread may call it at any time. */
     public TableAccess newAccess(TableAccess.Mode mode) {
-        return new TableAccess(this, mode);
-    }
-
-    /** Whether {@link #maintain} has work to do. Any thread may ask at any time. */
-    public boolean needsMaintenance() {
-        return tables.compactor.hasWork();
+        return mode == TableAccess.Mode.SOLE ? access : new TableAccess(this, tables, mode);
     }
 
     /** Makes a table that scans in key order. */
     public MemoryTable createOrdered() {
-        return tables.add(owner -> new OrderedTable(tables, owner));
+        return tables.add(owner -> new MemoryTable(this, tables, owner, null));
     }
 
     /** Makes a table that is hashed on the first key column. */
     public MemoryTable createHashed(GroupLength groupLength) {
-        return tables.add(owner -> new HashedTable(tables, owner, hasher, groupLength));
+        return tables.add(owner -> new MemoryTable(this, tables, owner, groupLength));
     }
 
     /** Makes a table that is hashed on the whole key. */
@@ -59,20 +54,32 @@ public final class MemoryStore implements AutoCloseable {
 
     /** Ends the table's life at once. Its space comes back through {@link #maintain}. */
     public void drop(MemoryTable table) {
-        tables.drop(table);
+        access.checkWritable(table);
+        tables.remove(table);
+        compactor.tableDropped(tables.total(table.owner, Tallies.BYTES));
     }
 
-    /**
-     * Brings the rows of the keys {@link MemoryTable#willNeed noted} since the last call into the processor's cache,
-     * together. With 32 or more keys, that takes a fraction of the time of missing them one by one.
-     */
+    /** The sole owner's {@link TableAccess#prefetch}. */
     public void prefetch() {
-        tables.prefetcher.run();
+        access.prefetch();
     }
 
-    /** Does a short step of freeing and compaction, and returns true if more is left. */
+    /** Whether {@link #maintain} has work to do. Any thread may ask at any time. */
+    public boolean needsMaintenance() {
+        return (tables.hasOverdueSplits || compactor.hasWork()) && !tables.isClosed();
+    }
+
+    /** Does a short step of growth, freeing or compaction, and returns true if more is left. */
     public boolean maintain() {
-        return tables.mayCompact() && tables.compactor.step();
+        // A scan holds addresses while its visitor runs, so no block may move then.
+        if (access.isScanning() || tables.isClosed()) {
+            return false;
+        }
+        if (tables.hasOverdueSplits) {
+            tables.hasOverdueSplits = splitOverdue();
+        }
+        compactor.step();
+        return needsMaintenance();
     }
 
     /** Ends the store's life and gives back a piece of its memory. Returns true if more is left. */
@@ -80,9 +87,12 @@ public final class MemoryStore implements AutoCloseable {
         return release(CHUNKS_PER_RELEASE);
     }
 
-    /** The bytes that rows and indexes take. Every delete of a row lowers it. */
+    /**
+     * The bytes that rows and indexes take. Any thread may ask at any time. Every delete by the sole owner lowers it. It
+     * lacks each latching access's current batch, and at most a 4,096th of the total from its earlier ones.
+     */
     public long usedBytes() {
-        return tables.heap.usedBytes();
+        return tables.usedBytes();
     }
 
     /** The bytes taken from the operating system. The first 2 MiB cost memory only as they fill. */
@@ -95,7 +105,25 @@ public final class MemoryStore implements AutoCloseable {
         release(Integer.MAX_VALUE);
     }
 
+    /** Returns true if more may be left. */
+    private boolean splitOverdue() {
+        int splits = 0;
+        for (int owner = 0; owner < tables.numberLimit(); owner++) {
+            MemoryTable table = tables.live(owner);
+            HashIndex index = table == null ? null : table.index;
+            while (index != null && index.splitOverdue(tables.ownersAllocator, access.latches)) {
+                if (++splits == SPLITS_PER_STEP) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
     private boolean release(int chunkLimit) {
+        if (access.isScanning()) {
+            throw new IllegalStateException("a memory store cannot close while a table is being scanned");
+        }
         tables.close();
         tables.heap.abandonChunks(chunkLimit);
         return tables.heap.chunkCount() > 0;

@@ -1,42 +1,100 @@
 package io.twinlog.core.memory;
 
 import io.twinlog.protocol.ByteSink;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A map of opaque keys, compared as unsigned bytes, to opaque values. A key or value that is passed
- * in may lie in the array of the sink that is passed with it.
+ * A map of opaque keys, compared as unsigned bytes, to opaque values. Threads use it through a {@link TableAccess}. The
+ * methods here that read and write rows are shorthands for the access of the store's sole owner.
+ *
+ * <p>An ordered table is one sorted set of rows. A hashed table has one for each hash of a first key column, and most
+ * are a single row. Groups whose hashes are equal share a set, so the table's order is by hash and then by key.
  */
-public interface MemoryTable {
-    int ABSENT = -1;
+public final class MemoryTable {
+    public static final int ABSENT = -1;
+
+    final TableSet set;
+    /** The number that the table's blocks carry. */
+    final int owner;
+    /** Null in an ordered table. */
+    final @Nullable HashIndex index;
+    /** The root of an ordered table's tree. Only compaction moves it. */
+    long root;
+    /** The table was dropped or its store closed, so its memory is no longer its own. */
+    boolean retired;
+
+    private final TableAccess sole;
+    private final KeyedHash hasher;
+    private final @Nullable GroupLength groupLength;
+
+    /** @param groupLength null for an ordered table */
+    MemoryTable(MemoryStore store, TableSet set, int owner, @Nullable GroupLength groupLength) {
+        this.set = set;
+        this.owner = owner;
+        this.sole = store.access();
+        this.hasher = store.hasher();
+        this.groupLength = groupLength;
+        this.index = groupLength == null ? null : new HashIndex(set.ownersAllocator, owner);
+        if (groupLength == null) {
+            long leaf = NodeEdits.create(set.ownersAllocator, owner, SizeClass.LEAF, 0);
+            root = Reshaper.plant(leaf, set.ownersAllocator);
+            Latch.endChange(TreeNode.latch(leaf));
+        }
+    }
+
+    /** Any thread may ask. It is exact while nobody writes. */
+    public long rowCount() {
+        return retired ? 0 : set.total(owner, Tallies.ROWS);
+    }
+
+    /** The wrapping sum of the {@link RowHash} of every row. It is exact while nobody writes. */
+    public long checksum() {
+        return retired ? 0 : set.total(owner, Tallies.CHECKSUM);
+    }
+
+    /** The key with its hash. From any thread. */
+    public RowKey hashed(byte[] key, int keyOffset, int keyLength) {
+        return new RowKey(key, keyOffset, keyLength, hash(key, keyOffset, keyLength));
+    }
+
+    /** What a {@link RowKey} may carry for this table. From any thread. */
+    public int hash(byte[] key, int offset, int length) {
+        return groupLength == null ? 0 : hasher.tag(key, offset, groupLength.of(key, offset, length));
+    }
 
     /** Appends the key's value to {@code out} and returns its length, or returns {@link #ABSENT}. */
-    int get(RowKey key, ByteSink out);
+    public int get(RowKey key, ByteSink out) {
+        return sole.get(this, key, false, out);
+    }
 
-    default int get(byte[] key, int keyOffset, int keyLength, ByteSink out) {
+    public int get(byte[] key, int keyOffset, int keyLength, ByteSink out) {
         return get(new RowKey(key, keyOffset, keyLength), out);
     }
 
     /** Stores the row. Appends the old value to {@code old} and returns its length, or returns {@link #ABSENT}. */
-    int put(RowKey key, byte[] value, int valueOffset, int valueLength, ByteSink old);
+    public int put(RowKey key, byte[] value, int valueOffset, int valueLength, ByteSink old) {
+        return sole.put(this, key, value, valueOffset, valueLength, old);
+    }
 
-    default int put(
+    public int put(
             byte[] key, int keyOffset, int keyLength, byte[] value, int valueOffset, int valueLength, ByteSink old) {
         return put(new RowKey(key, keyOffset, keyLength), value, valueOffset, valueLength, old);
     }
 
     /** Deletes the row. Appends its value to {@code old} and returns its length, or returns {@link #ABSENT}. */
-    int remove(RowKey key, ByteSink old);
+    public int remove(RowKey key, ByteSink old) {
+        return sole.remove(this, key, old);
+    }
 
-    default int remove(byte[] key, int keyOffset, int keyLength, ByteSink old) {
+    public int remove(byte[] key, int keyOffset, int keyLength, ByteSink old) {
         return remove(new RowKey(key, keyOffset, keyLength), old);
     }
 
-    /** False only if no row has this key's first column. It costs far less than a scan. */
-    boolean mayHaveGroup(RowKey key);
-
-    /** The key with its hash. */
-    RowKey hashed(byte[] key, int keyOffset, int keyLength);
+    /** False only if no row starts with these columns. It costs less than a scan. */
+    public boolean mayHaveGroup(RowKey firstColumns) {
+        return sole.probeGroup(this, firstColumns, false) != ABSENT;
+    }
 
     /**
      * Visits the rows with {@code from <= key < to} that follow {@code after} in the table's order.
@@ -50,21 +108,28 @@ public interface MemoryTable {
      * @param after null to begin at the start of the range
      * @return true if the scan reached the end of the range, false if the visitor stopped it
      */
-    boolean scan(byte[] from, byte @Nullable [] to, byte @Nullable [] after, RowVisitor visitor);
-
-    long rowCount();
-
-    /** The wrapping sum of the {@link RowHash} of every row, kept up to date by each put and delete. */
-    long checksum();
+    public boolean scan(byte[] from, byte @Nullable [] to, byte @Nullable [] after, RowVisitor visitor) {
+        return sole.scan(this, from, to, after, false, visitor) == TableAccess.ENDED;
+    }
 
     /**
      * Notes a key for the store's next {@link MemoryStore#prefetch}.
      *
-     * @param key a whole key, or its first column alone
+     * @param key a whole key, or its first columns
      */
-    void willNeed(RowKey key);
+    public void willNeed(RowKey key) {
+        sole.willNeed(this, key);
+    }
 
-    default void willNeed(byte[] key, int keyOffset, int keyLength) {
+    public void willNeed(byte[] key, int keyOffset, int keyLength) {
         willNeed(new RowKey(key, keyOffset, keyLength));
+    }
+
+    int hashOf(RowKey key) {
+        return key.hash() == RowKey.UNHASHED ? hash(key.array(), key.offset(), key.length()) : key.hash();
+    }
+
+    HashIndex hashIndex() {
+        return Objects.requireNonNull(index);
     }
 }

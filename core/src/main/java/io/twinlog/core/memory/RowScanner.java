@@ -1,87 +1,201 @@
 package io.twinlog.core.memory;
 
+import static io.twinlog.core.memory.TableAccess.BUSY;
+import static io.twinlog.core.memory.TableAccess.ENDED;
+import static io.twinlog.core.memory.TableAccess.STOPPED;
+
 import io.twinlog.core.offheap.Memory;
+import io.twinlog.protocol.ByteSink;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** Hands rows to a visitor, loading them a window at a time so that their cache misses overlap. */
+/**
+ * Hands rows to a visitor, latching each bucket and leaf as it comes to it. Rows are loaded a window at a time, so that
+ * their cache misses overlap. The visitor may use the same cursor, so nothing is kept there while it runs.
+ */
 final class RowScanner {
+    private static final byte[] LOWEST = {};
     /** Most scans stop after a few rows, so the window starts small. */
     private static final int FIRST_WINDOW = 8;
 
     private static final int WINDOW = 32;
+    private static final int ROWS_PER_BUCKET = 4;
 
+    /** The number of the table that is being scanned. */
+    int owner;
+
+    private final Cursor cursor;
     private final CacheWarmer warmer = new CacheWarmer();
+    private ByteSink fence = new ByteSink();
+    private ByteSink nextFence = new ByteSink();
+    private long[] sorted = new long[2 * Bucket.CELLS];
     private byte[] row = new byte[256];
     private int window;
+    private int use;
 
-    void begin() {
+    RowScanner(Cursor cursor) {
+        this.cursor = cursor;
+    }
+
+    int scan(
+            MemoryTable table,
+            byte[] from,
+            byte @Nullable [] to,
+            byte @Nullable [] after,
+            boolean forWrite,
+            RowVisitor visitor) {
+        owner = table.owner;
         window = FIRST_WINDOW;
+        use = Cursor.RANGE | (forWrite ? Cursor.WRITE : Cursor.READ);
+        if (table.index != null && from.length == 0 && to == null) {
+            return scanAllHashes(table, after, visitor);
+        }
+        int hash = table.hash(from, 0, from.length);
+        return after != null && Arrays.compareUnsigned(after, from) >= 0
+                ? scanRange(table, hash, after, true, to, visitor)
+                : scanRange(table, hash, from, false, to, visitor);
     }
 
-    /**
-     * Visits one sorted set's rows between two bounds, and returns false if the visitor stopped that.
-     *
-     * @param from the lower bound, or null for none
-     * @param to the upper bound, always excluded, or null for none
-     */
-    boolean scanTree(
-            long root, byte @Nullable [] from, boolean fromExcluded, byte @Nullable [] to, RowVisitor visitor) {
-        if (root == 0) {
-            return true;
+    /** Visits the rows of one hash from a key on, and below {@code to}. */
+    private int scanRange(
+            MemoryTable table, int hash, byte[] from, boolean fromExcluded, byte @Nullable [] to, RowVisitor visitor) {
+        byte[] start = from;
+        int length = from.length;
+        boolean excluded = fromExcluded;
+        while (true) {
+            // Also the number of bytes that the bounds share.
+            int mismatch = to == null ? 0 : Arrays.mismatch(start, 0, length, to, 0, to.length);
+            if (to != null && !isBelow(start, length, to, mismatch)) {
+                return ENDED;
+            }
+            if (!cursor.open(table, hash, start, 0, length, use)) {
+                return BUSY;
+            }
+            long root = cursor.root;
+            long place = cursor.place;
+            if (place == 0) {
+                return ENDED;
+            }
+            if (Block.kind(place) == Block.ROW) {
+                boolean below = KeyOrder.compare(start, 0, length, place) >= (excluded ? 0 : 1);
+                boolean above = to != null && KeyOrder.compare(to, 0, to.length, place) <= 0;
+                return below || above || visit(place, visitor) ? ENDED : STOPPED;
+            }
+            int found = TreeNode.search(place, start, 0, length);
+            int count = TreeNode.count(place);
+            // A bound that lacks the leaf's fenced bytes lies beyond the leaf.
+            int end = to == null || mismatch < TreeNode.fencedLength(place)
+                    ? count
+                    : TreeNode.countBelow(TreeNode.search(place, to, 0, to.length));
+            if (!visitRows(place, excluded ? TreeNode.countUpTo(found) : TreeNode.countBelow(found), end, visitor)) {
+                return STOPPED;
+            }
+            if (root == 0 || end < count || !Cursor.copyHighFence(root, start, length, nextFence)) {
+                return ENDED;
+            }
+            ByteSink reached = nextFence;
+            nextFence = fence;
+            fence = reached;
+            start = reached.array();
+            length = reached.size();
+            excluded = false;
         }
-        if (Block.kind(root) == Block.ROW) {
-            boolean below = from != null && KeyOrder.compare(from, 0, from.length, root) >= (fromExcluded ? 0 : 1);
-            boolean above = to != null && KeyOrder.compare(to, 0, to.length, root) <= 0;
-            return below || above || visit(root, visitor);
+    }
+
+    private static boolean isBelow(byte[] key, int length, byte[] bound, int mismatch) {
+        return mismatch >= 0
+                && mismatch < bound.length
+                && (mismatch == length || Byte.compareUnsigned(key[mismatch], bound[mismatch]) < 0);
+    }
+
+    private int scanAllHashes(MemoryTable table, byte @Nullable [] after, RowVisitor visitor) {
+        HashIndex index = table.hashIndex();
+        int next = 0;
+        if (after != null) {
+            int hash = table.hash(after, 0, after.length);
+            int outcome = scanRange(table, hash, after, true, null, visitor);
+            if (outcome != ENDED) {
+                return outcome;
+            }
+            next = hash + 1;
         }
-        int fromPlace = from == null ? ~0 : TreeNode.search(root, from, 0, from.length);
-        int end = to == null ? TreeNode.count(root) : TreeNode.countBelow(TreeNode.search(root, to, 0, to.length));
-        if (TreeNode.isLeaf(root)) {
-            int first = fromExcluded ? TreeNode.countUpTo(fromPlace) : TreeNode.countBelow(fromPlace);
-            return scanEntries(TreeNode.entryCell(root, first), TreeNode.entryCell(root, end), visitor);
+        for (int warmEnd = 0; next < HashIndex.HASH_LIMIT; next = index.hashAfterBucketOf(next)) {
+            if (next >= warmEnd) {
+                warmEnd = warmBuckets(index, next);
+            }
+            long bucket = cursor.openBucket(index, next, (use & Cursor.WRITE) != 0);
+            int outcome = bucket == 0 ? BUSY : scanBucket(table, bucket, next, visitor);
+            if (outcome != ENDED) {
+                return outcome;
+            }
         }
-        int first = TreeNode.countUpTo(fromPlace);
-        for (int i = first; i <= end; i++) {
-            if (!scanTree(
-                    TreeNode.child(root, i), i == first ? from : null, fromExcluded, i == end ? to : null, visitor)) {
+        return ENDED;
+    }
+
+    private int scanBucket(MemoryTable table, long bucket, int lowestHash, RowVisitor visitor) {
+        int count = sortEntries(bucket, lowestHash);
+        for (int i = 0; i < count; i++) {
+            long block = TaggedAddress.block(sorted[i]);
+            int outcome = Block.kind(block) == Block.ROW
+                    ? (visit(block, visitor) ? ENDED : STOPPED)
+                    : scanRange(table, TaggedAddress.tag(sorted[i]), LOWEST, false, null, visitor);
+            if (outcome != ENDED) {
+                return outcome;
+            }
+        }
+        return ENDED;
+    }
+
+    /** The hashes of a bucket share their top bit, so its entries sort as signed numbers. */
+    private int sortEntries(long bucket, int lowestHash) {
+        int count = 0;
+        for (long line = bucket; line != 0; line = Bucket.next(line)) {
+            if (sorted.length < count + Bucket.CELLS) {
+                sorted = Arrays.copyOf(sorted, 2 * sorted.length);
+            }
+            for (int i = Bucket.countIn(line) - 1; i >= 0; i--) {
+                sorted[count] = Memory.getLong(Bucket.cell(line, i));
+                count += TaggedAddress.tag(sorted[count]) >= lowestHash ? 1 : 0;
+            }
+        }
+        Arrays.sort(sorted, 0, count);
+        return count;
+    }
+
+    /** Returns the first hash beyond the buckets whose rows it loaded. They are not latched yet, so it only guesses. */
+    private int warmBuckets(HashIndex index, int firstHash) {
+        int hash = firstHash;
+        for (int queued = 0; queued < window && hash < HashIndex.HASH_LIMIT; queued += ROWS_PER_BUCKET) {
+            long bucket = index.bucketOf(hash);
+            for (int i = 0; i < Bucket.CELLS && Memory.getLong(Bucket.cell(bucket, i)) != 0; i++) {
+                warmer.addBlock(TaggedAddress.blockAt(Bucket.cell(bucket, i)));
+            }
+            hash = index.hashAfterBucketOf(hash);
+        }
+        loadWindow();
+        return hash;
+    }
+
+    private boolean visitRows(long leaf, int first, int end, RowVisitor visitor) {
+        int warmEnd = end - first > 1 ? first : end;
+        for (int i = first; i < end; i++) {
+            if (i == warmEnd) {
+                warmEnd = Math.min(end, i + window);
+                for (int ahead = i; ahead < warmEnd; ahead++) {
+                    warmer.addBlock(TreeNode.row(leaf, ahead));
+                }
+                loadWindow();
+            }
+            if (!visit(TreeNode.row(leaf, i), visitor)) {
                 return false;
             }
         }
         return true;
     }
 
-    /** Visits every row under a run of a leaf's entries or of a segment's slots, some of which may be empty. */
-    boolean scanEntries(long firstCell, long endCell, RowVisitor visitor) {
-        long warmEnd = firstCell;
-        for (long cell = firstCell; cell < endCell; cell += TaggedAddress.BYTES) {
-            if (cell == warmEnd) {
-                warmEnd = warmWindow(cell, endCell);
-            }
-            long block = TaggedAddress.block(Memory.getLong(cell));
-            if (block == 0) {
-                continue;
-            }
-            if (!(Block.kind(block) == Block.ROW
-                    ? visit(block, visitor)
-                    : scanTree(block, null, false, null, visitor))) {
-                return false;
-            }
-        }
-        return true;
-    }
-
-    private long warmWindow(long firstCell, long endCell) {
-        long cell = firstCell;
-        for (int queued = 0; queued < window && cell < endCell; cell += TaggedAddress.BYTES) {
-            long block = TaggedAddress.block(Memory.getLong(cell));
-            if (block != 0) {
-                warmer.addBlock(block);
-                queued++;
-            }
-        }
+    private void loadWindow() {
         warmer.load();
         window = WINDOW;
-        return cell;
     }
 
     private boolean visit(long block, RowVisitor visitor) {

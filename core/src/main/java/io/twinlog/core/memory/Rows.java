@@ -1,6 +1,7 @@
 package io.twinlog.core.memory;
 
 import io.twinlog.core.offheap.Memory;
+import io.twinlog.protocol.ByteSink;
 
 /**
  * The layout of a row: header, key, value. A large value lies instead in a chain of pieces, so that no
@@ -14,35 +15,30 @@ final class Rows {
     private static final int PIECE_DATA = PIECE_NEXT + Long.BYTES;
     private static final int PIECE_CAPACITY = MAX_INLINE_BYTES - PIECE_DATA;
 
-    private final Heap heap;
-    private final int owner;
+    private Rows() {}
 
-    Rows(Heap heap, int owner) {
-        this.heap = heap;
-        this.owner = owner;
-    }
-
-    long create(byte[] key, int keyOffset, int keyLength, byte[] value, int valueOffset, int valueLength) {
+    static long create(Allocator allocator, int owner, RowKey key, byte[] value, int valueOffset, int valueLength) {
+        int keyLength = key.length();
         boolean inline = isInline(keyLength, valueLength);
-        long row =
-                heap.allocate(Block.ROW, owner, Block.HEADER_BYTES + keyLength + (inline ? valueLength : Long.BYTES));
+        int bytes = Block.HEADER_BYTES + keyLength + (inline ? valueLength : Long.BYTES);
+        long row = allocator.allocate(Block.ROW, owner, SizeClass.of(bytes));
         Block.setLengths(row, keyLength, valueLength);
-        Memory.write(Block.keyAddress(row), key, keyOffset, keyLength);
+        Memory.write(Block.keyAddress(row), key.array(), key.offset(), keyLength);
         if (inline) {
             Memory.write(valueAddress(row), value, valueOffset, valueLength);
         } else {
-            writePieces(valueAddress(row), value, valueOffset, valueLength);
+            writePieces(allocator, owner, valueAddress(row), value, valueOffset, valueLength);
         }
         return row;
     }
 
-    void free(long row) {
+    static void free(Allocator allocator, long row) {
         for (long piece = firstPiece(row); piece != 0; ) {
             long next = Memory.getLong(piece + PIECE_NEXT);
-            heap.free(piece);
+            allocator.free(piece);
             piece = next;
         }
-        heap.free(row);
+        allocator.free(row);
     }
 
     /** Replaces the value in place, if the row would get a block of the same size anyway. */
@@ -58,7 +54,27 @@ final class Rows {
         return true;
     }
 
-    static void readValue(long row, byte[] target, int offset) {
+    /** Appends the row's value and returns its length. */
+    static int appendValue(long row, ByteSink out) {
+        int length = Block.valueLength(row);
+        int at = out.reserve(length);
+        readValue(row, out.array(), at);
+        return length;
+    }
+
+    /** The same for a row that may be changing or freed. A value in pieces counts as absent, as its chain is unsafe. */
+    static int appendGuessedValue(long row, ByteSink out) {
+        int keyLength = Block.keyLength(row);
+        int length = Block.valueLength(row);
+        if (!isInline(keyLength, length)) {
+            return MemoryTable.ABSENT;
+        }
+        int at = out.reserve(length);
+        Memory.read(Block.keyAddress(row) + keyLength, out.array(), at, length);
+        return length;
+    }
+
+    private static void readValue(long row, byte[] target, int offset) {
         int length = Block.valueLength(row);
         if (isInline(row)) {
             Memory.read(valueAddress(row), target, offset, length);
@@ -93,11 +109,11 @@ final class Rows {
         link(piece + PIECE_NEXT, Memory.getLong(piece + PIECE_NEXT));
     }
 
-    private void writePieces(long firstCell, byte[] value, int offset, int length) {
+    private static void writePieces(Allocator allocator, int owner, long firstCell, byte[] value, int offset, int length) {
         long cell = firstCell;
         for (int done = 0; done < length; done += PIECE_CAPACITY) {
             int part = Math.min(PIECE_CAPACITY, length - done);
-            long piece = heap.allocate(Block.PIECE, owner, PIECE_DATA + part);
+            long piece = allocator.allocate(Block.PIECE, owner, SizeClass.of(PIECE_DATA + part));
             Memory.write(piece + PIECE_DATA, value, offset + done, part);
             link(cell, piece);
             cell = piece + PIECE_NEXT;

@@ -1,14 +1,22 @@
 package io.twinlog.core.memory;
 
+import static io.twinlog.core.memory.MemoryTable.ABSENT;
+
 import io.twinlog.protocol.ByteSink;
+import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One thread's way into the tables of one store.
+ * One thread's way into the tables of one store. A key or value that is passed in may lie in the array of the sink that
+ * is passed with it.
  *
  * <p>A {@link Mode#LATCHING latching} access latches what it reads and writes, absent rows and scanned ranges included,
- * until {@link #releaseLatches}. Reads share latches. It never waits for another's latch, but answers {@link #BUSY} and
- * changes nothing. A key that it has written can be written again without that answer, so a caller can always undo.
+ * until {@link #releaseLatches}. Reads share latches, unless they are {@code forWrite}. It never waits for another's
+ * latch, but answers {@link #BUSY} and changes nothing. A key that it has written can be written again without that
+ * answer, so a caller can always undo.
+ *
+ * <p>While the store's sole owner is at work, no other access may be in a call or hold a latch.
  */
 public final class TableAccess implements AutoCloseable {
     /** Another access holds a latch that the operation needs. */
@@ -21,41 +29,69 @@ public final class TableAccess implements AutoCloseable {
     public enum Mode {
         /** For the only thread that is using the store. It takes no latches. */
         SOLE,
-        /** For threads that read and write at the same time. */
+        /** For threads that read and write at the same time. A store can have 24. */
         LATCHING,
-        /** For threads that read while nobody writes. */
+        /** For threads that read while nobody writes. It takes no latches. */
         READING
     }
 
-    private final MemoryStore store;
-    private final Mode mode;
-    private final Prefetcher prefetcher = new Prefetcher();
-    private boolean reading;
+    final HeldLatches latches;
+    final Cursor cursor;
+    final Editor editor;
 
-    TableAccess(MemoryStore store, Mode mode) {
+    private final MemoryStore store;
+    private final TableSet set;
+    private final Mode mode;
+    private final Prefetcher prefetcher;
+    /** One for each level of nesting, since a visitor may start another scan. */
+    private RowScanner[] scanners = {};
+
+    private int runningScans;
+    private boolean closed;
+
+    TableAccess(MemoryStore store, TableSet set, Mode mode) {
         this.store = store;
+        this.set = set;
         this.mode = mode;
+        LeafHints hints = new LeafHints(set);
+        latches = mode == Mode.LATCHING ? set.addHolder() : new HeldLatches(0, 0);
+        cursor = new Cursor(latches, hints);
+        editor = new Editor(set, set.allocatorOf(latches), latches, cursor);
+        prefetcher = new Prefetcher(hints);
     }
 
     /** Appends the key's value to {@code out} and returns its length, {@link MemoryTable#ABSENT} or {@link #BUSY}. */
     public int get(MemoryTable table, RowKey key, boolean forWrite, ByteSink out) {
-        synchronized (store) {
-            return latch(forWrite) ? table.get(key, out) : BUSY;
+        if (!open(table, table.hashOf(key), key, forWrite ? Cursor.WRITE : Cursor.READ)) {
+            return BUSY;
         }
+        long row = cursor.findRow(key.array(), key.offset(), key.length());
+        int length = row == 0 ? ABSENT : Rows.appendValue(row, out);
+        cursor.close();
+        return length;
     }
 
     /** Stores the row. Appends the old value to {@code old}, and returns as {@link #get} does. */
     public int put(MemoryTable table, RowKey key, byte[] value, int offset, int length, ByteSink old) {
-        synchronized (store) {
-            return latch(true) ? table.put(key, value, offset, length, old) : BUSY;
+        checkWritable(table);
+        checkSlice("key", key.array(), key.offset(), key.length(), Block.MAX_KEY_LENGTH);
+        checkSlice("value", value, offset, length, Block.MAX_VALUE_LENGTH);
+        int hash = table.hashOf(key);
+        if (!open(table, hash, key, Cursor.WRITE)) {
+            return BUSY;
         }
+        int oldLength = editor.put(table, hash, key, value, offset, length, old);
+        if (mode == Mode.SOLE && runningScans == 0) {
+            store.compactor.keepUp(1);
+        }
+        return oldLength;
     }
 
     /** Deletes the row. Appends its value to {@code old}, and returns as {@link #get} does. */
     public int remove(MemoryTable table, RowKey key, ByteSink old) {
-        synchronized (store) {
-            return latch(true) ? table.remove(key, old) : BUSY;
-        }
+        checkWritable(table);
+        int hash = table.hashOf(key);
+        return open(table, hash, key, Cursor.WRITE) ? editor.remove(table, hash, key, old) : BUSY;
     }
 
     /**
@@ -69,68 +105,120 @@ public final class TableAccess implements AutoCloseable {
             byte @Nullable [] after,
             boolean forWrite,
             RowVisitor visitor) {
-        synchronized (store) {
-            return !latch(forWrite) ? BUSY : table.scan(from, to, after, visitor) ? ENDED : STOPPED;
+        checkReadable(table);
+        if (runningScans == scanners.length) {
+            scanners = Arrays.copyOf(scanners, runningScans + 1);
+            scanners[runningScans] = new RowScanner(cursor);
+        }
+        try {
+            return scanners[runningScans++].scan(table, from, to, after, forWrite, visitor);
+        } finally {
+            runningScans--;
         }
     }
 
-    /** Returns {@link MemoryTable#ABSENT} if surely no row starts with these columns, else 1 or {@link #BUSY}. */
+    /**
+     * Returns {@link MemoryTable#ABSENT} if surely no row starts with these columns, and otherwise 1 or {@link #BUSY}.
+     * It costs less than a scan.
+     */
     public int probeGroup(MemoryTable table, RowKey firstColumns, boolean forWrite) {
-        synchronized (store) {
-            return !latch(forWrite) ? BUSY : table.mayHaveGroup(firstColumns) ? 1 : MemoryTable.ABSENT;
+        int use = Cursor.RANGE | (forWrite ? Cursor.WRITE : Cursor.READ);
+        if (!open(table, table.hashOf(firstColumns), firstColumns, use)) {
+            return BUSY;
         }
+        long place = cursor.place;
+        if (table.index != null) {
+            return place == 0 ? ABSENT : 1;
+        }
+        byte[] key = firstColumns.array();
+        int next = TreeNode.countBelow(TreeNode.search(place, key, firstColumns.offset(), firstColumns.length()));
+        int highestTag = TreeNode.highestTag(place, key, firstColumns.offset(), firstColumns.length());
+        return next < TreeNode.count(place) && TreeNode.tag(place, next) > highestTag ? ABSENT : 1;
     }
 
-    /** A guess at the key's value, which keeps no latch. It is a whole value that a row has had, or absence. */
+    /**
+     * A guess at the key's value, which takes no latch. It is a whole value that the row has had, perhaps one that will
+     * be undone, or {@link MemoryTable#ABSENT}. A row that is changing, or is over 16 KiB, counts as absent.
+     */
     public int peek(MemoryTable table, RowKey key, ByteSink out) {
-        synchronized (store) {
-            return table.get(key, out);
+        open(table, table.hashOf(key), key, Cursor.PEEK);
+        long row = cursor.findRow(key.array(), key.offset(), key.length());
+        int start = out.size();
+        int length = row == 0 ? ABSENT : Rows.appendGuessedValue(row, out);
+        if (!cursor.isUnchanged()) {
+            out.truncate(start);
+            return ABSENT;
         }
+        return length;
     }
 
     /** Notes a key, or its first columns, for the next {@link #prefetch}. */
     public void willNeed(MemoryTable table, RowKey key) {
-        synchronized (store) {
-            AbstractTable own = (AbstractTable) table;
-            prefetcher.add(own, own.hash(key.array(), key.offset(), key.length()), key);
-        }
+        checkReadable(table);
+        prefetcher.add(table, table.hashOf(key), key);
     }
 
-    /** Brings the rows of the noted keys into the processor's cache, together. */
+    /**
+     * Brings the rows of the noted keys into the processor's cache, together, and takes no latches. With 32 or more
+     * keys, that takes a fraction of the time of missing them one by one.
+     */
     public void prefetch() {
-        synchronized (store) {
-            prefetcher.run();
-        }
+        prefetcher.run();
     }
 
     public void releaseLatches() {
-        synchronized (store) {
-            if (store.writer == this) {
-                store.writer = null;
-            }
-            store.readers -= reading ? 1 : 0;
-            reading = false;
+        if (mode == Mode.LATCHING && !closed && !set.isClosed()) {
+            latches.releaseAll();
+            editor.retryMerges();
+            set.reportBytes(editor.allocator.tallies, false);
         }
     }
 
+    /** Releases the latches, and gives the access's free blocks back to the store. It counts as a call like any other. */
     @Override
     public void close() {
-        releaseLatches();
+        if (mode == Mode.LATCHING && !closed && !set.isClosed()) {
+            releaseLatches();
+            editor.allocator.giveBackAll();
+            set.reportBytes(editor.allocator.tallies, true);
+            set.removeHolder(latches);
+        }
+        closed = mode != Mode.SOLE;
     }
 
-    private boolean latch(boolean exclusive) {
-        if (mode != Mode.LATCHING || store.writer == this) {
-            return true;
+    boolean isScanning() {
+        return runningScans > 0;
+    }
+
+    void checkWritable(MemoryTable table) {
+        if (mode == Mode.READING) {
+            throw new IllegalStateException("a reading access cannot change a memory table");
         }
-        if (store.writer != null || (exclusive && store.readers > (reading ? 1 : 0))) {
-            return false;
+        for (int i = 0; i < runningScans; i++) {
+            if (scanners[i].owner == table.owner) {
+                throw new IllegalStateException("a memory table cannot change while it is being scanned");
+            }
         }
-        if (exclusive) {
-            store.writer = this;
-        } else if (!reading) {
-            reading = true;
-            store.readers++;
+    }
+
+    private boolean open(MemoryTable table, int hash, RowKey key, int use) {
+        checkReadable(table);
+        return cursor.open(table, hash, key.array(), key.offset(), key.length(), use);
+    }
+
+    private void checkReadable(MemoryTable table) {
+        if (table.retired) {
+            throw new IllegalStateException("the memory table was dropped, or its store closed");
         }
-        return true;
+        if (closed || table.set != set) {
+            throw new IllegalStateException("the access is closed, or belongs to another store than the table");
+        }
+    }
+
+    private static void checkSlice(String what, byte[] bytes, int offset, int length, int limit) {
+        Objects.checkFromIndexSize(offset, length, bytes.length);
+        if (length > limit) {
+            throw new IllegalArgumentException("a " + what + " of " + length + " bytes is over the limit of " + limit);
+        }
     }
 }

@@ -1,83 +1,166 @@
 package io.twinlog.core.memory;
 
-import java.util.ArrayList;
+import io.twinlog.core.offheap.AddressSpace;
+import io.twinlog.core.offheap.ChunkSupply;
 import java.util.Arrays;
-import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
-/** A store's tables, by the numbers that their blocks carry, and the working parts that they share. */
+/** A store's tables, by the numbers that their blocks carry, and the state that all its accesses share. */
 final class TableSet {
+    /** A writer reports its bytes when they reach this share of the total, so the total is never far out. */
+    private static final int UNREPORTED_DIVISOR = 4096;
+
     final Heap heap = new Heap();
-    final Compactor compactor = new Compactor(heap, this::live);
-    final Prefetcher prefetcher = new Prefetcher();
+    final Allocator ownersAllocator = new Allocator(heap, Heap.NO_CHUNK);
+    /** Rises when the sole owner moves or frees blocks behind their latches. Addresses kept from before are void. */
+    long generation;
+    /** Set by a writer that has left a split to maintenance. */
+    volatile boolean hasOverdueSplits;
 
-    /** One for each level of nesting, since a visitor may start another scan. */
-    private final List<RowScanner> scanners = new ArrayList<>();
+    private final AtomicLong reportedBytes = new AtomicLong();
+    /** By holder's bit. */
+    private final @Nullable HeldLatches[] holders = new HeldLatches[Latch.MAX_HOLDERS];
+    /** The sole owner's, and then one for each holder's bit that was ever used. Each outlives its access. */
+    private volatile Allocator[] allocators = {ownersAllocator};
 
-    private @Nullable AbstractTable[] tables = new AbstractTable[0];
-    private int runningScans;
-    private boolean closed;
+    private @Nullable MemoryTable[] tables = new MemoryTable[0];
+    private int keyLatchChunk = Heap.NO_CHUNK;
+    private int avoidedChunk = Heap.NO_CHUNK;
+    private volatile boolean closed;
 
     /** Makes a table with a number that no block carries. */
-    AbstractTable add(IntFunction<AbstractTable> constructor) {
-        if (closed) {
-            throw new IllegalStateException("the memory store is closed");
-        }
+    synchronized MemoryTable add(IntFunction<MemoryTable> constructor) {
+        checkOpen();
         int owner = 0;
-        while (owner < tables.length && (tables[owner] != null || heap.usedBytes(owner) > 0)) {
+        while (owner < tables.length && (tables[owner] != null || total(owner, Tallies.BYTES) > 0)) {
             owner++;
         }
         if (owner > Block.MAX_OWNER) {
             throw new IllegalStateException("a memory store holds at most " + owner + " tables");
         }
-        if (owner == tables.length) {
+        boolean grows = owner == tables.length;
+        if (grows) {
             tables = Arrays.copyOf(tables, 2 * owner + 1);
-            heap.admit(tables.length - 1);
         }
-        AbstractTable table = constructor.apply(owner);
+        for (Allocator allocator : allocators) {
+            if (grows) {
+                allocator.tallies.makeRoomFor(tables.length);
+            }
+            allocator.tallies.clear(owner);
+        }
+        MemoryTable table = constructor.apply(owner);
         tables[owner] = table;
         return table;
     }
 
-    void drop(MemoryTable table) {
-        if (!(table instanceof AbstractTable own && own.owner < tables.length && tables[own.owner] == own)) {
+    void remove(MemoryTable table) {
+        if (table.owner >= tables.length || tables[table.owner] != table) {
             throw new IllegalArgumentException("the table is not one of this store's, or was dropped before");
         }
-        own.retire();
-        tables[own.owner] = null;
-        compactor.tableDropped(own.owner);
+        table.retired = true;
+        tables[table.owner] = null;
+        generation++;
     }
 
     /** Makes every table refuse further use. */
-    void close() {
-        for (AbstractTable table : tables) {
+    synchronized void close() {
+        for (MemoryTable table : tables) {
             if (table != null) {
-                table.retire();
+                remove(table);
             }
         }
-        tables = new AbstractTable[0];
+        if (keyLatchChunk != Heap.NO_CHUNK) {
+            ChunkSupply.SHARED.giveBack(keyLatchChunk);
+            keyLatchChunk = Heap.NO_CHUNK;
+        }
         closed = true;
     }
 
+    boolean isClosed() {
+        return closed;
+    }
+
+    /** One more than the highest number that a table may have. */
+    int numberLimit() {
+        return tables.length;
+    }
+
     @Nullable
-    AbstractTable live(int owner) {
+    MemoryTable live(int owner) {
         return tables[owner];
     }
 
-    RowScanner beginScan() {
-        if (runningScans == scanners.size()) {
-            scanners.add(new RowScanner());
+    /** Gives a latching access a holder's bit that no other has. */
+    synchronized HeldLatches addHolder() {
+        checkOpen();
+        int number = Arrays.asList(holders).indexOf(null);
+        if (number < 0) {
+            throw new IllegalStateException("a memory store has at most " + holders.length + " latching accesses");
         }
-        return scanners.get(runningScans++);
+        if (keyLatchChunk == Heap.NO_CHUNK) {
+            keyLatchChunk = ChunkSupply.SHARED.takeUntouched();
+        }
+        if (number + 1 == allocators.length) {
+            Allocator[] more = Arrays.copyOf(allocators, number + 2);
+            more[number + 1] = new Allocator(heap, avoidedChunk);
+            more[number + 1].tallies.makeRoomFor(tables.length);
+            allocators = more;
+        }
+        HeldLatches latches = new HeldLatches(1L << number, AddressSpace.startOf(keyLatchChunk));
+        holders[number] = latches;
+        return latches;
     }
 
-    void endScan() {
-        runningScans--;
+    synchronized void removeHolder(HeldLatches latches) {
+        holders[Long.numberOfTrailingZeros(latches.mine)] = null;
     }
 
-    /** A scan holds addresses while its visitor runs, so no block may move then. */
-    boolean mayCompact() {
-        return runningScans == 0 && !closed;
+    Allocator allocatorOf(HeldLatches latches) {
+        return allocators[latches.mine == 0 ? 0 : 1 + Long.numberOfTrailingZeros(latches.mine)];
+    }
+
+    /** Tells each of these holders that it holds one more latch. */
+    void bequeath(long latch, long holderBits) {
+        for (long rest = holderBits; rest != 0; rest &= rest - 1) {
+            Objects.requireNonNull(holders[Long.numberOfTrailingZeros(rest)]).inherit(latch);
+        }
+    }
+
+    synchronized void avoidChunk(int chunk) {
+        avoidedChunk = chunk;
+        for (Allocator allocator : allocators) {
+            allocator.avoid(chunk);
+        }
+    }
+
+    /** The sum of one of a table's {@link Tallies}. */
+    long total(int owner, int which) {
+        long total = 0;
+        for (Allocator allocator : allocators) {
+            total += allocator.tallies.get(owner, which);
+        }
+        return total;
+    }
+
+    long usedBytes() {
+        return closed ? 0 : reportedBytes.get() + ownersAllocator.tallies.unreportedBytes();
+    }
+
+    /** For a latching access, between batches. */
+    void reportBytes(Tallies tallies, boolean always) {
+        long bytes = tallies.unreportedBytes();
+        if (bytes != 0 && (always || Math.abs(bytes) >= usedBytes() / UNREPORTED_DIVISOR)) {
+            reportedBytes.addAndGet(bytes);
+            tallies.markReported();
+        }
+    }
+
+    private void checkOpen() {
+        if (closed) {
+            throw new IllegalStateException("the memory store is closed");
+        }
     }
 }

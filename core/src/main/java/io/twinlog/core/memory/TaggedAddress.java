@@ -11,7 +11,7 @@ final class TaggedAddress {
     static final int BYTES = Long.BYTES;
 
     private static final int ALIGNMENT_BITS = 3;
-    private static final int ADDRESS_BITS = AddressSpace.BITS - ALIGNMENT_BITS;
+    static final int ADDRESS_BITS = AddressSpace.BITS - ALIGNMENT_BITS;
 
     static final int TAG_BITS = Long.SIZE - ADDRESS_BITS;
 
@@ -28,6 +28,11 @@ final class TaggedAddress {
 
     static long block(long entry) {
         return (entry & ((1L << ADDRESS_BITS) - 1)) << ALIGNMENT_BITS;
+    }
+
+    /** The block of the entry that is stored at {@code cell}. */
+    static long blockAt(long cell) {
+        return block(Memory.getLong(cell));
     }
 
     /** Points the entry that is stored at {@code cell} to another block. */

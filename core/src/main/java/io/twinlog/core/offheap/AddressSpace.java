@@ -11,6 +11,8 @@ import java.lang.invoke.MethodHandle;
  * One range of addresses that the process sets aside for all its tables, and the system calls that
  * put memory behind a chunk of it or take that away. Addresses alone cost nothing. Since a place is
  * then an offset into the range, an index entry has room for it and for a good part of a hash.
+ *
+ * <p>The whole range is always readable, so a search that follows a stale pointer cannot crash the process.
  */
 public final class AddressSpace {
     public static final int BITS = 38;
@@ -19,8 +21,11 @@ public final class AddressSpace {
     /** The size and alignment of a huge page. */
     public static final int CHUNK_BYTES = 1 << CHUNK_BITS;
 
+    /** A load may run past the last chunk. */
+    static final long READABLE_BYTES = BYTES + CHUNK_BYTES;
+
     private static final boolean LINUX = System.getProperty("os.name").equals("Linux");
-    private static final int PROT_NONE = 0;
+    private static final int PROT_READ = 1;
     private static final int PROT_READ_WRITE = 3;
     private static final int MAP_PRIVATE_ANONYMOUS = 2 | (LINUX ? 0x20 : 0x1000);
     private static final int MAP_FIXED = 0x10;
@@ -32,7 +37,7 @@ public final class AddressSpace {
     private static final MethodHandle MADVISE =
             function("madvise", FunctionDescriptor.ofVoid(JAVA_LONG, JAVA_LONG, JAVA_INT));
 
-    static final long BASE = Math.ceilDiv(map(0, BYTES + CHUNK_BYTES, PROT_NONE, 0), CHUNK_BYTES) * CHUNK_BYTES;
+    static final long BASE = Math.ceilDiv(map(0, READABLE_BYTES + CHUNK_BYTES, PROT_READ, 0), CHUNK_BYTES) * CHUNK_BYTES;
 
     private AddressSpace() {}
 
@@ -50,7 +55,7 @@ public final class AddressSpace {
     }
 
     static void release(int chunk) {
-        map(BASE + startOf(chunk), CHUNK_BYTES, PROT_NONE, MAP_FIXED);
+        map(BASE + startOf(chunk), CHUNK_BYTES, PROT_READ, MAP_FIXED);
     }
 
     /** Only a hint: a kernel without huge pages refuses it, and the chunk works all the same. */

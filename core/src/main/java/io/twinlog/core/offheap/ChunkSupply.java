@@ -5,13 +5,15 @@ import java.util.BitSet;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Hands out zeroed chunks to every store of the process. The first touch of a huge page, and giving
  * one back, can each take milliseconds, so a thread of its own does both. No answer of a table
- * depends on that thread, and nobody waits for it.
+ * depends on that thread, and nobody waits for it. Once every chunk has come back, the stock goes too, and so does the thread.
  */
 public final class ChunkSupply {
     public static final ChunkSupply SHARED = new ChunkSupply();
@@ -19,42 +21,56 @@ public final class ChunkSupply {
     private static final int CHUNK_LIMIT = AddressSpace.chunkOf(AddressSpace.BYTES);
     private static final int STOCK_CHUNKS = 8;
     private static final int SMALL_PAGE_BYTES = 4096;
+    private static final int PAGER_IDLE_SECONDS = 2;
 
     /** Many stores opening and closing on many threads can outrun the pager, and would use up the addresses. */
     private static final int MOST_RETURNED = CHUNK_LIMIT / 16;
 
     private final BlockingQueue<Integer> returned = new LinkedBlockingQueue<>();
+    private final AtomicInteger lent = new AtomicInteger();
     private final BitSet taken = new BitSet();
     private final BlockingQueue<Integer> stock = new ArrayBlockingQueue<>(STOCK_CHUNKS);
-    private final Executor pager = Executors.newSingleThreadExecutor(
+    private final Executor pager = new ThreadPoolExecutor(0, 1, PAGER_IDLE_SECONDS, TimeUnit.SECONDS, new LinkedBlockingQueue<>(),
             Thread.ofPlatform().name("memory-pager").daemon().factory());
 
     private ChunkSupply() {}
 
     /** Returns a chunk of small pages, which take memory only as they are touched. */
     public int takeUntouched() {
-        if (returned.size() > MOST_RETURNED) {
-            releaseOne();
-        }
-        int chunk = claimNumber();
-        AddressSpace.commit(chunk);
+        int chunk = mapOne();
+        lent.incrementAndGet();
         return chunk;
     }
 
     /** Returns a huge page that is ready for use. If none is, small pages spread the cost of the faults. */
     public int takeHuge() {
         Integer ready = stock.poll();
+        int chunk = ready != null ? ready : mapOne();
+        lent.incrementAndGet();
         pager.execute(this::restock);
-        return ready != null ? ready : takeUntouched();
+        return chunk;
     }
 
     public void giveBack(int... chunks) {
         Arrays.stream(chunks).forEach(returned::add);
+        lent.addAndGet(-chunks.length);
         pager.execute(() -> {
+            if (lent.get() == 0) {
+                stock.drainTo(returned);
+            }
             while (!returned.isEmpty()) {
                 releaseOne();
             }
         });
+    }
+
+    private int mapOne() {
+        if (returned.size() > MOST_RETURNED) {
+            releaseOne();
+        }
+        int chunk = claimNumber();
+        AddressSpace.commit(chunk);
+        return chunk;
     }
 
     private void releaseOne() {
@@ -66,8 +82,8 @@ public final class ChunkSupply {
     }
 
     private void restock() {
-        while (stock.remainingCapacity() > 0) {
-            int chunk = takeUntouched();
+        while (stock.remainingCapacity() > 0 && lent.get() > 0) {
+            int chunk = mapOne();
             AddressSpace.askForHugePage(chunk);
             for (int offset = 0; offset < AddressSpace.CHUNK_BYTES; offset += SMALL_PAGE_BYTES) {
                 Memory.putLong(AddressSpace.startOf(chunk) + offset, 0);

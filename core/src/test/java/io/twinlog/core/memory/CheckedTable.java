@@ -93,6 +93,12 @@ final class CheckedTable {
                         RowHash.ofKey(row.getKey(), 0, row.getKey().length), row.getValue(), 0, row.getValue().length))
                 .sum();
         assertEquals(checksum, table.checksum());
+        assertEquals(model.size(), table.rowCount());
+    }
+
+    /** In the table's order. */
+    boolean isBelow(byte[] key, byte[] bound) {
+        return model.comparator().compare(key, bound) < 0;
     }
 
     private void checkAnswer(byte @Nullable [] expected, int length, ByteSink sink, int start) {
@@ -134,7 +140,7 @@ final class CheckedTable {
         }
 
         boolean isInRange(byte[] key) {
-            return to == null || model.comparator().compare(key, to) < 0;
+            return to == null || isBelow(key, to);
         }
     }
 }

@@ -2,6 +2,8 @@ package io.twinlog.core.memory;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.protocol.ByteSink;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -15,27 +17,30 @@ class HashIndexTest {
     @ParameterizedTest
     @CsvSource({"0, 1", "536865912, 1", "268433000, 1", "0, 1000", "7, 107374"})
     void bunchedHashesStayCorrectAndSmall(int first, int stride) {
-        Heap heap = new Heap();
-        heap.admit(0);
-        HashIndex index = new HashIndex(heap, 0);
-        long emptyBytes = heap.usedBytes();
-        List<Integer> hashes = new ArrayList<>(
-                IntStream.range(0, 5000).mapToObj(i -> first + i * stride).toList());
-        Collections.shuffle(hashes, new Random(first));
-        hashes.forEach(hash -> index.insert(index.seek(hash), hash, blockFor(hash)));
-        assertThat(heap.usedBytes()).isLessThan(50 * emptyBytes);
+        try (MemoryStore store = new MemoryStore(1)) {
+            MemoryTable table = store.createHashed();
+            ByteSink sink = new ByteSink();
+            long emptyBytes = store.usedBytes();
+            List<RowKey> keys = new ArrayList<>(IntStream.range(0, 5000)
+                    .mapToObj(i -> keyWithHash(first + i * stride))
+                    .toList());
+            Collections.shuffle(keys, new Random(first));
+            keys.forEach(key -> table.put(key, key.array(), 0, key.length(), sink));
+            assertThat(store.usedBytes() - (long) keys.size() * SizeClass.MIN_BYTES)
+                    .isLessThan(50 * emptyBytes);
 
-        Collections.shuffle(hashes, new Random(stride));
-        for (int hash : hashes) {
-            assertThat(HashIndex.blockAt(index.seek(hash), hash)).isEqualTo(blockFor(hash));
-            index.remove(index.seek(hash), hash);
-            assertThat(HashIndex.blockAt(index.seek(hash), hash)).isZero();
+            Collections.shuffle(keys, new Random(stride));
+            for (RowKey key : keys) {
+                sink.truncate(0);
+                table.remove(key, sink);
+                assertThat(sink.toByteArray()).isEqualTo(key.array());
+                assertThat(table.get(key, sink)).isEqualTo(MemoryTable.ABSENT);
+            }
+            assertThat(store.usedBytes()).isEqualTo(emptyBytes);
         }
-        assertThat(heap.usedBytes()).isEqualTo(emptyBytes);
-        heap.abandonChunks(Integer.MAX_VALUE);
     }
 
-    private static long blockFor(int hash) {
-        return (hash + 1L) * Long.BYTES;
+    private static RowKey keyWithHash(int hash) {
+        return new RowKey(ByteBuffer.allocate(Integer.BYTES).putInt(hash).array(), 0, Integer.BYTES, hash);
     }
 }

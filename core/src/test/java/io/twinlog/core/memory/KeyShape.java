@@ -12,7 +12,9 @@ enum KeyShape {
     ONE_GROUP,
     /** Short keys of extreme bytes, many of them prefixes of others. */
     NESTED,
-    /** Keys that agree for longer than a node's stored prefix. */
+    /** Keys whose entries are nearly as high as those that a node has not used. */
+    HIGH_BYTES,
+    /** Keys that agree for far longer than an entry is. */
     LONG_PREFIX,
     /** Some keys are near the limit. */
     HUGE;
@@ -24,6 +26,7 @@ enum KeyShape {
             case MEDIUM_GROUPS -> join(text("g" + number / 90), noise(number, 6));
             case ONE_GROUP -> join(text("all"), text("n" + (1_000_000 + number)));
             case NESTED -> join(new byte[0], extremeDigits(number));
+            case HIGH_BYTES -> join(new byte[0], highBytes(number));
             case LONG_PREFIX -> join(text("x".repeat(120) + number % 3), text("y".repeat(70) + number));
             case HUGE -> join(noise(number % 50, 4), noise(number, number % 40 == 0 ? 8000 : 9));
         };
@@ -31,6 +34,14 @@ enum KeyShape {
 
     static byte[] groupOf(byte[] key) {
         return Arrays.copyOf(key, CheckedTable.GROUP.of(key, 0, key.length));
+    }
+
+    /** A bound above every key of this one's group. */
+    static byte[] endOfGroup(byte[] key) {
+        byte[] group = groupOf(key);
+        byte[] end = Arrays.copyOf(group, group.length + 30);
+        Arrays.fill(end, group.length, end.length, (byte) 0xFF);
+        return end;
     }
 
     static byte[] noise(long seed, int length) {
@@ -47,6 +58,12 @@ enum KeyShape {
             digits[length++] = alphabet[(rest - 1) % 3];
         }
         return Arrays.copyOf(digits, length);
+    }
+
+    private static byte[] highBytes(int number) {
+        byte[] bytes = noise(number, 12);
+        Arrays.fill(bytes, 0, number % 8, (byte) 0xFF);
+        return bytes;
     }
 
     private static byte[] text(String text) {

@@ -136,8 +136,7 @@ class MemoryTableTest {
             case HASHED_BY_KEY -> checked.scan(START, null, key, limit);
             case HASHED_BY_GROUP -> {
                 byte[] group = KeyShape.groupOf(key);
-                byte[] groupEnd = Arrays.copyOf(group, group.length + 30);
-                Arrays.fill(groupEnd, group.length, groupEnd.length, (byte) 0xFF);
+                byte[] groupEnd = KeyShape.endOfGroup(key);
                 byte[] to = random.nextBoolean() && Arrays.equals(group, KeyShape.groupOf(near)) ? near : groupEnd;
                 checked.scan(cut(key, group.length, random), to, maybe(key, random), limit);
             }

@@ -1,0 +1,209 @@
+package io.twinlog.core.memory;
+
+import static io.twinlog.core.memory.HeldLatches.REFUSED;
+import static io.twinlog.core.memory.HeldLatches.STALE;
+import static io.twinlog.core.memory.HeldLatches.TAKEN;
+
+import io.twinlog.core.offheap.Memory;
+import io.twinlog.core.offheap.Spin;
+import io.twinlog.protocol.ByteSink;
+
+/**
+ * Finds and latches the place of a key, for one access. The fields describe the place that it opened last.
+ *
+ * <p>An ordered table is one tree. A hashed table keeps the rows of each hash in a cell of a bucket: one row, one leaf,
+ * or a tree. The bucket's latch guards the first two. In a tree each leaf has a latch of its own, and the way down is
+ * read without any, checking each step against the versions.
+ */
+final class Cursor {
+    static final int READ = 0;
+    static final int WRITE = 1;
+    /** Added to either, for an operation that depends on the key's neighbours too. */
+    static final int RANGE = 2;
+    /** Takes no latch. The caller checks {@link #isUnchanged} afterwards. */
+    static final int PEEK = 4;
+
+    /** The latch that guards the place. */
+    long latch;
+    /** The row or leaf where the key belongs, or 0. */
+    long place;
+    /** The root of the tree that the place is a leaf of, or 0 if its bucket guards it. */
+    long root;
+    /** In a bucket, the cell that points to the place, or 0. */
+    long cell;
+    /** The result of the last {@link #findRow} in a leaf, as from {@link TreeNode#search}. */
+    int found;
+    /** The leaf is latched by key, and is marked as changing until the operation ends. */
+    boolean byKey;
+
+    private final HeldLatches latches;
+    private final LeafHints hints;
+    private long seen;
+
+    Cursor(HeldLatches latches, LeafHints hints) {
+        this.latches = latches;
+        this.hints = hints;
+    }
+
+    /** Returns false if another access's latch is in the way. */
+    boolean open(MemoryTable table, int hash, byte[] key, int offset, int length, int use) {
+        HashIndex index = table.index;
+        for (int turns = 0; ; turns++) {
+            byKey = false;
+            int outcome = index == null
+                    ? tryTree(table, key, offset, length, use)
+                    : tryBucket(index, hash, key, offset, length, use);
+            if (outcome != STALE) {
+                return outcome == TAKEN;
+            }
+            Spin.pause(turns);
+        }
+    }
+
+    /** Latches the whole bucket of a hash, whatever is in it, and returns it. Returns 0 if that is refused. */
+    long openBucket(HashIndex index, int hash, boolean exclusive) {
+        for (int turns = 0; ; turns++) {
+            int outcome = readBucket(index, hash) ? latches.take(latch, seen, exclusive) : STALE;
+            if (outcome != STALE) {
+                return outcome == TAKEN ? latch : 0;
+            }
+            Spin.pause(turns);
+        }
+    }
+
+    /** The key's row in the open place, or 0. */
+    long findRow(byte[] key, int offset, int length) {
+        if (place == 0) {
+            return 0;
+        }
+        if (root == 0 && !SizeClass.isLeaf(Block.sizeClass(place))) {
+            int order = KeyOrder.compare(key, offset, length, place);
+            found = order > 0 ? ~1 : ~0;
+            return order == 0 ? place : 0;
+        }
+        found = TreeNode.search(place, key, offset, length);
+        return found >= 0 ? TreeNode.row(place, found) : 0;
+    }
+
+    /** Ends an operation that changed nothing. */
+    void close() {
+        if (byKey) {
+            Latch.cancelChange(latch);
+        }
+    }
+
+    boolean isUnchanged() {
+        return Latch.isUnchanged(latch, seen);
+    }
+
+    /**
+     * Puts the lowest key that belongs to the next leaf into the sink, given a key of a leaf that this access holds.
+     * Returns false if that is the last leaf.
+     */
+    static boolean copyHighFence(long root, byte[] key, int length, ByteSink fence) {
+        for (int turns = 0; ; turns++) {
+            int outcome = tryCopyHighFence(root, key, length, fence);
+            if (outcome != STALE) {
+                return fence.size() > 0;
+            }
+            Spin.pause(turns);
+        }
+    }
+
+    private static int tryCopyHighFence(long root, byte[] key, int length, ByteSink fence) {
+        fence.truncate(0);
+        long node = root;
+        long nodeSeen = Latch.read(TreeNode.latch(node));
+        while (!Latch.isChanging(nodeSeen) && TreeNode.isInner(node)) {
+            int index = TreeNode.childIndex(node, key, 0, length);
+            if (index < TreeNode.count(node)) {
+                long separator = TreeNode.separator(node, index);
+                int fenceLength = Block.keyLength(separator);
+                fence.truncate(0);
+                fence.reserve(fenceLength);
+                Memory.read(Block.keyAddress(separator), fence.array(), 0, fenceLength);
+            }
+            long child = TreeNode.child(node, index);
+            long childSeen = Latch.read(TreeNode.latch(child));
+            if (!Latch.isUnchanged(TreeNode.latch(node), nodeSeen)) {
+                return STALE;
+            }
+            node = child;
+            nodeSeen = childSeen;
+        }
+        return Latch.isChanging(nodeSeen) ? STALE : TAKEN;
+    }
+
+    private boolean readBucket(HashIndex index, int hash) {
+        long entry = index.entryOf(hash);
+        latch = HashIndex.bucketIn(entry, hash);
+        seen = Latch.read(latch);
+        return !Latch.isChanging(seen) && index.entryOf(hash) == entry;
+    }
+
+    private int tryBucket(HashIndex index, int hash, byte[] key, int offset, int length, int use) {
+        if (!readBucket(index, hash)) {
+            return STALE;
+        }
+        cell = Bucket.find(latch, hash);
+        place = cell == 0 ? 0 : TaggedAddress.blockAt(cell);
+        if (place != 0 && TreeNode.isInner(place)) {
+            root = place;
+            return descend(latch, key, offset, length, use);
+        }
+        root = 0;
+        return use == PEEK ? TAKEN : latches.take(latch, seen, (use & WRITE) != 0);
+    }
+
+    private int tryTree(MemoryTable table, byte[] key, int offset, int length, int use) {
+        root = table.root;
+        place = hints.leafOf(table, key, offset, length);
+        if (place != 0) {
+            latch = TreeNode.latch(place);
+            seen = Latch.read(latch);
+            if (Latch.isSameVersion(seen, hints.seen())) {
+                return takeLeaf(key, offset, length, use);
+            }
+        }
+        return descend(0, key, offset, length, use);
+    }
+
+    /** Each node's word is read before its parent's is checked, so the node was the right one at that version. */
+    private int descend(long bucket, byte[] key, int offset, int length, int use) {
+        long above = bucket;
+        long aboveSeen = seen;
+        long node = root;
+        while (true) {
+            long word = Latch.read(TreeNode.latch(node));
+            if (Latch.isChanging(word) || (above != 0 && !Latch.isUnchanged(above, aboveSeen))) {
+                return STALE;
+            }
+            above = TreeNode.latch(node);
+            aboveSeen = word;
+            if (!TreeNode.isInner(node)) {
+                place = node;
+                latch = above;
+                seen = word;
+                return takeLeaf(key, offset, length, use);
+            }
+            node = TreeNode.child(node, TreeNode.childIndex(node, key, offset, length));
+        }
+    }
+
+    private int takeLeaf(byte[] key, int offset, int length, int use) {
+        if (use == PEEK) {
+            return TAKEN;
+        }
+        boolean oneKey = (use & RANGE) == 0;
+        if (oneKey && latches.shouldTakeByKey(seen)) {
+            long keyHash = RowHash.inTable(Block.owner(root), RowHash.ofKey(key, offset, length));
+            byKey = true;
+            return latches.takeByKey(latch, seen, keyHash, use == WRITE);
+        }
+        int outcome = latches.take(latch, seen, (use & WRITE) != 0);
+        if (outcome == REFUSED && oneKey) {
+            HeldLatches.markCrowded(latch, seen);
+        }
+        return outcome;
+    }
+}
