@@ -26,10 +26,13 @@ class LayeringTest {
 
     private static final DescribedPredicate<JavaClass> NODE_LOOP = resideInAPackage("io.twinlog.core..");
 
-    /** The supply of memory has a thread that only maps and unmaps pages. No answer depends on it. */
+    /**
+     * The supply of memory has a thread that only maps and unmaps pages, and a spin gives way to another thread that is
+     * in the middle of a table operation. No answer depends on either.
+     */
     private static final DescribedPredicate<JavaClass> DETERMINISTIC = NODE_LOOP
             .or(resideInAnyPackage("io.twinlog.raft", "io.twinlog.protocol..", "io.twinlog.client.core"))
-            .and(not(simpleName("ChunkSupply")));
+            .and(not(simpleName("ChunkSupply").or(simpleName("Spin"))));
 
     private static final List<String> OUTSIDE_WORLD = List.of(
             "java.lang.System.nanoTime",
