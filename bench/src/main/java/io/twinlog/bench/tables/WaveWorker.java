@@ -78,6 +78,7 @@ final class WaveWorker {
     }
 
     /** @param otherWorkNanos how long each call also computes, while it holds its latches */
+    @SuppressWarnings("ThreadPriorityCheck") // The holder of a latch may be waiting for this core.
     void runBatch(boolean prefetch, int otherWorkNanos) {
         results.truncate(0);
         for (Call call : batch) {
@@ -161,7 +162,9 @@ final class WaveWorker {
     private boolean release(Call call) {
         int owner = results.size();
         int outcome = access.get(tables.clients, call.client, true, results);
-        return outcome < 0 ? outcome == ABSENT : writes.remove(tables.clients, call.client) != BUSY && disconnect(owner);
+        return outcome < 0
+                ? outcome == ABSENT
+                : writes.remove(tables.clients, call.client) != BUSY && disconnect(owner);
     }
 
     private boolean subscribe(Call call) {
@@ -184,7 +187,8 @@ final class WaveWorker {
             throw new IllegalStateException("a client's connection is missing");
         }
         doomedKeys.truncate(0);
-        if (outcome == BUSY || access.scan(tables.subscriptions, rangeStart, rangeEnd, null, true, collectKey) == BUSY) {
+        if (outcome == BUSY
+                || access.scan(tables.subscriptions, rangeStart, rangeEnd, null, true, collectKey) == BUSY) {
             return false;
         }
         MemoryTable subscriptions = tables.subscriptions;

@@ -31,8 +31,11 @@ public final class KeyedHash {
     long hash(byte[] bytes, int offset, int length) {
         long state = start;
         int end = offset + length;
-        for (int at = offset; at + STEP_BYTES < end; at += STEP_BYTES) {
-            state = fold(KeyOrder.word(bytes, at) ^ wordSecret, KeyOrder.word(bytes, at + Long.BYTES) ^ state);
+        // Most keys need one step at most, which costs far less than entering a loop.
+        if (length > 2 * STEP_BYTES) {
+            state = stepsBeforeLast(bytes, offset, end);
+        } else if (length > STEP_BYTES) {
+            state = step(state, bytes, offset);
         }
         // The last two words may overlap earlier ones, or each other.
         if (length >= Long.BYTES) {
@@ -42,6 +45,18 @@ public final class KeyedHash {
             state = fold(KeyOrder.word(bytes, offset, length) ^ wordSecret, state);
         }
         return fold(state, length ^ lengthSecret) * finalSecret;
+    }
+
+    private long stepsBeforeLast(byte[] bytes, int offset, int end) {
+        long state = start;
+        for (int at = offset; at + STEP_BYTES < end; at += STEP_BYTES) {
+            state = step(state, bytes, at);
+        }
+        return state;
+    }
+
+    private long step(long state, byte[] bytes, int at) {
+        return fold(KeyOrder.word(bytes, at) ^ wordSecret, KeyOrder.word(bytes, at + Long.BYTES) ^ state);
     }
 
     private static long fold(long a, long b) {

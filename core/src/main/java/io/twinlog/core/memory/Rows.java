@@ -109,7 +109,8 @@ final class Rows {
         link(piece + PIECE_NEXT, Memory.getLong(piece + PIECE_NEXT));
     }
 
-    private static void writePieces(Allocator allocator, int owner, long firstCell, byte[] value, int offset, int length) {
+    private static void writePieces(
+            Allocator allocator, int owner, long firstCell, byte[] value, int offset, int length) {
         long cell = firstCell;
         for (int done = 0; done < length; done += PIECE_CAPACITY) {
             int part = Math.min(PIECE_CAPACITY, length - done);

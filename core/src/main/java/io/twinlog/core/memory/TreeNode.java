@@ -70,11 +70,12 @@ final class TreeNode {
     }
 
     static int prefixLength(long node) {
-        return (int) (Memory.getLong(node + SHAPE) >>> 2 * FIELD_BITS) & FIELD_MASK;
+        return (int) (Memory.getLong(node + SHAPE) >>> (2 * FIELD_BITS)) & FIELD_MASK;
     }
 
     static void setShape(long node, int count, int fencedLength, int prefixLength) {
-        Memory.putLong(node + SHAPE, count | (long) fencedLength << FIELD_BITS | (long) prefixLength << 2 * FIELD_BITS);
+        Memory.putLong(
+                node + SHAPE, count | (long) fencedLength << FIELD_BITS | (long) prefixLength << (2 * FIELD_BITS));
     }
 
     static void addToCount(long node, int change) {

@@ -37,7 +37,8 @@ public final class AddressSpace {
     private static final MethodHandle MADVISE =
             function("madvise", FunctionDescriptor.ofVoid(JAVA_LONG, JAVA_LONG, JAVA_INT));
 
-    static final long BASE = Math.ceilDiv(map(0, READABLE_BYTES + CHUNK_BYTES, PROT_READ, 0), CHUNK_BYTES) * CHUNK_BYTES;
+    static final long BASE =
+            Math.ceilDiv(map(0, READABLE_BYTES + CHUNK_BYTES, PROT_READ, 0), CHUNK_BYTES) * CHUNK_BYTES;
 
     private AddressSpace() {}
 

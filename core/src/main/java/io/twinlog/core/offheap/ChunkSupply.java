@@ -30,7 +30,12 @@ public final class ChunkSupply {
     private final AtomicInteger lent = new AtomicInteger();
     private final BitSet taken = new BitSet();
     private final BlockingQueue<Integer> stock = new ArrayBlockingQueue<>(STOCK_CHUNKS);
-    private final Executor pager = new ThreadPoolExecutor(0, 1, PAGER_IDLE_SECONDS, TimeUnit.SECONDS, new LinkedBlockingQueue<>(),
+    private final Executor pager = new ThreadPoolExecutor(
+            0,
+            1,
+            PAGER_IDLE_SECONDS,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
             Thread.ofPlatform().name("memory-pager").daemon().factory());
 
     private ChunkSupply() {}

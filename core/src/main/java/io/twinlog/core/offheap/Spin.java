@@ -7,6 +7,7 @@ public final class Spin {
     private Spin() {}
 
     /** After many turns the other thread has probably lost its core, so this one offers its own. */
+    @SuppressWarnings("ThreadPriorityCheck") // Only speed depends on the scheduler here.
     public static void pause(int turns) {
         if (turns < TURNS_BEFORE_YIELDING) {
             Thread.onSpinWait();

@@ -69,6 +69,7 @@ class SharedTablesTest {
                         .forEach(CompletableFuture::join));
     }
 
+    @SuppressWarnings("ThreadPriorityCheck") // The holder of a latch may be waiting for this core.
     private static void work(RandomWorker worker, Load load) {
         for (int step = 0; step < STEPS; step++) {
             if (!worker.step(load)) {
