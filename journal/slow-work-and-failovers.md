@@ -17,7 +17,7 @@ A new lock manager notes the total silence of each lease that it has not yet hea
 no failovers writes nothing, and at least half of each term counts. The first renewal erases the note before its answer is held, so no
 acknowledged renewal has a note standing behind it. The notes are in a table of their own, written without locks, because a renewal must never wait.
 
-An index build first noted its cursor four times a second. In the test, whose terms were shorter than that, it never finished. A note is
+An index build first noted its cursor four times a second. In the test's short terms it still did not finish. A note is
 one small row beside a page of 256, so it now follows every page.
 
 `RepeatedFailoversTest` holds all three. Terms of under a second still add nothing to a lease's silence.
