@@ -30,8 +30,9 @@
     <maven.compiler.release>25</maven.compiler.release>
     <maven.compiler.failOnWarning>true</maven.compiler.failOnWarning>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
-    <!-- Byte arrays in records are deliberate: messages carry encoded rows and are never compared. -->
-    <errorprone>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode -XepExcludedPaths:.*/generated-.* -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF -Xep:MissingSummary:OFF -XepOpt:NullAway:AnnotatedPackages=io.twinlog</errorprone>
+    <!-- Byte arrays in records are deliberate: messages carry encoded rows and are never compared.
+         So are constant failures: a refusal is an answer, with no stack trace. -->
+    <errorprone>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode -XepExcludedPaths:.*/generated-.* -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF -Xep:MissingSummary:OFF -Xep:StaticAssignmentOfThrowable:OFF -XepOpt:NullAway:AnnotatedPackages=io.twinlog</errorprone>
   </properties>
 
   <dependencyManagement>

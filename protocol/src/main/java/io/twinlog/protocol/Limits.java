@@ -40,6 +40,10 @@ public final class Limits {
 
     public static final int PREPARED_PROGRAMS_PER_CONNECTION = 1024;
     public static final int PREPARED_STEPS_PER_CONNECTION = 100_000;
+
+    /** As they were sent. A program that many connections prepare counts once. */
+    public static final int PREPARED_BYTES_PER_NODE = 16 << 20;
+
     public static final int WATCHES_PER_CONNECTION = 1024;
     public static final int WATCHES_PER_NODE = 32_768;
     /** Calls that one client may have sent and not yet had answered. */
@@ -49,6 +53,10 @@ public final class Limits {
 
     public static final int TRANSACTION_LIFETIME_MS = 10_000;
     public static final int CALL_TIMEOUT_MS = 600_000;
+
+    /** How long a node that is not the lock manager keeps a read waiting. After that it is better off there. */
+    public static final int READ_PATIENCE_MS = 500;
+
     public static final int LEASE_MIN_TTL_MS = 200;
     public static final int LEASE_MAX_TTL_MS = 86_400_000;
     public static final int LEASES = 100_000;

@@ -36,6 +36,12 @@ public sealed interface Reply {
     record Pong(long epoch, long diskPosition) implements Reply {}
 
     /**
+     * From version 2, after the first welcome and each answer to a ping: what the node's steady clock showed. When this
+     * arrives the clock shows at least as much, which is all that {@link Request.SentAt} needs.
+     */
+    record Clock(long nodeMicros) implements Reply {}
+
+    /**
      * Whole transactions, in commit order.
      *
      * @param through no change up to this version is still to come: resume after it

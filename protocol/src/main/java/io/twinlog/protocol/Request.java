@@ -58,4 +58,15 @@ public sealed interface Request {
     record Ping() implements Request {}
 
     record Unwatch(long sequence) implements Request {}
+
+    /**
+     * From version 2. The timeouts of the calls that follow count from this moment of the node's own steady clock, so the
+     * time that they spend in sockets and queues counts too.
+     *
+     * @param nodeMicros no later than what that clock showed when the timeouts were worked out; see {@link Reply.Clock}
+     */
+    record SentAt(long nodeMicros) implements Request {}
+
+    /** From version 2. The client is closing and will never ask about a call again, so its record can go at once. */
+    record Goodbye() implements Request {}
 }

@@ -12,13 +12,13 @@ public final class Results {
 
     private Results() {}
 
-    /** A negative value length means that there was no row. */
-    public static void writeRow(
-            ByteSink out, int step, int tableId, byte[] key, byte[] value, int valueOffset, int valueLength) {
-        out.writeVarLong(step).writeByte(valueLength < 0 ? NO_ROW : ROW).writeVarLong(tableId);
-        if (valueLength >= 0) {
-            out.writeBytes(key).writeBytes(value, valueOffset, valueLength);
-        }
+    public static void writeNoRow(ByteSink out, int step, int tableId) {
+        out.writeVarLong(step).writeByte(NO_ROW).writeVarLong(tableId);
+    }
+
+    /** The row's key and then its value must follow, each with its length. */
+    public static ByteSink beginRow(ByteSink out, int step, int tableId) {
+        return out.writeVarLong(step).writeByte(ROW).writeVarLong(tableId);
     }
 
     public static void writeRows(ByteSink out, int step, int tableId, List<StoredRow> rows, boolean more) {

@@ -49,14 +49,16 @@ final class EchoNode implements AutoCloseable {
         try (socket) {
             socket.setTcpNoDelay(true);
             DataInputStream in = new DataInputStream(new BufferedInputStream(socket.getInputStream(), 1 << 17));
-            RequestDecoder decoder = new RequestDecoder();
+
             FrameWriter replies = new FrameWriter();
             boolean open = in.readInt() == Wire.MAGIC;
             while (open) {
                 byte[] frame = new byte[Wire.checkFrameLength(in.readInt(), Wire.REQUEST_FRAME_BYTES)];
                 in.readFully(frame);
                 frames.increment();
-                decoder.decode(new ByteSource(frame), request -> answer(request, replies), replies::add);
+                for (ByteSource requests = new ByteSource(frame); requests.hasRemaining(); ) {
+                    answer(RequestDecoder.read(requests), replies);
+                }
                 ByteSink bytes = replies.finish();
                 for (int at = 0, length; at < bytes.size(); at += length) {
                     length = Math.min(writeBytes, bytes.size() - at);

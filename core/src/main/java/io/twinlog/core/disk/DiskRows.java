@@ -1,8 +1,10 @@
 package io.twinlog.core.disk;
 
+import io.twinlog.core.commit.Gate;
 import io.twinlog.core.memory.KeyedHash;
 import io.twinlog.core.memory.MemoryStore;
 import io.twinlog.core.memory.RowKey;
+import io.twinlog.core.memory.TableAccess;
 import io.twinlog.core.state.DiskKeys;
 import io.twinlog.core.state.PublishedRows;
 import io.twinlog.core.state.Writes;
@@ -11,8 +13,10 @@ import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Keys;
 import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.StoredRow;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -25,21 +29,34 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
     /** Recent writes are kept this long after they reach the store, for the sake of fetches that began before. */
     private static final long TRIM_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
+    /** The cache changes only at the gate, so fetched rows wait this long for others to go in with them. */
+    private static final long CACHE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
+    private static final long CACHED_AT_ONCE_BYTES = 256 << 10;
+
     private final MemoryStore store;
     private final RowCache cache;
     private final RecentWrites recent;
     private final long cacheBytes;
     private final long maxRecentBytes;
+    private final Gate gate;
     private final ByteSink storeKey = new ByteSink();
+    private final LongAdder misses = new LongAdder();
+
+    /** Rows that have been fetched, on their way into the cache. */
+    private final List<Found> toCache = new ArrayList<>();
+
+    private long toCacheBytes;
+    private long cacheByNanos = Long.MAX_VALUE;
     private long published;
     private long trimThrough;
     private long trimNextThrough;
     private long nextTrimNanos;
-    private long misses;
-    private boolean refusingMisses;
+    private volatile boolean refusingMisses;
 
     /** @param cacheBytes shared with the recent writes, which may take up to three quarters of it from the cache */
-    public DiskRows(long hashSeed, long cacheBytes, long maxRecentBytes) {
+    public DiskRows(Gate gate, long hashSeed, long cacheBytes, long maxRecentBytes) {
+        this.gate = gate;
         this.store = new MemoryStore(hashSeed);
         this.cache = new RowCache(store, hashSeed, cacheBytes);
         this.recent = new RecentWrites(store, maxRecentBytes);
@@ -47,9 +64,9 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
         this.maxRecentBytes = maxRecentBytes;
     }
 
-    /** A key that is given with its hash must have this one's, of the whole key. */
-    public KeyedHash hasher() {
-        return store.hasher();
+    /** For one more thread. */
+    public Reader newReader() {
+        return new Reader();
     }
 
     public long cacheBytes() {
@@ -57,7 +74,7 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
     }
 
     public long misses() {
-        return misses;
+        return misses.sum();
     }
 
     /** True while the table store is so far behind that disk commits should wait for it. */
@@ -67,6 +84,7 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
 
     @Override
     public void restartAt(long diskIndex) {
+        gate.checkShut();
         cache.clear();
         recent.restartAt(diskIndex);
         published = diskIndex;
@@ -74,11 +92,12 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
 
     @Override
     public void publish(long diskIndex, Writes writes) {
+        gate.checkShut();
         published = diskIndex;
         while (writes.next()) {
             // A longer key is the delete of an index entry that was too long ever to be stored.
             if (writes.onDisk() && writes.keyLength() <= Limits.KEY_BYTES) {
-                setStoreKey(writes.tableId(), writes.array(), writes.keyOffset(), writes.keyLength());
+                setStoreKey(storeKey, writes.tableId(), writes.array(), writes.keyOffset(), writes.keyLength());
                 recent.add(diskIndex, storeKey, writes);
                 cache.update(writes);
             }
@@ -104,115 +123,171 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
             trimThrough = trimNextThrough;
             trimNextThrough = writtenThrough;
         }
-        boolean trimmed = recent.forgetSomeThrough(trimThrough);
-        shareBudget();
-        if (store.maintain() || trimmed) {
+        if (!toCache.isEmpty()) {
+            cacheByNanos = Math.min(cacheByNanos, nowNanos + CACHE_DELAY_NANOS);
+            if (gate.isShut() || nowNanos >= cacheByNanos || toCacheBytes >= CACHED_AT_ONCE_BYTES) {
+                fillCache();
+            }
+        }
+        if (recent.canForgetThrough(trimThrough) || store.needsMaintenance()) {
+            gate.shut();
+            recent.forgetSomeThrough(trimThrough);
+            shareBudget();
+            var _ = store.maintain();
             return 0;
         }
-        return recent.bytes() == 0 ? Long.MAX_VALUE : nextTrimNanos - nowNanos;
+        long next = Math.min(cacheByNanos, recent.bytes() == 0 ? Long.MAX_VALUE : nextTrimNanos);
+        return next == Long.MAX_VALUE ? next : next - nowNanos;
+    }
+
+    /** A row that has been written since its fetch is left out. The cache follows only the writes of rows that it holds. */
+    private void fillCache() {
+        gate.shut();
+        ByteSink scratch = new ByteSink();
+        for (Found found : toCache) {
+            byte[] key = found.wanted().from();
+            scratch.truncate(0);
+            if (isUsable(found) && recent.get(store.access(), new RowKey(key), scratch) == RowCache.UNKNOWN) {
+                List<StoredRow> rows = found.page().rows();
+                cache.offer(
+                        DiskKeys.tableOf(key),
+                        new RowKey(DiskKeys.keyOf(key)),
+                        rows.isEmpty() ? null : rows.getFirst().value());
+            }
+        }
+        toCache.clear();
+        toCacheBytes = 0;
+        cacheByNanos = Long.MAX_VALUE;
     }
 
     /** While this is set, a request that has fetched nothing yet is refused at its first miss. */
     void refuseMisses(boolean refuse) {
-        refusingMisses = refuse;
+        if (refusingMisses != refuse) {
+            refusingMisses = refuse;
+        }
     }
 
-    /** Notes a row for the next {@link #prefetch}. */
-    public void willNeed(int tableId, RowKey key) {
-        cache.willNeed(tableId, key);
+    private static void setStoreKey(ByteSink out, int tableId, byte[] key, int offset, int length) {
+        out.truncate(0);
+        DiskKeys.beginRow(out, tableId).writeRaw(key, offset, length);
     }
 
-    /** Brings the noted rows, if they are in the row cache, into the processor's. */
-    public void prefetch() {
-        store.prefetch();
-    }
+    /** One thread's way to read the rows. It changes nothing, so any number may read inside the gate with no latches. */
+    public final class Reader {
+        private final TableAccess access = store.newAccess(TableAccess.Mode.READING);
+        private final ByteSink wantedKey = new ByteSink();
 
-    /** Appends the row and returns its length, or {@link Writes#NONE} if there is none or it has to be fetched. */
-    public int get(int tableId, RowKey key, @Nullable Fetched fetched, List<Wanted> missed, ByteSink out) {
-        int length = cache.get(tableId, key, out);
-        return length != RowCache.UNKNOWN ? length : getUncached(tableId, key, fetched, missed, out);
-    }
+        private Reader() {}
 
-    private int getUncached(int tableId, RowKey key, @Nullable Fetched fetched, List<Wanted> missed, ByteSink out) {
-        setStoreKey(tableId, key.array(), key.offset(), key.length());
-        int at = out.size();
-        int length = recent.get(storeKey, out);
-        if (length == RowCache.UNKNOWN) {
-            byte[] wanted = storeKey.toByteArray();
-            Found found = fetched == null ? null : fetched.row(wanted);
-            if (found == null || !isUsable(found)) {
-                miss(new Wanted(wanted, null, 1), fetched, missed);
-                misses++;
-                return Writes.NONE;
+        /** A key that is given with its hash must have this one's, of the whole key. */
+        public KeyedHash hasher() {
+            return store.hasher();
+        }
+
+        /** Notes a row for the next {@link #prefetch}. */
+        public void willNeed(int tableId, RowKey key) {
+            cache.willNeed(access, tableId, key);
+        }
+
+        /** Brings the noted rows, if they are in the row cache, into the processor's. */
+        public void prefetch() {
+            access.prefetch();
+        }
+
+        /** Appends the row and returns its length, or {@link Writes#NONE} if there is none or it has to be fetched. */
+        public int get(int tableId, RowKey key, @Nullable Fetched fetched, List<Wanted> missed, ByteSink out) {
+            int length = cache.get(access, tableId, key, out);
+            return length != RowCache.UNKNOWN ? length : getUncached(tableId, key, fetched, missed, out);
+        }
+
+        private int getUncached(int tableId, RowKey key, @Nullable Fetched fetched, List<Wanted> missed, ByteSink out) {
+            setStoreKey(wantedKey, tableId, key.array(), key.offset(), key.length());
+            int at = out.size();
+            int length = recent.get(access, new RowKey(wantedKey.array(), 0, wantedKey.size()), out);
+            if (length == RowCache.UNKNOWN) {
+                byte[] wanted = wantedKey.toByteArray();
+                Found found = fetched == null ? null : fetched.row(wanted);
+                if (found == null || !isUsable(found)) {
+                    miss(new Wanted(wanted, null, 1), fetched, missed);
+                    misses.increment();
+                    return Writes.NONE;
+                }
+                List<StoredRow> rows = found.page().rows();
+                length = rows.isEmpty()
+                        ? Writes.NONE
+                        : out.writeRaw(rows.getFirst().value()).size() - at;
             }
-            List<StoredRow> rows = found.page().rows();
-            length = rows.isEmpty()
-                    ? Writes.NONE
-                    : out.writeRaw(rows.getFirst().value()).size() - at;
-        }
-        cache.offer(tableId, key, out.array(), at, length);
-        return length;
-    }
 
-    private void miss(Wanted wanted, @Nullable Fetched fetched, List<Wanted> missed) {
-        if (refusingMisses && fetched == null) {
-            throw ErrorCode.OVERLOADED.failure("too many reads are waiting for the disk");
+            return length;
         }
-        missed.add(wanted);
-    }
 
-    private void setStoreKey(int tableId, byte[] key, int offset, int length) {
-        storeKey.truncate(0);
-        DiskKeys.beginRow(storeKey, tableId).writeRaw(key, offset, length);
+        private void miss(Wanted wanted, @Nullable Fetched fetched, List<Wanted> missed) {
+            if (refusingMisses && fetched == null) {
+                throw ErrorCode.OVERLOADED.failure("too many reads are waiting for the disk");
+            }
+            missed.add(wanted);
+        }
+
+        /**
+         * The rows of a range that is not empty. The scan stops short if some have to be fetched.
+         *
+         * @param rows about how many the consumer will take
+         */
+        public RowChanges.Source range(
+                int tableId,
+                byte[] from,
+                byte @Nullable [] to,
+                int rows,
+                @Nullable Fetched fetched,
+                List<Wanted> missed) {
+            byte[] start = DiskKeys.row(tableId, from);
+            byte[] end = to == null ? DiskKeys.tableStart(tableId + 1) : DiskKeys.row(tableId, to);
+            return consumer -> RowChanges.scan(
+                    stored -> scanFetched(new Wanted(start, end, rows), end, fetched, missed, stored),
+                    recent.between(access, start, end),
+                    row -> consumer.test(new StoredRow(DiskKeys.keyOf(row.key()), row.value())));
+        }
+
+        private boolean scanFetched(
+                Wanted first,
+                byte[] end,
+                @Nullable Fetched fetched,
+                List<Wanted> missed,
+                Predicate<StoredRow> consumer) {
+            for (Wanted wanted = first; ; ) {
+                Found found = fetched == null ? null : fetched.range(wanted.from(), end);
+                if (found == null || !isUsable(found)) {
+                    miss(wanted, fetched, missed);
+                    return false;
+                }
+                for (StoredRow row : found.page().rows()) {
+                    if (!consumer.test(row)) {
+                        return false;
+                    }
+                }
+                if (!found.page().more() || found.page().rows().isEmpty()) {
+                    return true;
+                }
+                // Recent deletes can hide whole pages, so each further page is larger.
+                int rows = Math.min(Limits.SCAN_ROWS, Math.max(wanted.rows(), 8) * 4);
+                wanted = new Wanted(Keys.successor(found.page().rows().getLast().key()), end, rows);
+            }
+        }
     }
 
     /**
-     * The rows of a range that is not empty. The scan stops short if some have to be fetched.
-     *
-     * @param rows about how many the consumer will take
+     * What is usable of a fetch, which also goes into the cache. If nothing is, the store must first catch up, or be
+     * caught up with.
      */
-    public RowChanges.Source range(
-            int tableId, byte[] from, byte @Nullable [] to, int rows, @Nullable Fetched fetched, List<Wanted> missed) {
-        byte[] start = DiskKeys.row(tableId, from);
-        byte[] end = to == null ? DiskKeys.tableStart(tableId + 1) : DiskKeys.row(tableId, to);
-        return consumer -> RowChanges.scan(
-                stored -> scanFetched(new Wanted(start, end, rows), end, fetched, missed, stored),
-                recent.between(start, end),
-                row -> consumer.test(new StoredRow(DiskKeys.keyOf(row.key()), row.value())));
-    }
-
-    private boolean scanFetched(
-            Wanted first, byte[] end, @Nullable Fetched fetched, List<Wanted> missed, Predicate<StoredRow> consumer) {
-        for (Wanted wanted = first; ; ) {
-            Found found = fetched == null ? null : fetched.range(wanted.from(), end);
-            if (found == null || !isUsable(found)) {
-                miss(wanted, fetched, missed);
-                return false;
-            }
-            for (StoredRow row : found.page().rows()) {
-                if (!consumer.test(row)) {
-                    return false;
-                }
-            }
-            if (!found.page().more() || found.page().rows().isEmpty()) {
-                return true;
-            }
-            // Recent deletes can hide whole pages, so each further page is larger.
-            int rows = Math.min(Limits.SCAN_ROWS, Math.max(wanted.rows(), 8) * 4);
-            wanted = new Wanted(Keys.successor(found.page().rows().getLast().key()), end, rows);
-        }
-    }
-
-    /** Adds what is usable of a fetch. Returns false if nothing was: the store must first catch up, or be caught up with. */
-    public boolean accept(List<Found> results, Fetched fetched) {
-        boolean any = false;
-        for (Found found : results) {
-            if (isUsable(found)) {
-                fetched.add(found);
-                any = true;
+    List<Found> accept(List<Found> results) {
+        List<Found> usable = results.stream().filter(this::isUsable).toList();
+        for (Found found : usable) {
+            if (found.wanted().to() == null) {
+                toCache.add(found);
+                toCacheBytes += found.bytes() + found.wanted().from().length;
             }
         }
-        return any;
+        return usable;
     }
 
     /** Whether the recent writes, laid over this, give the rows as published. */

@@ -11,23 +11,30 @@ import org.jspecify.annotations.Nullable;
 public final class Fetched implements DiskReader.Asker {
     private final NavigableMap<byte[], Found> rows = new TreeMap<>(Arrays::compareUnsigned);
     private final NavigableMap<byte[], List<Found>> ranges = new TreeMap<>(Arrays::compareUnsigned);
-    private long bytes;
-    private boolean abandoned;
+    // The loop reads these two while a worker owns the rest.
+    private volatile long bytes;
+    private volatile boolean abandoned;
 
-    void add(Found found) {
-        bytes += found.bytes();
-        if (found.wanted().to() == null) {
-            Found replaced = rows.put(found.wanted().from(), found);
-            bytes -= replaced == null ? 0 : replaced.bytes();
-            return;
+    public void addAll(List<Found> all) {
+        long total = bytes;
+        for (Found found : all) {
+            Found replaced = add(found);
+            total += found.bytes() - (replaced == null ? 0 : replaced.bytes());
         }
-        List<Found> sameStart = ranges.computeIfAbsent(found.wanted().from(), _ -> new ArrayList<>());
-        Found replaced = range(found.wanted().from(), found.wanted().to());
-        if (replaced != null) {
-            sameStart.remove(replaced);
-            bytes -= replaced.bytes();
+        bytes = total;
+    }
+
+    /** Returns what it replaces. */
+    private @Nullable Found add(Found found) {
+        Wanted wanted = found.wanted();
+        if (wanted.to() == null) {
+            return rows.put(wanted.from(), found);
         }
+        Found replaced = range(wanted.from(), wanted.to());
+        List<Found> sameStart = ranges.computeIfAbsent(wanted.from(), _ -> new ArrayList<>());
+        sameStart.remove(replaced);
         sameStart.add(found);
+        return replaced;
     }
 
     /** The request is over. A fetch may still be queued for it, which must then cost neither memory nor disk. */

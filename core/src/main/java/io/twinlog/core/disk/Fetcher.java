@@ -5,6 +5,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /** Fetches what a run missed, and says when to run it again. */
 public final class Fetcher {
@@ -23,16 +24,17 @@ public final class Fetcher {
         this.rows = rows;
     }
 
-    /** The callback may never come, so the caller keeps its own deadline. */
-    public void fetch(List<Wanted> missed, Fetched fetched, Runnable again) {
-        reader.fetch(List.copyOf(missed), fetched, found -> {
-            if (fetched.isAbandoned()) {
+    /** The callback gets what is of use, which may be nothing. It may never come, so the caller keeps its own deadline. */
+    public void fetch(List<Wanted> missed, DiskReader.Asker asker, Consumer<List<Found>> done) {
+        reader.fetch(missed, asker, found -> {
+            if (asker.isAbandoned()) {
                 return;
             }
-            if (rows.accept(found, fetched)) {
-                again.run();
+            List<Found> usable = rows.accept(found);
+            if (usable.isEmpty()) {
+                retries.add(new Retry(clock.nowNanos() + RETRY_NANOS, () -> done.accept(usable)));
             } else {
-                retries.add(new Retry(clock.nowNanos() + RETRY_NANOS, again));
+                done.accept(usable);
             }
         });
     }

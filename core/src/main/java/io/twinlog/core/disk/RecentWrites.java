@@ -2,6 +2,8 @@ package io.twinlog.core.disk;
 
 import io.twinlog.core.memory.MemoryStore;
 import io.twinlog.core.memory.MemoryTable;
+import io.twinlog.core.memory.RowKey;
+import io.twinlog.core.memory.TableAccess;
 import io.twinlog.core.state.Writes;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
@@ -89,14 +91,16 @@ final class RecentWrites {
         open = null;
     }
 
-    /** Forgets some of the writes up to this index. Returns false if there were none that could go. */
-    boolean forgetSomeThrough(long diskIndex) {
-        int forgotten = 0;
-        while (forgotten < FORGOTTEN_AT_ONCE && !chunks.isEmpty() && chunks.getFirst().lastIndex <= diskIndex) {
+    boolean canForgetThrough(long diskIndex) {
+        return !chunks.isEmpty() && chunks.getFirst().lastIndex <= diskIndex;
+    }
+
+    /** Forgets some of the writes up to this index. */
+    void forgetSomeThrough(long diskIndex) {
+        for (int forgotten = 0; forgotten < FORGOTTEN_AT_ONCE && canForgetThrough(diskIndex); ) {
             forgotten += chunks.getFirst().writes;
             forgetOldestChunk();
         }
-        return forgotten > 0;
     }
 
     private void forgetOldestChunk() {
@@ -117,20 +121,22 @@ final class RecentWrites {
     }
 
     /** Appends the row and returns its length, or {@link Writes#NONE} if it is deleted, or {@link RowCache#UNKNOWN}. */
-    int get(ByteSink key, ByteSink out) {
-        stored.clear();
-        int length = rows.get(key.array(), 0, key.size(), stored);
-        if (length == MemoryTable.ABSENT) {
+    int get(TableAccess access, RowKey key, ByteSink out) {
+        int at = out.size();
+        int stored = access.get(rows, key, false, out);
+        if (stored == MemoryTable.ABSENT) {
             return RowCache.UNKNOWN;
         }
-        out.writeRaw(stored.array(), Long.BYTES, length - Long.BYTES);
-        return length == Long.BYTES ? Writes.NONE : length - Long.BYTES;
+        int length = stored - Long.BYTES;
+        System.arraycopy(out.array(), at + Long.BYTES, out.array(), at, length);
+        out.truncate(at + length);
+        return length == 0 ? Writes.NONE : length;
     }
 
-    RowChanges.Cursor between(byte[] from, byte[] to) {
+    RowChanges.Cursor between(TableAccess access, byte[] from, byte[] to) {
         return after -> {
             RowChanges.@Nullable Change[] next = new RowChanges.Change[1];
-            rows.scan(from, to, after, (row, keyLength, length) -> {
+            var _ = access.scan(rows, from, to, after, false, (row, keyLength, length) -> {
                 next[0] = new RowChanges.Change(
                         Arrays.copyOf(row, keyLength),
                         length == Long.BYTES

@@ -3,6 +3,7 @@ package io.twinlog.core.disk;
 import io.twinlog.core.memory.MemoryStore;
 import io.twinlog.core.memory.MemoryTable;
 import io.twinlog.core.memory.RowKey;
+import io.twinlog.core.memory.TableAccess;
 import io.twinlog.core.state.Writes;
 import io.twinlog.protocol.ByteSink;
 import java.util.ArrayDeque;
@@ -55,10 +56,10 @@ final class RowCache {
         this.budgetBytes = budgetBytes;
     }
 
-    void willNeed(int tableId, RowKey key) {
+    void willNeed(TableAccess access, int tableId, RowKey key) {
         Table table = tables.get(tableId);
         if (table != null) {
-            table.rows.willNeed(key);
+            access.willNeed(table.rows, key);
         }
     }
 
@@ -73,20 +74,23 @@ final class RowCache {
     }
 
     /** Appends the row and returns its length, or {@link Writes#NONE}, or {@link #UNKNOWN}. */
-    int get(int tableId, RowKey key, ByteSink out) {
+    int get(TableAccess access, int tableId, RowKey key, ByteSink out) {
         Table table = tables.get(tableId);
-        int length = table == null ? MemoryTable.ABSENT : table.rows.get(key, out);
+        int length = table == null ? MemoryTable.ABSENT : access.get(table.rows, key, false, out);
         return length == MemoryTable.ABSENT ? UNKNOWN : length == 0 ? Writes.NONE : length;
     }
 
     /**
-     * For a row that it lacks. A full cache takes only some: one that is read often soon gets in, and one read once
-     * rarely evicts another.
+     * For a row that was fetched; null if there is none. A full cache takes only some: one that is read often soon gets
+     * in, and one read once rarely evicts another.
      */
-    void offer(int tableId, RowKey key, byte[] value, int offset, int length) {
+    void offer(int tableId, RowKey key, byte @Nullable [] value) {
         if (usedBytes < budgetBytes - budgetBytes / 16 || admission.nextInt(ADMITTED_ONE_IN) == 0) {
-            Table table = tables.get(tableId);
-            put(table != null ? table : addTable(tableId), key, value, offset, length);
+            Table known = tables.get(tableId);
+            Table table = known != null ? known : addTable(tableId);
+            // Several requests may have fetched it at once.
+            var _ = remove(table, key);
+            put(table, key, value == null ? FIRST_KEY : value, 0, value == null ? 0 : value.length);
         }
     }
 

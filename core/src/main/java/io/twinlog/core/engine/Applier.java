@@ -2,7 +2,6 @@ package io.twinlog.core.engine;
 
 import io.twinlog.core.cluster.MemoryMachine.CopyPart;
 import io.twinlog.core.manager.EngineContext;
-import io.twinlog.core.manager.LockManager;
 import io.twinlog.core.memory.MemoryStore;
 import io.twinlog.core.state.MemoryCopy;
 import io.twinlog.core.state.MemoryState;
@@ -14,11 +13,10 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** Builds the memory state from committed entries and copies, and tells watches and clients what has changed. */
 final class Applier implements AutoCloseable {
-    private final Links links;
+    private final Consumer<Schema> onSchema;
     private final Watches watches;
     private final ByteSink undo = new ByteSink();
     /** The tables of earlier epochs, which are given back a little in each pass. */
@@ -27,11 +25,10 @@ final class Applier implements AutoCloseable {
     private EngineContext context;
     private long appliedIndex;
     private boolean copying;
-    private long schemaRevisionSent;
 
-    Applier(EngineContext context, Links links, Watches watches) {
+    Applier(EngineContext context, Consumer<Schema> onSchema, Watches watches) {
         this.context = context;
-        this.links = links;
+        this.onSchema = onSchema;
         this.watches = watches;
     }
 
@@ -53,13 +50,14 @@ final class Applier implements AutoCloseable {
         return !copying && memory().registration() != 0;
     }
 
-    /** @param manager this node's, if it has one: it made the entry, and its tables hold the rows already */
-    void apply(long index, byte[] entry, @Nullable LockManager manager) {
+    void apply(long index, byte[] entry, Role role) {
         appliedIndex = index;
-        if (manager != null) {
-            manager.onCommitted(index, this::onCommitted);
+        if (role instanceof Role.Leading leading) {
+            // It made the entry, and its tables hold the rows already.
+            leading.manager().onCommitted(index, this::onCommitted);
             return;
         }
+        context.gate().shut();
         undo.clear();
         if (memory().apply(entry, undo) && !copying) {
             onCommitted(index, entry, undo.array(), undo.size());
@@ -73,38 +71,36 @@ final class Applier implements AutoCloseable {
     }
 
     private void announceSchema() {
-        Schema schema = memory().committed().schema();
-        if (schema.revision() != schemaRevisionSent) {
-            schemaRevisionSent = schema.revision();
-            links.sendAll(schema);
-        }
+        onSchema.accept(memory().committed().schema());
     }
 
     void clear(long epoch, long hashSeed) {
+        context.gate().shut();
         retired.add(memory().tables().store());
-        context = context.with(new MemoryState(epoch, hashSeed, context.diskRows()));
+        context = context.with(new MemoryState(context.gate(), epoch, hashSeed, context.diskRows()));
         appliedIndex = 0;
         copying = false;
-        // A client that connects before the tables are back is given no schema, so it must be announced again.
-        schemaRevisionSent = 0;
+
         watches.restartAt(new Version(epoch, 0));
     }
 
-    /** @param manager this node's, if it has one: a part read from its tail goes only once that is committed */
-    void readCopy(byte[] cursor, Consumer<CopyPart> done, @Nullable LockManager manager) {
+    /** A part that is read from a lock manager's tail goes only once that is committed. */
+    void readCopy(byte[] cursor, Consumer<CopyPart> done, Role role) {
         Supplier<Runnable> reader = () -> {
             MemoryCopy copy =
                     new MemoryCopy(memory(), cursor, context.settings().copyPartBytes());
             return () -> done.accept(new CopyPart(appliedIndex, copy.content(), copy.next()));
         };
-        if (manager == null) {
-            reader.get().run();
+        if (role instanceof Role.Leading leading) {
+            leading.manager().atTail(reader);
         } else {
-            manager.atTail(reader);
+            context.gate().shut();
+            reader.get().run();
         }
     }
 
     void installCopy(CopyPart part) {
+        context.gate().shut();
         MemoryCopy.install(memory(), part.content());
         appliedIndex = part.index();
         copying = part.next() != null;
@@ -119,7 +115,12 @@ final class Applier implements AutoCloseable {
         if (!retired.isEmpty() && !retired.getFirst().releaseSome()) {
             retired.removeFirst().close();
         }
-        return memory().tables().store().maintain() || !retired.isEmpty();
+        MemoryStore store = memory().tables().store();
+        if (store.needsMaintenance()) {
+            context.gate().shut();
+            return store.maintain() || !retired.isEmpty();
+        }
+        return !retired.isEmpty();
     }
 
     @Override

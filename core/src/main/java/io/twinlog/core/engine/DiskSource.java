@@ -11,6 +11,7 @@ import io.twinlog.core.port.Store;
 import io.twinlog.core.state.DiskState;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
+import io.twinlog.protocol.Limits;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -57,7 +58,7 @@ final class DiskSource implements DiskReader {
 
     void answerPeer(ByteSource question, Consumer<byte[]> reply) {
         // A peer does not say when it gives up, but none waits longer than this.
-        long deadline = clock.nowNanos() + TimeUnit.MILLISECONDS.toNanos(LocalReads.PATIENCE_MS);
+        long deadline = clock.nowNanos() + TimeUnit.MILLISECONDS.toNanos(Limits.READ_PATIENCE_MS);
         List<Wanted> wanted = question.readList(Wanted::read);
         long maxBytes = question.hasRemaining() ? question.readVarLong() : Long.MAX_VALUE;
         fetch(wanted, () -> clock.nowNanos() > deadline, found -> reply.accept(encode(found, maxBytes)));

@@ -1,238 +1,254 @@
 package io.twinlog.core.engine;
 
+import io.twinlog.core.callers.Budget;
+import io.twinlog.core.callers.ClientConnection;
 import io.twinlog.core.cluster.Logs;
 import io.twinlog.core.cluster.MemoryMachine;
+import io.twinlog.core.commit.Counters;
+import io.twinlog.core.commit.Gate;
+import io.twinlog.core.disk.DiskReader;
 import io.twinlog.core.disk.DiskRows;
 import io.twinlog.core.disk.Fetcher;
-import io.twinlog.core.manager.Counters;
-import io.twinlog.core.manager.Effort;
+import io.twinlog.core.disk.Found;
+import io.twinlog.core.disk.Wanted;
 import io.twinlog.core.manager.EngineContext;
 import io.twinlog.core.manager.EngineSettings;
 import io.twinlog.core.manager.Link;
 import io.twinlog.core.manager.LockManager;
-import io.twinlog.core.port.Arrival;
-import io.twinlog.core.port.ClientConnection;
 import io.twinlog.core.port.Clock;
 import io.twinlog.core.port.Ports;
+import io.twinlog.core.port.Threads;
 import io.twinlog.core.state.DiskState;
 import io.twinlog.core.state.MemoryState;
-import io.twinlog.core.transactions.InlinePlans;
 import io.twinlog.core.watches.Watches;
+import io.twinlog.core.worker.Desk;
+import io.twinlog.core.worker.HandedCall;
+import io.twinlog.core.worker.View;
+import io.twinlog.core.worker.Worker;
+import io.twinlog.core.worker.Workplace;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.Command;
-import io.twinlog.protocol.ErrorCode;
-import io.twinlog.protocol.Failure;
-import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Request;
+import io.twinlog.protocol.Schema;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
-/** Routes client requests and committed entries to the parts of the engine, and gives each its turn. */
-public final class Engine implements MemoryMachine, AutoCloseable {
+/**
+ * The loop's side of the tables. It routes committed entries, and whatever the workers hand over, to the parts of the
+ * engine, gives each its turn, and tells the workers what they may do.
+ */
+public final class Engine implements MemoryMachine, Desk, AutoCloseable {
     private final Logs logs;
     private final Clock clock;
+    private final Gate gate;
+    private final Budget budget;
+    private final Workplace workplace;
+    private final List<Worker> workers = new ArrayList<>();
     private final DiskState disk;
     private final DiskRows diskRows;
     private final DiskSource diskSource;
+    private final Fetcher fetcher;
     private final PeerCalls calls;
     private final ReadBarrier barrier;
     private final Watches watches;
+    private final WatchStarts watchStarts;
     private final Applier applier;
-    private final Role role;
-    private final InlinePlans inlinePlans = new InlinePlans();
-    private final Links links = new Links(inlinePlans);
-    private final ArrivalBatch batch = new ArrivalBatch();
+    private final Roles roles;
+    private final Links links = new Links();
+    private Schema plannedSchema = Schema.EMPTY;
 
-    private LocalReads reads;
-    private @Nullable Link linkInTurn;
-
-    public Engine(EngineSettings settings, Ports ports, Logs logs, DiskState disk) {
+    public Engine(EngineSettings settings, Ports ports, Threads threads, Logs logs, DiskState disk) {
         this.logs = logs;
         this.clock = ports.clock();
         this.disk = disk;
-        diskRows = new DiskRows(ports.random().nextLong(), settings.cacheBytes(), settings.recentBytes());
+        gate = new Gate(threads, clock);
+        gate.shut();
+        budget = new Budget(settings.pendingBytes());
+        diskRows = new DiskRows(gate, ports.random().nextLong(), settings.cacheBytes(), settings.recentBytes());
         calls = new PeerCalls(logs, clock, ports.random().nextLong(), this::answerPeer);
         barrier = new ReadBarrier(logs, calls);
         watches = new Watches(logs, settings.historyBytes(), this::whenCurrent);
         diskSource = new DiskSource(logs, clock, ports.tableStore(), disk, diskRows, calls);
+        fetcher = new Fetcher(clock, diskSource, diskRows);
+        Counters counters = new Counters();
+        workplace = new Workplace(clock, threads, gate, budget, diskRows, counters);
+        MemoryState memory = new MemoryState(gate, 0, 0, diskRows);
         EngineContext context = new EngineContext(
-                settings,
-                clock,
-                logs,
-                new MemoryState(0, 0, diskRows),
-                disk,
-                diskRows,
-                new Fetcher(clock, diskSource, diskRows),
-                new Effort(),
-                new Counters());
-        applier = new Applier(context, links, watches);
-        reads = new LocalReads(context, barrier, watches);
-        role = new Role(logs, disk, applier, links, this::onRoleChanged);
+                settings, clock, threads, gate, logs, memory, disk, diskRows, diskRows.newReader(), fetcher, counters);
+        applier = new Applier(context, this::announce, watches);
+        watchStarts = new WatchStarts(applier, watches, this::whenCurrent);
+        roles = new Roles(logs, disk, applier, links);
     }
 
-    private void onRoleChanged() {
-        reads.setManager(role.manager());
-    }
-
-    private void whenCurrent(Runnable action) {
-        reads.whenCurrent(action);
+    /** Makes the next worker. Whatever the desk does not keep for itself, it passes on to this engine. */
+    public Worker addWorker(Desk desk) {
+        workers.add(new Worker(workers.size(), workplace, desk));
+        return workers.getLast();
     }
 
     /** After the hello. */
-    public void onConnected(ClientConnection connection, int protocolVersion) {
+    public void onWelcomed(ClientConnection connection, int protocolVersion) {
+        links.add(new Link(connection, protocolVersion));
+    }
+
+    /** Every session that has been welcomed. */
+    public Collection<Link> links() {
+        return links.all();
+    }
+
+    @Override
+    public void onRequest(ClientConnection connection, Request request) {
         Link link = links.of(connection);
-        link.agreeOn(protocolVersion);
-        link.sendIfNewer(memory().committed().schema());
+        switch (request) {
+            case Request.Attach attach -> roles.attach(link, attach);
+            case Request.Confirm confirm -> ifLeading(manager -> manager.confirm(link, confirm));
+            case Request.Goodbye _ -> ifLeading(manager -> manager.goodbye(link));
+            case Request.Unwatch unwatch -> watches.cancel(connection, unwatch.sequence());
+            default -> throw new IllegalArgumentException("a worker answers " + request);
+        }
     }
 
-    /** They are served in order, by the end of the pass. */
-    public void onArrivals(ClientConnection connection, List<Arrival> arrivals) {
+    @Override
+    public boolean onCall(ClientConnection connection, HandedCall call) {
         Link link = links.of(connection);
-        for (int i = 0; i < arrivals.size(); i++) {
-            if (batch.add(link, arrivals.get(i))) {
-                serveBatch();
-            }
+        if (call.request().command() instanceof Command.Watch watch) {
+            watchStarts.add(link, call, watch, isWhole());
+            return true;
         }
+        ifLeading(manager -> manager.call(link, call));
+        return false;
     }
 
-    private void serveBatch() {
-        role.stopIfDeposed();
-        if (batch.arrivals.isEmpty()) {
-            return;
-        }
-        LockManager manager = role.manager();
-        if (manager != null) {
-            manager.lookAhead(batch.links, batch.arrivals);
-        } else if (isWhole()) {
-            reads.lookAhead(batch.arrivals);
-        }
-        long now = clock.nowNanos();
-        for (int i = 0; i < batch.arrivals.size(); i++) {
-            Link link = batch.links.get(i);
-            if (link != linkInTurn) {
-                linkInTurn = link;
-                applier.context().effort().beginConnectionTurn();
-                link.noteHeard();
-            }
-            serve(link, batch.arrivals.get(i), now);
-        }
-        batch.clear();
-    }
-
-    private void serve(Link link, Arrival arrival, long nowNanos) {
-        LockManager manager = role.manager();
-        switch (arrival.request()) {
-            case Request.Call call
-            when call.command() instanceof Command.Local -> reads.start(link, call, arrival, canServe(call), nowNanos);
-            case Request.Call call -> {
-                if (manager != null) {
-                    manager.call(link, call, arrival, nowNanos);
-                }
-            }
-            case Request.Confirm confirm -> {
-                if (manager != null) {
-                    manager.confirm(link, confirm);
-                }
-            }
-            case Request.Attach attach -> role.attach(link, attach);
-            case Request.Prepare prepare -> prepare(link, prepare);
-            case Request.Ping _ -> link.accept(pong());
-            case Request.Unwatch unwatch -> watches.cancel(link.connection(), unwatch.sequence());
-            case Request.Hello _ -> link.reject(ErrorCode.BAD_REQUEST.failure("a connection has one hello"));
-        }
-    }
-
-    /** A stale read needs whole tables, but no leader. */
-    private boolean canServe(Request.Call call) {
-        boolean stale = call.command() instanceof Command.Read read && read.stale();
-        return stale ? applier.isWhole() : isWhole();
-    }
-
-    private void prepare(Link link, Request.Prepare prepare) {
-        try {
-            links.prepare(link, prepare, applier.context().settings().heap());
-        } catch (Failure tooMany) {
-            link.reject(tooMany);
-        }
-    }
-
+    @Override
     public void onClosed(ClientConnection connection) {
-        serveBatch();
         Link link = links.remove(connection);
         if (link != null) {
-            reads.forget(link);
+            watchStarts.forget(link);
             watches.cancelAll(connection);
-            LockManager manager = role.manager();
-            if (manager != null) {
-                manager.detach(link);
-            }
+            ifLeading(manager -> manager.detach(link));
         }
+    }
+
+    @Override
+    public void fetch(List<Wanted> wanted, DiskReader.Asker asker, Consumer<List<Found>> done) {
+        fetcher.fetch(wanted, asker, done);
+    }
+
+    @Override
+    public void whenCurrent(MemoryState memory, Runnable action) {
+        if (memory.equals(memory())) {
+            whenCurrent(action);
+        }
+    }
+
+    /** Runs the action once this node has applied all that was acknowledged until now, or never. */
+    private void whenCurrent(Runnable action) {
+        if (!ifLeading(manager -> manager.afterCommit(action))) {
+            barrier.await(action);
+        }
+    }
+
+    /** Returns whether this node is the lock manager. */
+    private boolean ifLeading(Consumer<LockManager> action) {
+        if (roles.current() instanceof Role.Leading leading) {
+            action.accept(leading.manager());
+            return true;
+        }
+        return false;
     }
 
     /** Does what has become possible. Returns the nanoseconds until a timer wants the next pass. */
     public long poll() {
-        serveBatch();
         long now = clock.nowNanos();
-        linkInTurn = null;
-        EngineContext context = applier.context();
-        context.effort().beginOwnTurn();
-        role.poll();
-        inlinePlans.follow(memory(), diskRows);
-        LockManager manager = role.manager();
-        long wait = Math.min(context.fetcher().poll(now), reads.poll(now));
-        if (manager != null) {
-            context.effort().beginOwnTurn();
+        roles.poll();
+        long wait = Math.min(fetcher.poll(now), watchStarts.poll(now));
+        boolean hasWoken = false;
+        if (roles.current() instanceof Role.Leading(Registrar _, LockManager manager)) {
             wait = Math.min(wait, manager.poll(now));
+            hasWoken = manager.hasWoken();
         }
         // Rows are fetched no faster than they are used, or they would pile up on the heap.
-        if (!reads.queue().hasWoken() && (manager == null || !manager.hasWoken())) {
+        if (!hasWoken) {
             diskSource.poll();
         }
         wait = Math.min(wait, watches.poll(now));
+        wait = Math.min(wait, barrier.poll(now, memory().committed().position()));
         long written = logs.replicaSource() != null ? memory().committed().publishedDiskIndex() : disk.writtenThrough();
         wait = Math.min(wait, diskRows.poll(now, written));
-        return applier.maintain() ? 0 : wait;
+        wait = applier.maintain() ? 0 : wait;
+        letWorkersIn();
+        return wait;
     }
 
-    /** The nanoseconds until work that the logs have made possible since the last {@link #poll} can be done. */
-    public long waitNanos() {
-        LockManager manager = role.manager();
-        if (role.hasWork() || (manager == null && barrier.canRelease(memory().position()))) {
+    /** Ends a pass. Returns the nanoseconds until work that the logs have made possible since {@link #poll} can be done. */
+    public long endPass() {
+        letWorkersIn();
+        if (roles.hasWork()) {
             return 0;
+        } else if (roles.last() instanceof Role.Leading leading) {
+            return leading.manager().waitNanos(clock.nowNanos());
         }
-        return Math.min(
-                reads.queue().waitNanos(), manager == null ? Long.MAX_VALUE : manager.waitNanos(clock.nowNanos()));
+        return barrier.canRelease(memory().position()) ? 0 : Long.MAX_VALUE;
+    }
+
+    /** Whatever decides what the workers may do has changed only while the gate was shut. */
+    @SuppressWarnings("ReferenceEquality") // A schema is never changed in place, and comparing two is slow.
+    private void letWorkersIn() {
+        workplace.note(logs.following(), epoch(), disk.applied());
+        if (!gate.isShut()) {
+            return;
+        }
+        View view = roles.last() instanceof Role.Leading leading
+                ? leading.manager().view()
+                : applier.isWhole() ? new View.Following(memory()) : new View.Unfit();
+        if (!view.equals(workplace.view())) {
+            workplace.setView(view);
+            barrier.clear();
+            watchStarts.refuseAll();
+            workers.forEach(Worker::onViewChanged);
+        }
+        if (plannedSchema != memory().schema()) {
+            plannedSchema = memory().schema();
+            workplace.programs().onSchemaChanged();
+        }
+        gate.open();
+    }
+
+    private void announce(Schema committed) {
+        if (committed.revision() > workplace.schema().revision()) {
+            workplace.setSchema(committed);
+            workers.forEach(Worker::onSchemaChanged);
+        }
     }
 
     @Override
     public void apply(long index, byte[] entry) {
-        role.stopIfDeposed();
-        applier.apply(index, entry, role.manager());
+        applier.apply(index, entry, roles.current());
     }
 
     @Override
     public void clear(long epoch, long hashSeed) {
-        role.stopIfDeposed();
-        if (role.manager() != null) {
+        if (roles.current() instanceof Role.Leading) {
             throw new IllegalStateException("the tables are cleared under a lock manager");
         }
         boolean newEpoch = epoch != epoch();
-        reads.refuseAll();
+        barrier.clear();
+        watchStarts.refuseAll();
         calls.forgetAll();
         applier.clear(epoch, hashSeed);
-        reads = new LocalReads(applier.context(), barrier, watches);
         if (newEpoch) {
-            links.sendAll(pong());
+            workplace.note(false, epoch, disk.applied());
+            links.sendAll(workplace.pong());
         }
     }
 
     @Override
     public void readCopy(byte[] cursor, Consumer<CopyPart> done) {
-        role.stopIfDeposed();
-        applier.readCopy(cursor, done, role.manager());
+        applier.readCopy(cursor, done, roles.current());
     }
 
     @Override
@@ -242,32 +258,25 @@ public final class Engine implements MemoryMachine, AutoCloseable {
 
     @Override
     public void onMessage(String fromAddress, byte[] message) {
-        role.stopIfDeposed();
         calls.onMessage(fromAddress, message);
     }
 
     private void answerPeer(PeerCalls.Question question, ByteSource argument, Consumer<byte[]> reply) {
-        LockManager manager = role.manager();
         if (question == PeerCalls.Question.DISK_ROWS) {
             diskSource.answerPeer(argument, reply);
-        } else if (manager == null) {
-            reply.accept(new ByteSink().writeVarLong(0).toByteArray());
-        } else {
+        } else if (roles.current() instanceof Role.Leading leading) {
             // The tail, since another follower may already have shown a reader more than is applied here.
             byte[] position =
                     new ByteSink().writeVarLong(memory().position() + 1).toByteArray();
-            manager.afterCommit(() -> reply.accept(position));
+            leading.manager().afterCommit(() -> reply.accept(position));
+        } else {
+            reply.accept(new ByteSink().writeVarLong(0).toByteArray());
         }
     }
 
     /** See {@link LockManager#mark}. Returns false if this node is not the lock manager. */
     public boolean mark(Supplier<byte[]> mark, Runnable committed) {
-        role.stopIfDeposed();
-        LockManager manager = role.manager();
-        if (manager != null) {
-            manager.mark(mark, committed);
-        }
-        return manager != null;
+        return ifLeading(manager -> manager.mark(mark, committed));
     }
 
     /** Whether the tables are fit to be read. */
@@ -280,21 +289,26 @@ public final class Engine implements MemoryMachine, AutoCloseable {
     }
 
     public EngineStatus status() {
-        return inspect().status(links.count(), watches.count());
+        int waiting = workers.stream().mapToInt(Worker::waitingCount).sum();
+        return inspect().status(links.count(), watches.count(), waiting, budget.usedBytes());
     }
 
     public Inspector inspect() {
-        return new Inspector(applier.context(), role.manager());
+        return new Inspector(applier.context(), roles.last());
     }
 
+    /** Its tables may be used only while the gate is shut. */
     public MemoryState memory() {
         return applier.memory();
     }
 
-    private Reply.Pong pong() {
-        return new Reply.Pong(epoch(), disk.applied());
+    /** The same, with the gate shut until the end of this pass. */
+    public MemoryState stillMemory() {
+        gate.shut();
+        return memory();
     }
 
+    /** The workers' threads must have ended. */
     @Override
     public void close() {
         applier.close();

@@ -1,6 +1,6 @@
 package io.twinlog.core.engine;
 
-import io.twinlog.core.manager.Counters;
+import io.twinlog.core.commit.Counters;
 import io.twinlog.protocol.Version;
 import java.util.Map;
 
@@ -10,7 +10,8 @@ import java.util.Map;
  * @param registration the latest that this node has applied; zero before the epoch's first
  * @param applied the last committed transaction here; its position also counts the epoch's writes so far
  * @param memoryRows by the name of each memory table
- * @param waiting transactions that wait for a lock, the disk or their client, if this is the lock manager
+ * @param waiting calls that wait for a lock, the disk, the lock manager's word or their client
+ * @param callerBytes what callers hold of the node's {@link Budget}
  */
 public record EngineStatus(
         boolean isLockManager,
@@ -29,6 +30,7 @@ public record EngineStatus(
         int waiting,
         long leases,
         int watches,
+        long callerBytes,
         Counters.Totals totals) {
 
     /**

@@ -23,13 +23,13 @@ public final class Inspector {
     private final MemoryState memory;
     private final @Nullable LockManager manager;
 
-    Inspector(EngineContext context, @Nullable LockManager manager) {
+    Inspector(EngineContext context, Role role) {
         this.context = context;
         this.memory = context.memory();
-        this.manager = manager;
+        this.manager = role instanceof Role.Leading leading ? leading.manager() : null;
     }
 
-    EngineStatus status(int connections, int watches) {
+    EngineStatus status(int connections, int watches, int waitingOnWorkers, long callerBytes) {
         MemoryTables tables = memory.tables();
         Map<String, Long> rows = new TreeMap<>();
         for (Table table : memory.committed().schema().tables()) {
@@ -51,9 +51,10 @@ public final class Inspector {
                 connections,
                 memory.outcomes().sessionCount(),
                 manager == null ? 0 : manager.locks().count(),
-                manager == null ? 0 : manager.waitingCount(),
+                waitingOnWorkers + (manager == null ? 0 : manager.waitingCount()),
                 tables.table(TableRef.LEASES.id()).rowCount(),
                 watches,
+                callerBytes,
                 context.counters().totals());
     }
 
@@ -82,6 +83,7 @@ public final class Inspector {
     }
 
     public List<EngineStatus.LeaseView> leases(int limit) {
+        context.gate().shut();
         return Lease.all(memory).stream()
                 .limit(limit)
                 .map(lease -> new EngineStatus.LeaseView(

@@ -37,7 +37,7 @@ final class Checksums {
     private static long runningSum(MemoryState memory, TableRef table) {
         return table.onDisk()
                 ? 0
-                : RowHash.inTable(table.id(), memory.tables().table(table.id()).checksum());
+                : RowHash.inTable(table.id(), memory.tables().owned(table.id()).checksum());
     }
 
     /** This node's checksum at the place of another node's, if it knows it. */

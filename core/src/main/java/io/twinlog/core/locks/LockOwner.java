@@ -37,6 +37,11 @@ public final class LockOwner {
         return serial;
     }
 
+    /** What its locks take of the heap. */
+    public long heapBytes() {
+        return bytes;
+    }
+
     public boolean isCommitting() {
         return committing;
     }

@@ -18,11 +18,7 @@ public final class LockTable {
     private static final int RANGES_PER_TRANSACTION = 1_000;
     /** Each newcomer looks at the whole line, and one this long takes seconds to get through anyway. */
     private static final int WAITERS_AHEAD = 4_096;
-    /** Past the first of these only small transactions get more locks, and past the second none does. */
-    private static final long BYTES_FOR_LARGE_OWNERS = 64 << 20;
 
-    private static final long BYTES = 96 << 20;
-    private static final int SMALL_OWNER_BYTES = 16 << 10;
     /** Up to here, an owner finds its own lock faster among its locks than among those on a row. */
     private static final int FEW_LOCKS = 16;
 
@@ -31,7 +27,7 @@ public final class LockTable {
     private final List<Lock> overlapping = new ArrayList<>();
 
     private int count;
-    private long bytes;
+
     private long searched;
 
     public int count() {
@@ -79,7 +75,6 @@ public final class LockTable {
         Lock added = new Lock(owner, tableId, span, exclusive, blocker == null, node);
         node.add(added);
         count++;
-        bytes += span.lockBytes();
         if (blocker == null) {
             owner.held.add(added);
             owner.bytes += span.lockBytes();
@@ -127,24 +122,33 @@ public final class LockTable {
         Failure.checkLimit(
                 owner.bytes + span.lockBytes(), Limits.LOCK_BYTES_PER_TRANSACTION, "bytes of locks in a transaction");
         Failure.checkLimit(owner.ranges + (span.isPrefix() ? 0L : 1L), RANGES_PER_TRANSACTION, "ranges locked");
-        if (bytes > (owner.bytes > SMALL_OWNER_BYTES ? BYTES_FOR_LARGE_OWNERS : BYTES)) {
-            throw ErrorCode.OVERLOADED.failure("too many locks are held");
-        }
     }
 
-    /** For a write that takes no locks because it happens in one step: who holds any lock on this row, if anyone. */
-    public @Nullable LockOwner holderOf(int tableId, byte[] key, int keyLength) {
-        LockTree root = count == 0 ? null : tables.get(tableId);
-        if (root == null) {
-            return null;
+    public Probe newProbe() {
+        return new Probe();
+    }
+
+    /** One thread's way to look at the locks. Many may look at once, while nobody changes them. */
+    public final class Probe {
+        private final List<Lock> found = new ArrayList<>();
+        private int looked;
+
+        /** For a write that takes no locks because it happens in one step: who holds any lock on this row, if anyone. */
+        public @Nullable LockOwner holderOf(int tableId, byte[] key, int keyLength) {
+            LockTree root = count == 0 ? null : tables.get(tableId);
+            looked = root == null ? 0 : root.findOnRow(key, keyLength, found);
+            LockOwner holder = null;
+            for (int i = 0; holder == null && i < found.size(); i++) {
+                holder = found.get(i).granted() ? found.get(i).owner() : null;
+            }
+            found.clear();
+            return holder;
         }
-        searched += root.findOnRow(key, keyLength, overlapping);
-        LockOwner holder = null;
-        for (int i = 0; holder == null && i < overlapping.size(); i++) {
-            holder = overlapping.get(i).granted() ? overlapping.get(i).owner() : null;
+
+        /** How many locks the last search had to look at. */
+        public int searched() {
+            return looked;
         }
-        overlapping.clear();
-        return holder;
     }
 
     /** Gives up the owner's place in line, just before it tries again. */
@@ -174,7 +178,7 @@ public final class LockTable {
     private void remove(Lock lock) {
         lock.node.remove(lock);
         count--;
-        bytes -= lock.span().lockBytes();
+
         prune(lock.tableId(), lock.node);
     }
 

@@ -1,6 +1,5 @@
 package io.twinlog.core.manager;
 
-import io.twinlog.core.port.ClientConnection;
 import io.twinlog.core.transactions.Operation;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.Reply;
@@ -21,9 +20,8 @@ record Call(
         Command.Ending ending) {
 
     /** Null for the store's own work. */
-    @Nullable
-    ClientConnection connection() {
-        return client == null || client.link == null ? null : client.link.connection();
+    Turns.@Nullable Line line() {
+        return client == null ? null : client.line;
     }
 
     long clientId() {

@@ -1,13 +1,14 @@
 package io.twinlog.core.manager;
 
-import io.twinlog.core.state.Session;
+import io.twinlog.core.callers.Binding;
+import io.twinlog.core.state.ClientRecord;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** What the lock manager keeps, for its own registration only, beside a client's replicated {@link Session}. */
+/** What the lock manager keeps, for its own registration only, beside a client's replicated {@link ClientRecord}. */
 final class Client {
     final long id;
     /** Its interactive transactions that have not begun to commit. */
@@ -17,7 +18,9 @@ final class Client {
     final Set<Transaction> waiting = new LinkedHashSet<>();
 
     long attempt;
+    /** Whether it has attached since the last sweep. Its binding knows of its other messages. */
     boolean heard = true;
+
     long lastHeardNanos;
     long diskPositionSent;
 
@@ -27,13 +30,16 @@ final class Client {
 
     /** Null until the attach is committed. */
     @Nullable
-    Session session;
+    Binding binding;
+
+    final Turns.Line line;
 
     /** How far its clock is ahead of the lock manager's steady one. A transaction's first attempt shows all of that. */
     private long clockLeadMicros = Long.MIN_VALUE;
 
-    Client(long id) {
+    Client(long id, Turns turns) {
         this.id = id;
+        this.line = turns.newLine(() -> link != null && link.connection().congested());
     }
 
     /** Puts a transaction's age on the lock manager's clock, so that a client whose own is ahead does not lose every conflict. */

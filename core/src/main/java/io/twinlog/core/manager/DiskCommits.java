@@ -6,12 +6,14 @@ import io.twinlog.core.state.CallId;
 import io.twinlog.core.state.DiskCommand;
 import io.twinlog.core.state.DiskState;
 import io.twinlog.core.transactions.LockingWorkspace;
+import io.twinlog.core.transactions.Room;
 import io.twinlog.protocol.Reply;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /**
@@ -36,6 +38,7 @@ final class DiskCommits {
         final DiskCommand.Commit commit;
         final LockOwner locks;
         final long growthBytes;
+        final long heapBytes;
         final long submittedNanos;
         Consumer<Reply> caller;
 
@@ -44,6 +47,7 @@ final class DiskCommits {
             this.commit = commit;
             this.locks = workspace.owner();
             this.growthBytes = Math.max(0, workspace.growthBytes());
+            this.heapBytes = locks.heapBytes() + commit.writes().length + commit.result().length;
             this.caller = caller;
         }
     }
@@ -52,15 +56,21 @@ final class DiskCommits {
     private final long registration;
     private final Sequencer sequencer;
     private final LockTable locks;
+    private final Room room;
+
+    /** By client, a number that none of its disk commits is above. */
+    private final Long2LongHashMap highestSequences = new Long2LongHashMap(0);
+
     private final Map<CallId, Pending> unanswered = new HashMap<>();
     private final Deque<Pending> toPropose = new ArrayDeque<>();
     private final Long2ObjectHashMap<Pending> byIndex = new Long2ObjectHashMap<>();
     private long publishedThrough;
     private int unpublished;
     private long unpublishedBytes;
-    private long reservedBytes;
 
-    DiskCommits(EngineContext context, long registration, Sequencer sequencer, LockTable locks) {
+    DiskCommits(EngineContext context, long registration, Sequencer sequencer, LockTable locks, Room room) {
+        this.room = room;
+        context.disk().outcomes().keySet().forEach(this::noteSequence);
         this.context = context;
         this.registration = registration;
         this.sequencer = sequencer;
@@ -68,9 +78,20 @@ final class DiskCommits {
         this.publishedThrough = context.memory().tail().publishedDiskIndex();
     }
 
-    /** Room in the memory tables that is promised to commits on their way. */
-    long reservedBytes() {
-        return reservedBytes;
+    private void noteSequence(CallId call) {
+        if (call.sequence() > highestSequences.get(call.clientId())) {
+            highestSequences.put(call.clientId(), call.sequence());
+        }
+    }
+
+    /** Zero if no disk commit of the client is on its way or on record. */
+    long highestSequence(long clientId) {
+        return highestSequences.get(clientId);
+    }
+
+    /** For a client whose record is gone, so that all of its resent calls are looked up anyway. */
+    void forget(long clientId) {
+        highestSequences.remove(clientId);
     }
 
     boolean hasRoomFor(long writtenBytes, int resultBytes) {
@@ -97,17 +118,14 @@ final class DiskCommits {
                 context.clock().nowNanos());
         unanswered.put(id, pending);
         unpublished++;
-        unpublishedBytes += bytesOf(pending.commit);
-        reservedBytes += pending.growthBytes;
+        unpublishedBytes += pending.heapBytes;
+        room.reserve(pending.growthBytes);
+        noteSequence(id);
         if (sequencer.isAllCommitted()) {
             toPropose.add(pending);
         } else {
             sequencer.afterCommit(() -> toPropose.add(pending));
         }
-    }
-
-    private static long bytesOf(DiskCommand.Commit commit) {
-        return (long) commit.writes().length + commit.result().length;
     }
 
     /** If the call is on its way, sends its answer to this caller instead. */
@@ -139,8 +157,8 @@ final class DiskCommits {
             if (pending != null) {
                 locks.release(pending.locks);
                 unpublished--;
-                unpublishedBytes -= bytesOf(commit);
-                reservedBytes -= pending.growthBytes;
+                unpublishedBytes -= pending.heapBytes;
+                room.reserve(-pending.growthBytes);
                 sequencer.afterCommit(() -> answer(pending, position));
             }
             sequencer.proposeIfLarge();
@@ -150,8 +168,7 @@ final class DiskCommits {
     private void answer(Pending pending, long position) {
         CallId id = pending.commit.call();
         unanswered.remove(id, pending);
-        context.counters().diskCommits++;
-        context.counters().diskLatency.count(context.clock().nowNanos() - pending.submittedNanos, 1);
+        context.counters().countDiskCommit(context.clock().nowNanos() - pending.submittedNanos);
         pending.caller.accept(
                 new Reply.Done(id.sequence(), context.memory().epoch(), position, pending.commit.result()));
     }

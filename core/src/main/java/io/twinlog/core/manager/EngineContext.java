@@ -1,9 +1,12 @@
 package io.twinlog.core.manager;
 
 import io.twinlog.core.cluster.Logs;
+import io.twinlog.core.commit.Counters;
+import io.twinlog.core.commit.Gate;
 import io.twinlog.core.disk.DiskRows;
 import io.twinlog.core.disk.Fetcher;
 import io.twinlog.core.port.Clock;
+import io.twinlog.core.port.Threads;
 import io.twinlog.core.state.DiskState;
 import io.twinlog.core.state.MemoryState;
 
@@ -11,15 +14,17 @@ import io.twinlog.core.state.MemoryState;
 public record EngineContext(
         EngineSettings settings,
         Clock clock,
+        Threads threads,
+        Gate gate,
         Logs logs,
         MemoryState memory,
         DiskState disk,
         DiskRows diskRows,
+        DiskRows.Reader diskReader,
         Fetcher fetcher,
-        Effort effort,
         Counters counters) {
-
     public EngineContext with(MemoryState newMemory) {
-        return new EngineContext(settings, clock, logs, newMemory, disk, diskRows, fetcher, effort, counters);
+        return new EngineContext(
+                settings, clock, threads, gate, logs, newMemory, disk, diskRows, diskReader, fetcher, counters);
     }
 }

@@ -1,6 +1,5 @@
 package io.twinlog.core.manager;
 
-import io.twinlog.core.port.HeapGauge;
 import java.time.Duration;
 
 /**
@@ -10,11 +9,11 @@ import java.time.Duration;
  * @param cacheBytes disk rows kept in memory
  * @param historyBytes replaced rows, kept for watches that resume
  * @param recentBytes published disk writes kept in memory until the table store has them
- * @param pendingBytes each of: entries not yet committed in either log, requests that wait, results not yet confirmed
+ * @param pendingBytes each stage of the callers' {@link Budget}; also disk commits on their way, and results not yet confirmed
  * @param batchBytes an entry of the memory log is sent at once when it is this large
  * @param copyPartBytes rows in one part of a streamed copy
  * @param sessionTimeout how long a silent client's outcomes are kept
- * @param heap refuses work when all of these together, and the rest of the node, fill the heap
+ *
  */
 public record EngineSettings(
         long tableBytes,
@@ -24,8 +23,7 @@ public record EngineSettings(
         long pendingBytes,
         int batchBytes,
         int copyPartBytes,
-        Duration sessionTimeout,
-        HeapGauge heap) {
+        Duration sessionTimeout) {
 
     public static final EngineSettings DEFAULT = withBudgets(900L << 20, 96L << 20, 32L << 20);
 
@@ -38,20 +36,6 @@ public record EngineSettings(
                 32L << 20,
                 128 << 10,
                 256 << 10,
-                Duration.ofMinutes(2),
-                HeapGauge.NEVER_FULL);
-    }
-
-    public EngineSettings with(HeapGauge gauge) {
-        return new EngineSettings(
-                tableBytes,
-                cacheBytes,
-                historyBytes,
-                recentBytes,
-                pendingBytes,
-                batchBytes,
-                copyPartBytes,
-                sessionTimeout,
-                gauge);
+                Duration.ofMinutes(2));
     }
 }

@@ -1,5 +1,8 @@
 package io.twinlog.core.manager;
 
+import io.twinlog.core.commit.Batch;
+import io.twinlog.core.commit.Counters;
+import io.twinlog.core.port.Clock;
 import io.twinlog.protocol.Reply;
 import java.util.ArrayList;
 import java.util.List;
@@ -7,36 +10,27 @@ import java.util.function.Consumer;
 
 /** The answers and actions that wait for one entry of the memory log. */
 final class HeldAnswers {
-    /** Consecutive answers to one caller. They are handed over unread, since they have left the cache by then. */
-    private static final class Series {
-        final Consumer<Reply> caller;
-        int count;
-        long resultBytes;
+    private record Answer(Consumer<Reply> caller, Reply reply) {}
 
-        Series(Consumer<Reply> caller) {
-            this.caller = caller;
-        }
+    /** Those of the workers, who keep the answers themselves. */
+    final List<Batch> batches = new ArrayList<>();
+
+    private final List<Answer> answers = new ArrayList<>();
+    private final List<Runnable> actions = new ArrayList<>();
+    private long openedNanos;
+    private long resultBytes;
+    private int count;
+
+    void add(Batch batch) {
+        batches.add(batch);
+        count += batch.answers();
     }
 
-    private final List<Series> allSeries = new ArrayList<>();
-    private final List<Reply> replies = new ArrayList<>();
-    private final List<Runnable> actions = new ArrayList<>();
-    private long resultBytes;
-
-    long openedNanos;
-
-    /** Returns the size of its result. */
-    int add(Consumer<Reply> caller, Reply reply) {
-        if (allSeries.isEmpty() || !allSeries.getLast().caller.equals(caller)) {
-            allSeries.add(new Series(caller));
-        }
-        int bytes = reply instanceof Reply.Done done ? done.result().length : 0;
-        Series series = allSeries.getLast();
-        series.count++;
-        series.resultBytes += bytes;
-        resultBytes += bytes;
-        replies.add(reply);
-        return bytes;
+    void add(Consumer<Reply> caller, Reply reply, Clock clock) {
+        openedNanos = answers.isEmpty() ? clock.nowNanos() : openedNanos;
+        answers.add(new Answer(caller, reply));
+        resultBytes += reply instanceof Reply.Done done ? done.result().length : 0;
+        count++;
     }
 
     void add(Runnable action) {
@@ -44,29 +38,35 @@ final class HeldAnswers {
     }
 
     boolean isEmpty() {
-        return replies.isEmpty() && actions.isEmpty();
+        return count == 0 && actions.isEmpty();
     }
 
     int count() {
-        return replies.size();
+        return count;
     }
 
+    /** Of the loop's own answers. */
     long resultBytes() {
         return resultBytes;
     }
 
-    /** Answers come before actions, so that none for an earlier attach follows the answer to a later one. */
-    void release() {
-        int from = 0;
-        for (Series series : allSeries) {
-            List<Reply> answers = replies.subList(from, from + series.count);
-            from += series.count;
-            if (series.caller instanceof Link link) {
-                link.connection().sendAll(answers, series.resultBytes);
-            } else {
-                answers.forEach(series.caller);
-            }
+    /** They come before any later schema is announced, since they may name a table that it has dropped. */
+    void releaseBatches(Counters counters, long nowNanos) {
+        for (Batch batch : batches) {
+            counters.countMemoryCommits(batch.commits());
+            counters.countAnswers(batch.answers(), nowNanos - batch.openedNanos());
+            batch.holder().onCommitted();
         }
+    }
+
+    /** Answers come before actions, so that none for an earlier attach follows the answer to a later one. */
+    void releaseOwn(Counters counters, long nowNanos) {
+        counters.countAnswers(answers.size(), answers.isEmpty() ? 0 : nowNanos - openedNanos);
+        answers.forEach(answer -> answer.caller.accept(answer.reply));
         actions.forEach(Runnable::run);
+    }
+
+    void abandon() {
+        batches.forEach(batch -> batch.holder().onAbandoned());
     }
 }

@@ -92,6 +92,7 @@ final class LeaseSweeper {
     }
 
     private void search(Round sought, Table table) {
+        context.gate().shut();
         var rows = context.memory().tables().find(table.id());
         List<byte[]> found = new ArrayList<>();
         byte[] from = after;

@@ -1,25 +1,25 @@
 package io.twinlog.core.manager;
 
+import io.twinlog.core.callers.Binding;
 import io.twinlog.core.locks.LockTable;
-import io.twinlog.core.offheap.Touches;
-import io.twinlog.core.port.Arrival;
 import io.twinlog.core.state.CallId;
 import io.twinlog.core.state.MemoryEntry;
-import io.twinlog.core.state.Session;
 import io.twinlog.core.transactions.Frame;
 import io.twinlog.core.transactions.Lease;
 import io.twinlog.core.transactions.LeaseOperations;
-import io.twinlog.core.transactions.Lookahead;
 import io.twinlog.core.transactions.Operation;
+import io.twinlog.core.transactions.Room;
 import io.twinlog.core.transactions.SchemaChanges;
+import io.twinlog.core.transactions.Workspace;
+import io.twinlog.core.worker.HandedCall;
+import io.twinlog.core.worker.View;
 import io.twinlog.protocol.Command;
-import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
-import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Request;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -37,7 +37,7 @@ public final class LockManager {
     private final long registration;
     private final LockTable locks = new LockTable();
     private final Frame frame = new Frame();
-    private final Lookahead lookahead;
+    private final Room room;
     private final Sequencer sequencer;
     private final DiskCommits diskCommits;
     private final Settler settler;
@@ -53,13 +53,17 @@ public final class LockManager {
     public LockManager(EngineContext context, long registration) {
         this.context = context;
         this.registration = registration;
-        lookahead = new Lookahead(context.memory(), context.diskRows());
-        sequencer = new Sequencer(context, registration);
-        diskCommits = new DiskCommits(context, registration, sequencer, locks);
+        context.gate().shut();
+        room = new Room(
+                context.memory(),
+                context.settings().tableBytes(),
+                context.settings().pendingBytes());
+        sequencer = new Sequencer(context, registration, locks);
+        diskCommits = new DiskCommits(context, registration, sequencer, locks, room);
         diskCommits.publish();
         settler = new Settler(context, registration);
-        scheduler = new Scheduler(context, sequencer, locks, diskCommits);
-        sessions = new SessionKeeper(context, registration, sequencer, scheduler);
+        scheduler = new Scheduler(context, sequencer, locks, diskCommits, room);
+        sessions = new SessionKeeper(context, registration, sequencer, scheduler, diskCommits, room);
         resends = new Resends(context, sequencer, diskCommits);
         leases = new LeaseKeeper(context, sequencer, scheduler);
         indexes = new IndexBuilder(context, sequencer, scheduler);
@@ -79,64 +83,59 @@ public final class LockManager {
 
     public void confirm(Link link, Request.Confirm confirm) {
         Client client = link.client;
-        if (client != null && client.session != null) {
+        if (client != null && client.binding != null) {
             sessions.confirm(client, confirm);
         }
     }
 
-    /** Warms the processor's cache for these requests and their connections, which are about to be run. */
-    public void lookAhead(List<Link> links, List<Arrival> arrivals) {
-        int sum = 0;
-        for (int i = 0; i < links.size(); i++) {
-            sum += links.get(i).touch();
+    public void goodbye(Link link) {
+        Client client = link.client;
+        if (client != null) {
+            settler.onGoodbye(client.id);
+            sessions.close(client);
         }
-        Touches.keep(sum);
-        lookahead.warm(arrivals);
     }
 
-    public void call(Link link, Request.Call request, Arrival arrival, long nowNanos) {
+    /** What the workers run calls against. */
+    public View view() {
+        return new View.Leading(context.memory(), sequencer.tail(), locks, room);
+    }
+
+    /** Takes a call that a worker could not finish. One from an earlier binding is dropped, since it will be sent again. */
+    public void call(Link link, HandedCall handed) {
         Client client = link.client;
-        Session session = client == null ? null : client.session;
+        Binding binding = handed.binding();
+        Request.Call request = handed.request();
         long sequence = request.sequence();
-        if (client == null || session == null || sequence <= link.lastSequence || session.isConfirmed(sequence)) {
+        if (client == null
+                || binding == null
+                || !binding.isLive()
+                || binding.record().isConfirmed(sequence)) {
             return;
         }
-        link.lastSequence = sequence;
-        Command command = request.command();
         try {
             Request.FirstSent firstSent = request.firstSent();
-            if (firstSent != null
-                    && resends.answer(link, session, new CallId(client.id, sequence), firstSent, command)) {
-                return;
+            if (firstSent == null
+                    || !resends.answer(link, binding.record(), new CallId(client.id, sequence), firstSent, handed)) {
+                Workspace.checkEpoch(request.epoch(), context.memory().epoch());
+                start(link, client, handed);
             }
-            checkEpoch(request, context.memory().epoch());
-            if ((sequencer.isFull() || !sessions.hasRoomForOutcome(session))
-                    && !(command instanceof Command.RenewLease)) {
-                throw ErrorCode.OVERLOADED.failure(
-                        "too many results wait for the memory log, or for their clients to confirm them");
-            }
-            start(link, client, request, arrival, nowNanos);
         } catch (Failure failure) {
-            if (command instanceof Command.Part part) {
+            if (request.command() instanceof Command.Part part) {
                 scheduler.abandon(client, part.transactionId());
             }
             scheduler.refuse(link, sequence, failure);
         }
     }
 
-    public static void checkEpoch(Request.Call request, long epoch) {
-        if (request.epoch() != 0 && request.epoch() != epoch) {
-            throw ErrorCode.WRONG_EPOCH.failure(
-                    "the request is for epoch " + request.epoch() + ", but the epoch is " + epoch);
-        }
-    }
-
-    private void start(Link link, Client client, Request.Call request, Arrival arrival, long nowNanos) {
+    private void start(Link link, Client client, HandedCall handed) {
+        Request.Call request = handed.request();
         String principal = link.connection().principal();
         Consumer<Reply> caller = link;
         Operation operation = switch (request.command()) {
             case Command.Local _ -> throw new IllegalArgumentException("any node serves " + request.command());
-            case Command.WithProgram command -> link.operation(command, arrival, frame);
+            case Command.WithProgram _ ->
+                Objects.requireNonNull(handed.invocation()).on(frame);
             case Command.CreateTable create -> SchemaChanges.createTable(create.definition());
             case Command.DropTable drop -> SchemaChanges.dropTable(drop.table());
             case Command.CreateIndex create -> SchemaChanges.createIndex(create.table(), create.definition());
@@ -153,7 +152,7 @@ public final class LockManager {
                 yield LeaseOperations.close(end.lease(), link.connection().isAdmin() ? null : principal);
             }
         };
-        long deadline = nowNanos + TimeUnit.MILLISECONDS.toNanos(Math.min(request.timeoutMs(), Limits.CALL_TIMEOUT_MS));
+        long deadline = handed.deadlineNanos();
         if (request.command() instanceof Command.Part part) {
             scheduler.runPart(
                     client, part, new Call(caller, client, request.sequence(), deadline, operation, part.ending()));
@@ -162,7 +161,9 @@ public final class LockManager {
                     new Call(caller, client, request.sequence(), deadline, operation, Command.Ending.COMMIT));
         } else {
             scheduler.runOneShot(
-                    new Call(caller, client, request.sequence(), deadline, operation, Command.Ending.COMMIT));
+                    new Call(caller, client, request.sequence(), deadline, operation, Command.Ending.COMMIT),
+                    handed.needsLocks(),
+                    handed.fetched());
         }
     }
 
@@ -185,9 +186,7 @@ public final class LockManager {
     }
 
     public void onCommitted(long index, CommitListener listener) {
-        Sequencer.Proposed committed = sequencer.commitOldest(index);
-        listener.onCommitted(index, committed.entry(), committed.undo(), committed.undo().length);
-        sequencer.release(committed);
+        sequencer.onCommitted(index, listener);
     }
 
     /** Does what has become possible, and proposes it. Returns the nanoseconds until a timer wants the next pass. */
@@ -199,21 +198,24 @@ public final class LockManager {
         }
         long wait = Math.min(sessions.poll(nowNanos), leases.poll(nowNanos));
         indexes.poll(nowNanos);
-        scheduler.queue().runSome();
+        scheduler.turns().runSome();
         diskCommits.propose();
         wait = Math.min(wait, settler.poll(nowNanos));
-        if (sequencer.waitNanos(nowNanos) == 0 || !tailReaders.isEmpty()) {
+        if (!tailReaders.isEmpty()) {
+            context.gate().shut();
             tailReaders.forEach(reader -> sequencer.afterCommit(reader.get()));
             tailReaders.clear();
             sequencer.propose();
         }
+
+        sequencer.poll(nowNanos);
         return Math.min(wait, scheduler.waiters().count() > 0 ? EXPIRY_PERIOD_NANOS : Long.MAX_VALUE);
     }
 
     /** The nanoseconds until work that commits have made possible since the last {@link #poll} can be done. */
     public long waitNanos(long nowNanos) {
         boolean now = diskCommits.hasWork() || leases.hasWork() || !tailReaders.isEmpty();
-        long queued = Math.min(scheduler.queue().waitNanos(), indexes.waitNanos(nowNanos));
+        long queued = Math.min(scheduler.turns().waitNanos(), indexes.waitNanos(nowNanos));
         return now ? 0 : Math.min(queued, sequencer.waitNanos(nowNanos));
     }
 
@@ -221,12 +223,12 @@ public final class LockManager {
     public void stop() {
         sequencer.rollBack();
         sessions.dropAll();
-        scheduler.waiters().abandonFetches();
+        scheduler.waiters().removeAll();
     }
 
     /** Whether transactions that a lock or the disk has woken are still to run. */
     public boolean hasWoken() {
-        return scheduler.queue().hasWoken();
+        return scheduler.turns().hasWoken();
     }
 
     public int waitingCount() {

@@ -27,8 +27,6 @@ final class Notes {
         INDEX_BUILD
     }
 
-    private static final byte[] NO_RESULT = {};
-
     private final EngineContext context;
     private final Sequencer sequencer;
     private final Value topic;
@@ -41,7 +39,7 @@ final class Notes {
         byte[] prefix = Keys.encode(List.of(this.topic));
         context.memory()
                 .tables()
-                .table(TableRef.NOTES.id())
+                .owned(TableRef.NOTES.id())
                 .scan(prefix, Keys.endOfPrefix(prefix), null, (row, keyLength, valueLength) -> {
                     Value subject = Keys.decode(Arrays.copyOf(row, keyLength)).getLast();
                     bySubject.put(
@@ -78,7 +76,7 @@ final class Notes {
 
     private void commit(long subject, byte @Nullable [] row) {
         ByteSink write = new ByteSink();
-        Writes.appendMemory(write, TableRef.NOTES.id(), Keys.encode(List.of(topic, Value.of(subject))), row);
-        sequencer.commit(write.toByteArray(), 0, 0, NO_RESULT);
+        Writes.append(write, TableRef.NOTES, Keys.encode(List.of(topic, Value.of(subject))), row, null);
+        sequencer.commit(write.toByteArray(), 0, 0, new ByteSink(0));
     }
 }

@@ -1,8 +1,9 @@
 package io.twinlog.core.manager;
 
 import io.twinlog.core.state.CallId;
+import io.twinlog.core.state.ClientRecord;
 import io.twinlog.core.state.DiskState;
-import io.twinlog.core.state.Session;
+import io.twinlog.core.worker.HandedCall;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Reply;
@@ -31,9 +32,9 @@ final class Resends {
      * Returns true if the call committed, and so is or will be answered; false if it never ran and may run now. Throws
      * a {@link Failure} if neither can be said.
      */
-    boolean answer(Link link, Session session, CallId id, Request.FirstSent firstSent, Command command) {
+    boolean answer(Link link, ClientRecord session, CallId id, Request.FirstSent firstSent, HandedCall call) {
         long epoch = context.memory().epoch();
-        Session.Committed inMemory = session.outcome(id.sequence());
+        ClientRecord.Committed inMemory = session.outcome(id.sequence());
         DiskState.Committed onDisk = context.disk().outcomes().get(id);
         if (diskCommits.redirect(id, link)) {
             LOG.debug("A resent call is still committing");
@@ -48,8 +49,8 @@ final class Resends {
                             context.memory().outcomes().publishedPositions().get(onDisk.diskIndex()));
             sequencer.hold(link, new Reply.Done(id.sequence(), onDisk.epoch(), position, onDisk.result()));
         } else {
-            if (!firstSent.session().equals(new Version(epoch, session.openedAt())) && mayWrite(link, command)) {
-                checkLostSession(link, firstSent, command);
+            if (!firstSent.session().equals(new Version(epoch, session.openedAt())) && mayWrite(call)) {
+                checkLostSession(firstSent, call);
             }
             return false;
         }
@@ -57,7 +58,8 @@ final class Resends {
     }
 
     /** The session in which the call was first sent is gone, and its memory outcomes with it. */
-    private void checkLostSession(Link link, Request.FirstSent firstSent, Command command) {
+    private void checkLostSession(Request.FirstSent firstSent, HandedCall call) {
+        Command command = call.request().command();
         if (firstSent.session().epoch() == context.memory().epoch()
                 || context.disk().abandonedThrough() > firstSent.diskPosition()) {
             LOG.debug("The record of a resent call may have been dropped");
@@ -65,8 +67,8 @@ final class Resends {
         }
         Schema schema = context.memory().schema();
         // A table that is on disk now may have been in memory when the call ran.
-        boolean mayCommitInMemory = command instanceof Command.Run run
-                ? link.program(run.program()).mayCommitInMemory(schema)
+        boolean mayCommitInMemory = command instanceof Command.Run
+                ? call.program().mayCommitInMemory(schema)
                         || context.disk().droppedMemoryTableAfter(firstSent.diskPosition(), schema)
                 : command instanceof Command.Part
                         || command instanceof Command.GrantLease
@@ -78,9 +80,9 @@ final class Resends {
         }
     }
 
-    private static boolean mayWrite(Link link, Command command) {
-        return switch (command) {
-            case Command.Run run -> link.program(run.program()).program().mayWrite();
+    private static boolean mayWrite(HandedCall call) {
+        return switch (call.request().command()) {
+            case Command.Run _ -> call.program().mayWrite();
             case Command.Part part -> part.ending() == Command.Ending.COMMIT;
             case Command.ReadSchema _ -> false;
             case Command.RenewLease _ -> false;

@@ -1,14 +1,14 @@
 package io.twinlog.core.manager;
 
+import io.twinlog.core.callers.Binding;
 import io.twinlog.core.disk.Fetched;
 import io.twinlog.core.disk.Wanted;
 import io.twinlog.core.locks.LockOwner;
 import io.twinlog.core.locks.LockTable;
-import io.twinlog.core.port.ClientConnection;
-import io.twinlog.core.port.HeapGauge;
 import io.twinlog.core.transactions.DirectWorkspace;
 import io.twinlog.core.transactions.LockingWorkspace;
 import io.twinlog.core.transactions.Operation;
+import io.twinlog.core.transactions.Room;
 import io.twinlog.core.transactions.WritingWorkspace;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.Command;
@@ -35,9 +35,6 @@ final class Scheduler {
     /** A transaction without locks that is passed over this often takes locks, and with them a place in line. */
     private static final int BLOCKS_BEFORE_LOCKING = 8;
 
-    /** About the least that a lock takes of the heap. */
-    private static final int LOCK_BYTES = 256;
-
     private static final long OWN_WORK_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
     private final EngineContext context;
@@ -46,34 +43,38 @@ final class Scheduler {
     private final DiskCommits diskCommits;
     private final DirectWorkspace direct;
     private final ByteSink result = new ByteSink(1024);
-    private final Waiters waiters;
-    private final RunQueue queue;
-    private final ExpressLane lane;
+    private final Waiters waiters = new Waiters();
+    private final Room room;
+    private final Turns turns;
     private long serial;
 
-    Scheduler(EngineContext context, Sequencer sequencer, LockTable locks, DiskCommits diskCommits) {
+    Scheduler(EngineContext context, Sequencer sequencer, LockTable locks, DiskCommits diskCommits, Room room) {
         this.context = context;
         this.sequencer = sequencer;
         this.locks = locks;
         this.diskCommits = diskCommits;
-        this.direct = sequencer.newDirectWorkspace(locks);
-        this.waiters = new Waiters(context.settings());
-        this.queue = new RunQueue(context.effort(), () -> !sequencer.isBacklogged());
-        this.lane = new ExpressLane(queue, context.clock());
+        this.direct = sequencer.direct();
+        this.room = room;
+        this.turns = new Turns(() -> !sequencer.isFull());
     }
 
     Waiters waiters() {
         return waiters;
     }
 
-    RunQueue queue() {
-        return queue;
+    Turns turns() {
+        return turns;
     }
 
-    void runOneShot(Call call) {
+    /** @param needsLocks whether it is known that it cannot run without */
+    void runOneShot(Call call, boolean needsLocks, @Nullable Fetched fetched) {
         Transaction transaction = new Transaction();
+        transaction.fetched = fetched;
         transaction.call = call;
-        start(transaction, call);
+        if (needsLocks) {
+            takeLocks(transaction);
+        }
+        runInTurn(transaction, call);
     }
 
     /** For a call that is always short, and must not wait behind its client's others. */
@@ -114,55 +115,48 @@ final class Scheduler {
             return;
         }
         transaction.call = call;
-        start(transaction, call);
+        runInTurn(transaction, call);
     }
 
-    private void start(Transaction transaction, Call call) {
-        // A run would copy its arguments several times, only to be refused at its end.
-        if (isTooLargeForHeap(call.operation().heapBytes())) {
-            fail(transaction, heapFull());
-        } else {
-            runOrDefer(transaction, call, context.effort().isTurnOver() ? call.connection() : null);
-        }
-    }
-
-    /** @param deferOn the connection whose turn it must wait for, or null to run it now */
-    private void runOrDefer(Transaction transaction, Call call, @Nullable ClientConnection deferOn) {
-        if (deferOn == null) {
+    private void runInTurn(Transaction transaction, Call call) {
+        Turns.Line line = call.line();
+        if (line == null || line.isClear()) {
             run(transaction, call);
         } else if (park(transaction, "its turn")) {
-            lane.defer(deferOn, ifStillWaiting(transaction, this::run));
+            line.add(ifStillWaiting(transaction, this::run));
         }
     }
 
     /** One that holds locks goes on whatever its client does, since others may wait for it. */
     private void resume(Transaction transaction, Call call) {
-        ClientConnection connection = transaction.locking == null ? call.connection() : null;
-        runOrDefer(
-                transaction,
-                call,
-                connection != null && (connection.congested() || sequencer.isBacklogged()) ? connection : null);
+        Link link = call.client() == null ? null : call.client().link;
+        if (transaction.locking == null && link != null && (link.connection().congested() || sequencer.isFull())) {
+            runInTurn(transaction, call);
+        } else {
+            run(transaction, call);
+        }
     }
 
     private void run(Transaction transaction, Call call) {
+        if (context.clock().nowNanos() >= call.deadlineNanos()) {
+            fail(transaction, ErrorCode.TIMED_OUT.failure("its time ran out before it could run"));
+            return;
+        }
+        context.gate().shut();
         WritingWorkspace workspace = transaction.locking != null ? transaction.locking : direct;
         Failure failure;
         try {
-            failure = workspace.run(call.operation(), transaction.fetched, result);
+            failure = workspace.run(call.operation(), 0, transaction.fetched, result);
         } catch (RuntimeException bug) {
             LOG.error("A transaction failed unexpectedly", bug);
             failure = ErrorCode.INTERNAL.failure("the request failed unexpectedly and was undone: " + bug);
         }
-        context.effort().countRun(workspace);
-        ClientConnection busy = ExpressLane.isLong(workspace) ? call.connection() : null;
-        if (busy != null) {
-            lane.bar(busy);
-        }
+        turns.charge(call.line(), workspace);
         LockOwner blocker = workspace.blocker();
         if (!workspace.missed().isEmpty()) {
             workspace.discard();
             waitForDisk(transaction, workspace.missed());
-        } else if (workspace.isSuspended()) {
+        } else if (!workspace.isFinished()) {
             workspace.discard();
             if (blocker == null
                     || (transaction.locking == null && ++transaction.timesBlocked > BLOCKS_BEFORE_LOCKING)) {
@@ -178,58 +172,31 @@ final class Scheduler {
                 workspace.discard();
                 fail(transaction, failure);
             } else {
-                finish(transaction, call, result.size() == 0 ? NO_RESULT : result.toByteArray());
+                finish(transaction, call);
             }
         }
     }
 
     private @Nullable Failure refusalToCommit(Call call, WritingWorkspace workspace) {
-        long bytes = result.size() + workspace.writtenBytes();
-        if (bytes > HeapGauge.SMALL_BYTES && sequencer.isBacklogged()) {
-            return ErrorCode.OVERLOADED.failure("too many large transactions wait for the memory log");
-        }
-        if (isTooLargeForHeap(workspace instanceof LockingWorkspace ? bytes + workspace.work() * LOCK_BYTES : bytes)) {
-            return heapFull();
-        }
         if (call.ending() != Command.Ending.COMMIT) {
             return null;
-        }
-        long growth = workspace.growthBytes();
-        long budget = context.settings().tableBytes();
-        // A direct run has written its rows already.
-        long toCome = diskCommits.reservedBytes() + (workspace instanceof LockingWorkspace ? growth : 0);
-        if (growth > 0 && context.memory().tables().store().usedBytes() + toCome > budget) {
-            return ErrorCode.MEMORY_FULL.failure(
-                    "the memory tables are at their limit of " + budget + " bytes; deletes still work");
         }
         if (workspace instanceof LockingWorkspace locking
                 && locking.commitsOnDisk()
                 && !diskCommits.hasRoomFor(workspace.writtenBytes(), result.size())) {
             return ErrorCode.OVERLOADED.failure("too many disk commits are waiting for the disks");
         }
-        if (call.client() != null
-                && workspace.hasWritten()
-                && !SessionKeeper.hasRoomForResult(context, result.size())) {
-            return ErrorCode.OVERLOADED.failure("too many results wait for their clients to confirm them");
-        }
-        return null;
+        Binding binding = call.client() == null ? null : call.client().binding;
+        return room.refusalToCommit(workspace, binding == null ? null : binding.record(), result.size());
     }
 
-    /** Small calls have met the gauge on arrival. */
-    private boolean isTooLargeForHeap(long bytes) {
-        return bytes > HeapGauge.SMALL_BYTES && !context.settings().heap().hasRoomFor(bytes);
-    }
-
-    private static Failure heapFull() {
-        return ErrorCode.OVERLOADED.failure("the lock manager's heap has no room for another large transaction");
-    }
-
-    private void finish(Transaction transaction, Call call, byte[] results) {
+    private void finish(Transaction transaction, Call call) {
+        byte[] results = result.size() == 0 ? NO_RESULT : result.toByteArray();
         LockingWorkspace locking = transaction.locking;
         long before = context.memory().position();
         long position = before;
         if (locking == null) {
-            position = direct.commit(call.clientId(), call.sequence(), results);
+            position = direct.commit(call.clientId(), call.sequence(), result) ? sequencer.takePosition() : before;
             forget(transaction);
         } else if (call.ending() == Command.Ending.CONTINUE) {
             if (!park(transaction, "its client")) {
@@ -244,14 +211,14 @@ final class Scheduler {
             return;
         } else {
             if (call.ending() == Command.Ending.COMMIT && locking.hasWritten()) {
-                position = sequencer.commit(locking.writes(), call.clientId(), call.sequence(), results);
+                position = sequencer.commit(locking.writes(), call.clientId(), call.sequence(), result);
             }
             end(transaction);
         }
         if (position == before) {
-            context.counters().reads++;
+            context.counters().countReads(1);
         } else {
-            context.counters().memoryCommits++;
+            context.counters().countMemoryCommits(1);
         }
         sequencer.hold(
                 call.caller(), new Reply.Done(call.sequence(), context.memory().epoch(), position, results));
@@ -263,12 +230,13 @@ final class Scheduler {
             transaction.age = nowMicros();
         }
         LockOwner owner = new LockOwner(transaction.age, ++serial, () -> wounded(transaction));
-        transaction.locking = new LockingWorkspace(context.memory(), context.diskRows(), locks, owner);
+        context.gate().shut();
+        transaction.locking = new LockingWorkspace(context.memory(), context.diskReader(), locks, owner);
     }
 
     /** An interactive transaction is run again by its client, which has seen its reads; a one-shot one, here. */
     private void wounded(Transaction transaction) {
-        context.counters().wounds++;
+        context.counters().countWound();
         if (transaction.owner != null) {
             fail(
                     transaction,
@@ -283,26 +251,27 @@ final class Scheduler {
         Fetched fetched = transaction.fetched != null ? transaction.fetched : new Fetched();
         transaction.fetched = fetched;
         if (park(transaction, "a disk read")) {
-            context.fetcher().fetch(missed, fetched, wakeUp(transaction));
+            Runnable wakeUp = wakeUp(transaction);
+            context.fetcher().fetch(List.copyOf(missed), fetched, found -> {
+                fetched.addAll(found);
+                wakeUp.run();
+            });
         }
     }
 
     /** Returns false, having failed the transaction, if there is no room for another that waits. */
     private boolean park(Transaction transaction, String waitingFor) {
         if (!waiters.add(transaction, waitingFor)) {
-            fail(transaction, ErrorCode.OVERLOADED.failure("too many transactions are waiting"));
+            fail(transaction, ErrorCode.OVERLOADED.failure("too many transactions are waiting, or holding locks"));
             return false;
         }
-        if (isTooLargeForHeap(transaction.chargedBytes)) {
-            fail(transaction, heapFull());
-            return false;
-        }
+
         return true;
     }
 
     private Runnable wakeUp(Transaction transaction) {
         Runnable resume = ifStillWaiting(transaction, this::resume);
-        return () -> queue.wake(resume);
+        return () -> turns.wake(resume);
     }
 
     private static Runnable ifStillWaiting(Transaction transaction, BiConsumer<Transaction, Call> action) {
@@ -329,6 +298,7 @@ final class Scheduler {
     /** Ends, unanswered, all of a client's transactions that could still be refused. It will send them again. */
     void abandon(Client client) {
         List.copyOf(client.waiting).forEach(this::end);
+        client.line.clear();
     }
 
     /** Ends an interactive transaction, if it is still open, whose next part was refused. */
@@ -364,6 +334,7 @@ final class Scheduler {
     private void end(Transaction transaction) {
         forget(transaction);
         if (transaction.locking != null) {
+            context.gate().shut();
             locks.release(transaction.locking.owner());
         }
     }

@@ -1,5 +1,6 @@
 package io.twinlog.core.manager;
 
+import io.twinlog.core.commit.Tail;
 import io.twinlog.core.locks.LockTable;
 import io.twinlog.core.state.Cut;
 import io.twinlog.core.state.DiskCommand;
@@ -15,7 +16,7 @@ import java.util.Deque;
 import java.util.function.Consumer;
 
 /**
- * The tail of the memory log. Transactions are added to an open entry, which is proposed at the end of the pass. Every
+ * The tail of the memory log. The workers' batches and the loop's own records go into an open entry, in the order of their positions. Every
  * answer is held until the entry that was open when it was computed is committed: that commits all that the answer saw,
  * and confirms the lock manager in a round that began after the request arrived.
  */
@@ -34,26 +35,42 @@ final class Sequencer {
 
     private static final long LONGEST_PAUSE_NANOS = 250_000;
 
+    private static final int MOST_SPARE_SINKS = 8;
+
     /** An entry that was proposed, with the rows that it replaced and the state after it. */
-    record Proposed(long index, byte[] entry, byte[] undo, Cut after, HeldAnswers answers) {}
+    private record Proposed(long index, byte[] entry, ByteSink undo, Cut after, HeldAnswers answers) {
+        long bytes() {
+            return entry.length + undo.size() + answers.resultBytes();
+        }
+    }
 
     private final EngineContext context;
     private final MemoryState memory;
     private final long registration;
     private final ByteSink entry = new ByteSink(4096);
-    private final ByteSink undo = new ByteSink(4096);
+    private final Tail tail;
+    private final DirectWorkspace direct;
+
+    /** Sinks for old rows, kept from entries that have committed. */
+    private final Deque<ByteSink> spareUndo = new ArrayDeque<>();
+
+    private ByteSink undo = new ByteSink(4096);
     private final Deque<Proposed> proposed = new ArrayDeque<>();
     private HeldAnswers open = new HeldAnswers();
     private int emptySize;
     private long proposedBytes;
-    private long heldBytes;
+
     private long pausedUntilNanos = Long.MIN_VALUE;
 
-    Sequencer(EngineContext context, long registration) {
+    Sequencer(EngineContext context, long registration, LockTable locks) {
         this.context = context;
         this.memory = context.memory();
         this.registration = registration;
+        this.tail = new Tail(
+                context.threads(), memory.position(), context.settings().pendingBytes() / 4);
+        this.direct = new DirectWorkspace(memory, memory.tables().ownAccess(), context.diskReader(), locks);
         beginEntry();
+        context.gate().whenShut(this::gatherAll);
     }
 
     /** The open entry, for records that change no table. */
@@ -61,18 +78,43 @@ final class Sequencer {
         return entry;
     }
 
-    DirectWorkspace newDirectWorkspace(LockTable locks) {
-        return new DirectWorkspace(memory, context.diskRows(), locks, entry, undo);
+    Tail tail() {
+        return tail;
     }
 
-    /** Large transactions are now refused. */
-    boolean isBacklogged() {
-        return Math.max(proposedBytes, heldBytes) > context.settings().pendingBytes();
+    /** For the loop's own runs without locks. It writes into the open entry. */
+    DirectWorkspace direct() {
+        return direct;
     }
 
-    /** All are. */
+    /** Whether new transactions should wait until some have committed. */
     boolean isFull() {
-        return Math.max(proposedBytes, heldBytes) > 3 * context.settings().pendingBytes();
+        noteUncommitted();
+        return tail.isFull();
+    }
+
+    private void noteUncommitted() {
+        tail.noteUncommitted(proposedBytes + entry.size() - emptySize + undo.size() + open.resultBytes());
+    }
+
+    /** Every worker has left the gate, and so has handed over all that it ran. */
+    private void gatherAll() {
+        gather(Integer.MAX_VALUE);
+        if (memory.position() != tail.position()) {
+            throw new IllegalStateException(
+                    "positions are taken up to " + tail.position() + ", but the log ends at " + memory.position());
+        }
+    }
+
+    private void gather(int enoughBytes) {
+        memory.advanceTo(tail.gather(memory.position(), entry, undo, enoughBytes, open::add));
+    }
+
+    /** At the gate: gives the next position to a record that has just been put in the open entry. */
+    long takePosition() {
+        context.gate().checkShut();
+        tail.moveTo(memory.takePosition());
+        return memory.position();
     }
 
     boolean isAllCommitted() {
@@ -80,36 +122,30 @@ final class Sequencer {
     }
 
     void hold(Consumer<Reply> caller, Reply reply) {
-        noteOpened();
-        heldBytes += open.add(caller, reply);
+        open.add(caller, reply, context.clock());
     }
 
     /** Runs the action when exactly the open entry is committed, or never. It must not propose. */
     void afterCommit(Runnable action) {
-        noteOpened();
         open.add(action);
     }
 
-    private void noteOpened() {
-        if (open.isEmpty()) {
-            open.openedNanos = context.clock().nowNanos();
-        }
-    }
-
     /** Orders a transaction that kept its memory writes private, and returns its position. */
-    long commit(byte[] writes, long clientId, long sequence, byte[] result) {
+    long commit(byte[] writes, long clientId, long sequence, ByteSink result) {
+        context.gate().shut();
         int writesStart = MemoryEntry.beginCommit(entry);
         MemoryEntry.endCommit(entry.writeRaw(writes), writesStart, clientId, sequence, result);
         memory.write(new Writes(new ByteSource(writes)), undo);
-        return memory.takePosition();
+        return takePosition();
     }
 
     /** Makes both parts of a disk commit visible together, and returns its position. */
     long publish(long diskIndex, DiskCommand.Commit commit) {
+        context.gate().shut();
         MemoryEntry.publish(entry, diskIndex, context.disk().settledThrough(), commit);
         memory.publish(diskIndex, commit.schemaChange(), new Writes(new ByteSource(commit.writes())));
         memory.write(new Writes(new ByteSource(commit.writes())), undo);
-        return memory.takePosition();
+        return takePosition();
     }
 
     void proposeIfLarge() {
@@ -118,13 +154,36 @@ final class Sequencer {
         }
     }
 
+    /** Gathers what the workers have handed over, and proposes what is due. */
+    void poll(long nowNanos) {
+        int batchBytes = context.settings().batchBytes();
+        for (gather(batchBytes); isWanted() && entry.size() >= batchBytes; gather(batchBytes)) {
+            propose();
+        }
+        if (pauseNanos(nowNanos) == 0) {
+            propose();
+        }
+        noteUncommitted();
+    }
+
+    private boolean isWanted() {
+        return entry.size() > emptySize || !open.isEmpty();
+    }
+
     /** The nanoseconds until the open entry should be proposed; zero for now. */
-    long waitNanos(long nowNanos) {
-        boolean wanted = entry.size() > emptySize || !open.isEmpty();
-        if (!wanted || proposed.size() >= SMALL_ENTRIES_IN_FLIGHT) {
+    private long pauseNanos(long nowNanos) {
+        if (!isWanted() || proposed.size() >= SMALL_ENTRIES_IN_FLIGHT) {
             return Long.MAX_VALUE;
         }
         return nowNanos < pausedUntilNanos ? pausedUntilNanos - nowNanos : 0;
+    }
+
+    /** Before the loop sleeps. While a timer or a commit will wake it anyway, workers do so only for a large entry. */
+    long waitNanos(long nowNanos) {
+        noteUncommitted();
+        boolean listens = !isWanted() && proposed.size() < SMALL_ENTRIES_IN_FLIGHT;
+        long largeAt = 2L * Math.max(0, context.settings().batchBytes() - entry.size());
+        return tail.wakeAbove(listens ? 0 : largeAt) ? 0 : pauseNanos(nowNanos);
     }
 
     void propose() {
@@ -132,44 +191,49 @@ final class Sequencer {
                 context.clock().nowNanos() + Math.min(LONGEST_PAUSE_NANOS, open.count() * PAUSE_PER_ANSWER_NANOS);
 
         byte[] bytes = entry.toByteArray();
-        proposed.add(new Proposed(context.logs().proposeMemory(bytes), bytes, undo.toByteArray(), memory.tail(), open));
-        proposedBytes += bytes.length + (long) undo.size();
+        proposed.add(new Proposed(context.logs().proposeMemory(bytes), bytes, undo, memory.tail(), open));
+        proposedBytes += proposed.getLast().bytes();
         open = new HeldAnswers();
+        undo = spareUndo.isEmpty() ? new ByteSink(4096) : spareUndo.pop();
         beginEntry();
     }
 
     private void beginEntry() {
         entry.clear();
-        undo.clear();
+        undo.truncate(0);
+        direct.writeTo(entry, undo);
         MemoryEntry.begin(entry, registration, memory.position());
         emptySize = entry.size();
     }
 
     /** The entry at this index is committed. It must be the oldest that was proposed. */
-    Proposed commitOldest(long index) {
+    void onCommitted(long index, LockManager.CommitListener listener) {
         Proposed oldest = proposed.removeFirst();
         if (oldest.index != index) {
             throw new IllegalStateException(
                     "entry " + index + " is committed, but the oldest proposed is " + oldest.index);
         }
-        proposedBytes -= oldest.entry.length + (long) oldest.undo.length;
+        proposedBytes -= oldest.bytes();
+        noteUncommitted();
+        long now = context.clock().nowNanos();
+        oldest.answers.releaseBatches(context.counters(), now);
         memory.commitOwn(oldest.entry, oldest.after);
-        return oldest;
-    }
-
-    void release(Proposed committed) {
-        HeldAnswers answers = committed.answers;
-        heldBytes -= answers.resultBytes();
-        answers.release();
-        if (answers.count() > 0) {
-            context.counters().memoryLatency.count(context.clock().nowNanos() - answers.openedNanos, answers.count());
+        listener.onCommitted(index, oldest.entry, oldest.undo.array(), oldest.undo.size());
+        oldest.answers.releaseOwn(context.counters(), now);
+        if (spareUndo.size() < MOST_SPARE_SINKS
+                && oldest.undo.array().length <= 4L * context.settings().batchBytes()) {
+            spareUndo.push(oldest.undo);
         }
     }
 
     /** Takes all that is not committed out of the tables. Entries that commit after all are applied like any others. */
     void rollBack() {
+        context.gate().shut();
+        context.gate().whenShut(() -> {});
         memory.undo(entry.toByteArray(), undo.toByteArray());
-        proposed.reversed().forEach(uncommitted -> memory.undo(uncommitted.entry, uncommitted.undo));
+        proposed.reversed().forEach(uncommitted -> memory.undo(uncommitted.entry, uncommitted.undo.toByteArray()));
+        proposed.forEach(uncommitted -> uncommitted.answers.abandon());
+        open.abandon();
         proposed.clear();
         memory.rollBack();
     }

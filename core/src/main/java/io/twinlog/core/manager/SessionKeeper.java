@@ -1,16 +1,19 @@
 package io.twinlog.core.manager;
 
+import io.twinlog.core.callers.Binding;
+import io.twinlog.core.state.ClientRecord;
 import io.twinlog.core.state.MemoryEntry;
 import io.twinlog.core.state.Outcomes;
-import io.twinlog.core.state.Session;
+import io.twinlog.core.transactions.Room;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Request;
 import io.twinlog.protocol.Version;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,26 +24,43 @@ final class SessionKeeper {
     private static final int MAX_SESSIONS = 100_000;
     private static final int CONFIRM_EXCEPTIONS = 4_096;
     private static final long SWEEP_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
-    /** A client with no more than this unconfirmed is served even when others have filled the budget. */
-    private static final int SMALL_BACKLOG_BYTES = 16 << 10;
+    /** When room is short, a client with no connection keeps its record only this long. It is enough to reconnect. */
+    private static final long HURRIED_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    private static final int HURRIED_AT_ONCE = 1_000;
 
     private final EngineContext context;
     private final long registration;
     private final Sequencer sequencer;
     private final Scheduler scheduler;
     private final Map<Long, Client> clients = new LinkedHashMap<>();
+    private final DiskCommits diskCommits;
+    private final Room room;
+
+    /** The clients with no connection and since when, the longest gone first. */
+    private final SequencedMap<Client, Long> unboundSince = new LinkedHashMap<>();
+
     private final Silences silences;
     private final long startNanos;
     private long nextSweepNanos;
 
-    SessionKeeper(EngineContext context, long registration, Sequencer sequencer, Scheduler scheduler) {
+    SessionKeeper(
+            EngineContext context,
+            long registration,
+            Sequencer sequencer,
+            Scheduler scheduler,
+            DiskCommits diskCommits,
+            Room room) {
+        this.diskCommits = diskCommits;
+        this.room = room;
         this.context = context;
         this.registration = registration;
         this.sequencer = sequencer;
         this.scheduler = scheduler;
-        context.memory().outcomes().clientIds().forEach(id -> clients.put(id, new Client(id)));
+        context.memory().outcomes().clientIds().forEach(id -> clients.put(id, new Client(id, scheduler.turns())));
         this.silences = new Silences(new Notes(context, sequencer, Notes.Topic.SESSION_SILENCE), clients.keySet());
         this.startNanos = context.clock().nowNanos();
+        clients.values().forEach(client -> unboundSince.put(client, startNanos));
     }
 
     /**
@@ -50,7 +70,7 @@ final class SessionKeeper {
     void attach(Link link, Request.Attach attach) {
         Outcomes outcomes = context.memory().outcomes();
         String principal = link.connection().principal();
-        Session known = outcomes.session(attach.clientId());
+        ClientRecord known = outcomes.session(attach.clientId());
         if (attach.clientId() == 0 || (known != null && !known.principal().equals(principal))) {
             link.reject(ErrorCode.FORBIDDEN.failure("that client id is zero, or belongs to another credential"));
             return;
@@ -59,11 +79,12 @@ final class SessionKeeper {
             link.accept(new Reply.Detached(context.memory().epoch(), "", "the limit is " + MAX_SESSIONS + " sessions"));
             return;
         }
-        Client client = clients.computeIfAbsent(attach.clientId(), Client::new);
+        Client client = clients.computeIfAbsent(attach.clientId(), id -> new Client(id, scheduler.turns()));
         if (attach.attempt() <= client.attempt) {
             link.accept(movedOn());
             return;
         }
+        context.gate().shut();
         unbind(link);
         if (client.link != null) {
             client.link.accept(movedOn());
@@ -73,10 +94,10 @@ final class SessionKeeper {
         client.heard = true;
         client.link = link;
         link.client = client;
-        link.lastSequence = 0;
+        unboundSince.remove(client);
         silences.heard(client.id);
         MemoryEntry.openSession(sequencer.entry(), client.id, principal);
-        context.memory().takePosition();
+        sequencer.takePosition();
         sequencer.afterCommit(() -> answer(client, attach.attempt()));
     }
 
@@ -87,7 +108,7 @@ final class SessionKeeper {
 
     private void answer(Client client, long attempt) {
         Link link = client.link;
-        Session session = context.memory().outcomes().session(client.id);
+        ClientRecord session = context.memory().outcomes().session(client.id);
         if (link == null || session == null || client.attempt != attempt) {
             return;
         }
@@ -95,42 +116,54 @@ final class SessionKeeper {
             link.reject(ErrorCode.FORBIDDEN.failure("that client id belongs to another credential"));
             return;
         }
-        client.session = session;
+        long highest = Math.max(session.highestSequence(), diskCommits.highestSequence(client.id));
+        client.binding = new Binding(client.id, session, highest);
         client.diskPositionSent = context.disk().applied();
         Version opened = new Version(context.memory().epoch(), session.openedAt());
-        link.accept(new Reply.Attached(attempt, registration, opened, client.diskPositionSent));
+        link.connection()
+                .bind(client.binding, new Reply.Attached(attempt, registration, opened, client.diskPositionSent));
     }
 
     void unbind(Link link) {
         Client client = link.client;
         if (client != null) {
             scheduler.abandon(client);
-            client.link = null;
-            client.session = null;
-            link.client = null;
+            separate(client, link);
+            unboundSince.put(client, context.clock().nowNanos());
         }
+    }
+
+    private static void separate(Client client, Link link) {
+        if (client.binding != null) {
+            client.heard |= client.binding.takeHeard();
+            client.binding.end();
+        }
+        client.binding = null;
+        client.link = null;
+        link.client = null;
+    }
+
+    /** The client will never ask about a call again. */
+    void close(Client client) {
+        Link link = client.link;
+        if (link != null) {
+            unbind(link);
+            link.connection().close();
+        }
+        clients.remove(client.id);
+        unboundSince.remove(client);
+        diskCommits.forget(client.id);
+        silences.ended(client.id);
+        MemoryEntry.closeSession(sequencer.entry(), client.id);
     }
 
     /** At the end of the registration, when nothing else is worth tidying. */
     void dropAll() {
-        clients.values().stream()
-                .map(client -> client.link)
-                .filter(Objects::nonNull)
-                .forEach(link -> link.client = null);
-    }
-
-    boolean hasRoomForOutcome(Session session) {
-        long budget = context.settings().pendingBytes();
-        boolean withinBudget = session.unconfirmedBytes() <= SMALL_BACKLOG_BYTES
-                || (session.unconfirmedBytes() <= budget
-                        && context.memory().outcomes().unconfirmedBytes() <= 2 * budget);
-        return withinBudget && context.settings().heap().hasRoomFor(0);
-    }
-
-    /** Asked at the commit, when the size is known. Large results stop well before small ones, and cannot crowd them out. */
-    static boolean hasRoomForResult(EngineContext context, int bytes) {
-        return context.memory().outcomes().unconfirmedBytes()
-                <= (bytes <= SMALL_BACKLOG_BYTES ? 4 : 1) * context.settings().pendingBytes();
+        for (Client client : clients.values()) {
+            if (client.link != null) {
+                separate(client, client.link);
+            }
+        }
     }
 
     /** Every node keeps the exceptions, so a confirmation with too many is taken only as far as they fit. */
@@ -150,16 +183,44 @@ final class SessionKeeper {
     long poll(long nowNanos) {
         if (nowNanos >= nextSweepNanos) {
             nextSweepNanos = nowNanos + SWEEP_PERIOD_NANOS;
-            clients.values().removeIf(client -> sweep(client, nowNanos));
+            clients.values().stream()
+                    .filter(client -> isSilent(client, nowNanos))
+                    .toList()
+                    .forEach(this::close);
+            dropTheLongGone(nowNanos);
         }
         silences.poll(nowNanos - startNanos);
         return silences.hasWork() ? 0 : nextSweepNanos - nowNanos;
     }
 
+    /** Clients that have died must not keep the room that live ones need. One that does come back is told "unknown". */
+    private void dropTheLongGone(long nowNanos) {
+        boolean crowded = clients.size() > MAX_SESSIONS / 2;
+        if (!crowded && !room.isShortOfOutcomes()) {
+            return;
+        }
+        List<Client> gone = unboundSince.entrySet().stream()
+                .takeWhile(since -> nowNanos - since.getValue() >= HURRIED_NANOS)
+                .map(Map.Entry::getKey)
+                .filter(client -> crowded || holdsOutcomes(client))
+                .limit(HURRIED_AT_ONCE)
+                .toList();
+        if (!gone.isEmpty()) {
+            LOG.debug("Dropping the sessions of clients that are gone, for lack of room");
+            gone.forEach(this::close);
+        }
+        nextSweepNanos = gone.size() == HURRIED_AT_ONCE ? nowNanos + SWEEP_PERIOD_NANOS / 50 : nextSweepNanos;
+    }
+
+    private boolean holdsOutcomes(Client client) {
+        ClientRecord record = context.memory().outcomes().session(client.id);
+        return record != null && record.unconfirmedBytes() > 0;
+    }
+
     /** Returns true if the session is over. */
-    private boolean sweep(Client client, long nowNanos) {
+    private boolean isSilent(Client client, long nowNanos) {
         Link link = client.link;
-        if (client.heard) {
+        if ((client.binding != null && client.binding.takeHeard()) || client.heard) {
             client.heard = false;
             client.lastHeardNanos = nowNanos;
         }
@@ -173,12 +234,6 @@ final class SessionKeeper {
             return false;
         }
         LOG.debug("Dropping the session of a silent client");
-        silences.ended(client.id);
-        MemoryEntry.closeSession(sequencer.entry(), client.id);
-        if (link != null) {
-            unbind(link);
-            link.connection().close();
-        }
         return true;
     }
 }

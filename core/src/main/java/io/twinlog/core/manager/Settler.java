@@ -1,15 +1,16 @@
 package io.twinlog.core.manager;
 
 import io.twinlog.core.state.CallId;
+import io.twinlog.core.state.ClientRecord;
 import io.twinlog.core.state.DiskCommand;
 import io.twinlog.core.state.DiskState;
 import io.twinlog.core.state.Outcomes;
-import io.twinlog.core.state.Session;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import org.agrona.collections.LongHashSet;
 
 /** Tells the disk log, now and then, which publishes the memory log has committed and which outcomes can go. */
 final class Settler {
@@ -24,12 +25,21 @@ final class Settler {
     /** Outcomes whose client has no session, and since when. It may yet come back: a reset ends every session. */
     private Map<CallId, Long> orphans = new HashMap<>();
 
+    /** Clients that have said goodbye, and so have confirmed everything. */
+    private final LongHashSet departed = new LongHashSet();
+
     private long lastIndex;
     private long lastNanos;
 
     Settler(EngineContext context, long registration) {
         this.context = context;
         this.registration = registration;
+    }
+
+    void onGoodbye(long clientId) {
+        if (!context.disk().outcomes().isEmpty()) {
+            departed.add(clientId);
+        }
     }
 
     /** Returns the nanoseconds until it has more to do. */
@@ -55,8 +65,10 @@ final class Settler {
         List<CallId> abandoned = new ArrayList<>();
         Map<CallId, Long> stillOrphans = new HashMap<>();
         for (CallId call : disk.outcomes().keySet()) {
-            Session session = outcomes.session(call.clientId());
-            if (session == null) {
+            ClientRecord session = outcomes.session(call.clientId());
+            if (departed.contains(call.clientId())) {
+                confirmed.add(call);
+            } else if (session == null) {
                 long since = orphans.getOrDefault(call, nowNanos);
                 stillOrphans.put(call, since);
                 if (nowNanos - since > context.settings().sessionTimeout().toNanos()) {
@@ -67,6 +79,7 @@ final class Settler {
             }
         }
         orphans = stillOrphans;
+        departed.clear();
         if (positions.size() + confirmed.size() + abandoned.size() > 0) {
             lastIndex = context.logs()
                     .proposeDisk(new DiskCommand.Settle(registration, positions, confirmed, abandoned).encode());

@@ -1,5 +1,6 @@
 package io.twinlog.core.manager;
 
+import io.twinlog.core.callers.Pool;
 import io.twinlog.core.disk.Fetched;
 import io.twinlog.core.transactions.LockingWorkspace;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,9 @@ final class Transaction {
     /** Changes whenever it stops waiting, so that a late wake-up is known for what it is. */
     int waitNumber;
 
+    /** Whom it is charged to while it waits; null for the store's own work. */
+    Pool.@Nullable Account account;
+
     long chargedBytes;
     String waitingFor = "";
 
@@ -66,7 +70,9 @@ final class Transaction {
 
     long heapBytes() {
         return (call == null ? 0 : call.operation().heapBytes())
-                + (locking == null ? 0 : locking.writtenBytes())
+                + (locking == null
+                        ? 0
+                        : locking.writtenBytes() + locking.owner().heapBytes())
                 + (fetched == null ? 0 : fetched.bytes());
     }
 }

@@ -1,5 +1,6 @@
 package io.twinlog.core.manager;
 
+import io.twinlog.core.callers.Pool;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -7,21 +8,12 @@ import java.util.Set;
 
 /** The transactions that wait, for a lock, the disk, the loop or their client's next part, and the room that they take. */
 final class Waiters {
-    private static final int MAX_WAITING = 100_000;
-    /** One this small may wait even when large ones have used up their room. */
-    private static final int SMALL_BYTES = 16 << 10;
 
     private static final int EXPIRED_AT_ONCE = 2_000;
 
-    private final long budget;
     private final Set<Transaction> waiting = new LinkedHashSet<>();
-    private long bytes;
     /** No deadline is before this. Most waits end long before theirs, so the waiters are rarely searched. */
     private long earliestNanos = Long.MAX_VALUE;
-
-    Waiters(EngineSettings settings) {
-        this.budget = settings.pendingBytes();
-    }
 
     int count() {
         return waiting.size();
@@ -31,17 +23,28 @@ final class Waiters {
     boolean add(Transaction transaction, String waitingFor) {
         if (waiting.add(transaction) && transaction.call != null) {
             transaction.client = transaction.call.client();
+            Link link = transaction.client == null ? null : transaction.client.link;
+            transaction.account = link == null ? null : link.connection().waiting();
         }
         if (transaction.client != null) {
             transaction.client.waiting.add(transaction);
         }
-        long others = bytes - transaction.chargedBytes;
-        transaction.chargedBytes = transaction.heapBytes();
-        bytes = others + transaction.chargedBytes;
+
         transaction.waitingFor = waitingFor;
         noteDeadline(transaction);
         transaction.endWait();
-        return waiting.size() <= MAX_WAITING && others <= (transaction.chargedBytes <= SMALL_BYTES ? 3 : 2) * budget;
+        return charge(transaction, transaction.heapBytes());
+    }
+
+    private static boolean charge(Transaction transaction, long bytes) {
+        Pool.Account account = transaction.account;
+        if (account == null) {
+            return true;
+        }
+        account.add(-transaction.chargedBytes);
+        boolean room = bytes == 0 || account.take(bytes);
+        transaction.chargedBytes = room ? bytes : 0;
+        return room;
     }
 
     void remove(Transaction transaction) {
@@ -50,8 +53,7 @@ final class Waiters {
         }
         transaction.endWait();
         waiting.remove(transaction);
-        bytes -= transaction.chargedBytes;
-        transaction.chargedBytes = 0;
+        var _ = charge(transaction, 0);
         transaction.dropFetched();
         if (transaction.client != null) {
             transaction.client.waiting.remove(transaction);
@@ -59,8 +61,8 @@ final class Waiters {
     }
 
     /** At the end of the registration. */
-    void abandonFetches() {
-        waiting.forEach(Transaction::dropFetched);
+    void removeAll() {
+        List.copyOf(waiting).forEach(this::remove);
     }
 
     /** Some of those whose time is up. */

@@ -1,6 +1,6 @@
 package io.twinlog.core.node;
 
-import io.twinlog.core.port.ClientConnection;
+import io.twinlog.core.callers.ClientConnection;
 import io.twinlog.protocol.Command;
 
 /** Answers an operator's {@link Command.Admin}. It is called on the loop thread and must answer there, now or later. */

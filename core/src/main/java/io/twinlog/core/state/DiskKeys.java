@@ -2,6 +2,7 @@ package io.twinlog.core.state;
 
 import io.twinlog.core.port.StoreKeys;
 import io.twinlog.protocol.ByteSink;
+import io.twinlog.protocol.ByteSource;
 import java.util.Arrays;
 
 /** The engine's keys in the table store. */
@@ -31,6 +32,10 @@ public final class DiskKeys {
 
     public static byte[] tableStart(int tableId) {
         return row(tableId, new byte[0]);
+    }
+
+    public static int tableOf(byte[] rowKey) {
+        return new ByteSource(rowKey, 1, Integer.BYTES).readInt();
     }
 
     /** The row's own key, without its table. */

@@ -36,7 +36,7 @@ public final class MemoryCopy {
     }
 
     private void readTable(int id, byte @Nullable [] after, int partBytes) {
-        state.tables().table(id).scan(START, null, after, (row, keyLength, valueLength) -> {
+        state.tables().owned(id).scan(START, null, after, (row, keyLength, valueLength) -> {
             rows.writeVarLong((long) id << 1).writeBytes(row, 0, keyLength);
             rows.writeOptionalBytes(row, keyLength, valueLength);
             if (rows.size() >= partBytes) {

@@ -82,9 +82,9 @@ public final class MemoryEntry {
         return out.writeByte(Kind.COMMIT.ordinal()).writeInt(0).size();
     }
 
-    public static void endCommit(ByteSink out, int writesStart, long clientId, long sequence, byte[] result) {
+    public static void endCommit(ByteSink out, int writesStart, long clientId, long sequence, ByteSink result) {
         out.setInt(writesStart - Integer.BYTES, out.size() - writesStart);
-        out.writeLong(clientId).writeVarLong(sequence).writeBytes(result);
+        out.writeLong(clientId).writeVarLong(sequence).writeBytes(result.array(), 0, result.size());
     }
 
     public static void publish(ByteSink out, long diskIndex, long settledThrough, DiskCommand.Commit commit) {
@@ -200,7 +200,7 @@ public final class MemoryEntry {
         return settledThrough;
     }
 
-    void addOutcomeTo(Session session) {
+    void addOutcomeTo(ClientRecord session) {
         session.record(sequence, position, in.array(), payload, payloadLength);
     }
 

@@ -1,5 +1,6 @@
 package io.twinlog.core.state;
 
+import io.twinlog.core.commit.Gate;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.Schema;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class MemoryState {
 
+    private final Gate gate;
     private final long epoch;
     private final MemoryTables tables;
     private final RowImages images;
@@ -27,9 +29,10 @@ public final class MemoryState {
     private Schema schema = Schema.EMPTY;
     private byte @Nullable [] mark;
 
-    public MemoryState(long epoch, long hashSeed, PublishedRows diskRows) {
+    public MemoryState(Gate gate, long epoch, long hashSeed, PublishedRows diskRows) {
+        this.gate = gate;
         this.epoch = epoch;
-        this.tables = new MemoryTables(hashSeed);
+        this.tables = new MemoryTables(gate, hashSeed);
         this.images = new RowImages(tables);
         this.diskRows = diskRows;
         diskRows.restartAt(0);
@@ -142,6 +145,11 @@ public final class MemoryState {
         return ++position;
     }
 
+    /** The lock manager has put the workers' records up to this position at the tail. */
+    public void advanceTo(long gathered) {
+        position = gathered;
+    }
+
     /** The part of a publish that is not memory rows. */
     public void publish(long diskIndex, @Nullable SchemaChange change, Writes writes) {
         if (diskIndex <= publishedDiskIndex) {
@@ -172,9 +180,11 @@ public final class MemoryState {
     /** A dropped table keeps its rows until the drop is committed, because nothing could bring them back. */
     private void commitThrough(Cut cut) {
         if (cut.schema().revision() != committed.schema().revision()) {
+            gate.shut();
             tables.dropOthers(cut.schema(), cut.schema().nextId());
         }
         committed = cut;
+        outcomes.endEntry();
     }
 
     /** Takes out the rows of an entry that was never committed here. The last such entry goes first. */
@@ -183,7 +193,7 @@ public final class MemoryState {
         for (MemoryEntry record = new MemoryEntry(entry); record.next(); ) {
             transactions.add(record.writes());
         }
-        tables.undo(transactions, new ByteSource(undo));
+        tables.undo(tables.ownAccess(), transactions, new ByteSource(undo));
     }
 
     /** Moves the tail back to what is committed, once every later entry has been {@link #undo undone}. */

@@ -1,8 +1,10 @@
 package io.twinlog.core.state;
 
+import io.twinlog.core.commit.Gate;
 import io.twinlog.core.memory.MemoryStore;
 import io.twinlog.core.memory.MemoryTable;
 import io.twinlog.core.memory.RowKey;
+import io.twinlog.core.memory.TableAccess;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.Keys;
@@ -10,7 +12,6 @@ import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.Table;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -21,14 +22,17 @@ import org.jspecify.annotations.Nullable;
 /** The memory tables of one epoch, by id. Every write leaves the old row in an undo sink: a length, then the bytes. */
 public final class MemoryTables {
     private final MemoryStore store;
-    private final BitSet withLeasedRows = new BitSet();
-    private final ByteSink discarded = new ByteSink();
+    private final Gate gate;
     /** By id. Looked up a dozen times in every transaction. */
     private @Nullable MemoryTable[] tables = new MemoryTable[Schema.FIRST_TABLE_ID];
 
+    /** By id. Workers only ever set one, so they need not agree on who does. */
+    private boolean[] withLeasedRows = new boolean[Schema.FIRST_TABLE_ID];
+
     private long leaseWrites;
 
-    MemoryTables(long hashSeed) {
+    MemoryTables(Gate gate, long hashSeed) {
+        this.gate = gate;
         store = new MemoryStore(hashSeed);
         add(TableRef.LEASES.id(), store.createOrdered());
         add(TableRef.NOTES.id(), store.createOrdered());
@@ -36,6 +40,18 @@ public final class MemoryTables {
 
     public MemoryStore store() {
         return store;
+    }
+
+    /** The loop's own, which takes no latches and so is good only while the gate is shut. */
+    public TableAccess ownAccess() {
+        gate.checkShut();
+        return store.access();
+    }
+
+    /** A table for the loop to use directly, while the gate is shut. */
+    public MemoryTable owned(int id) {
+        gate.checkShut();
+        return table(id);
     }
 
     public MemoryTable table(int id) {
@@ -49,7 +65,7 @@ public final class MemoryTables {
 
     /** False only if no row of the table has a lease, which spares it the search when a lease ends. */
     public boolean mayHaveLeasedRows(int id) {
-        return withLeasedRows.get(id);
+        return id < withLeasedRows.length && withLeasedRows[id];
     }
 
     /** Changes whenever any lease does. */
@@ -57,32 +73,40 @@ public final class MemoryTables {
         return leaseWrites;
     }
 
-    /** Puts, or deletes if the length is {@link Writes#NONE}. Returns the length of the old row, or the same. */
-    public int write(int id, RowKey key, byte[] value, int offset, int length, ByteSink undo) {
+    /**
+     * Puts, or deletes if the length is {@link Writes#NONE}. Returns the length of the old row, or the same, or
+     * {@link TableAccess#BUSY}.
+     */
+    public int write(TableAccess access, int id, RowKey key, byte[] value, int offset, int length, ByteSink undo) {
         int lengthAt = undo.reserve(Integer.BYTES);
-        leaseWrites += id == TableRef.LEASES.id() ? 1 : 0;
+        if (id == TableRef.LEASES.id()) {
+            gate.checkShut();
+            leaseWrites++;
+        }
         int oldLength;
         if (length == Writes.NONE) {
-            oldLength = table(id).remove(key, undo);
+            oldLength = access.remove(table(id), key, undo);
         } else {
-            if (value[offset] != 0 && !withLeasedRows.get(id)) {
-                withLeasedRows.set(id);
+            if (value[offset] != 0 && !withLeasedRows[id]) {
+                withLeasedRows[id] = true;
             }
-            oldLength = table(id).put(key, value, offset, length, undo);
+            oldLength = access.put(table(id), key, value, offset, length, undo);
         }
         undo.setInt(lengthAt, oldLength);
         return oldLength;
     }
 
-    /** A write that nobody will undo. */
-    public void overwrite(int id, byte[] key, byte @Nullable [] value) {
-        discarded.truncate(0);
+    /** A write that nobody will undo, of a row that no other access can have latched. */
+    public void overwrite(TableAccess access, int id, byte[] key, byte @Nullable [] value) {
         int length = value == null ? Writes.NONE : value.length;
-        write(id, new RowKey(key), value == null ? key : value, 0, length, discarded);
+        if (write(access, id, new RowKey(key), value == null ? key : value, 0, length, new ByteSink())
+                == TableAccess.BUSY) {
+            throw new IllegalStateException("a row that was written has lost its latch");
+        }
     }
 
     /** Takes back the memory writes among these. The undo source starts at their first old row. */
-    public void undo(List<Writes> transactions, ByteSource undo) {
+    public void undo(TableAccess access, List<Writes> transactions, ByteSource undo) {
         List<Runnable> restores = new ArrayList<>();
         for (Writes writes : transactions) {
             while (writes.next()) {
@@ -90,7 +114,7 @@ public final class MemoryTables {
                     int id = writes.tableId();
                     byte[] key = writes.key();
                     byte[] old = writes.oldValue(undo);
-                    restores.add(() -> overwrite(id, key, old));
+                    restores.add(() -> overwrite(access, id, key, old));
                 }
             }
         }
@@ -98,6 +122,7 @@ public final class MemoryTables {
     }
 
     void createMissing(Schema schema) {
+        gate.checkShut();
         for (Table table : schema.tables()) {
             if (!table.definition().ordered() && find(table.id()) == null) {
                 add(
@@ -119,7 +144,7 @@ public final class MemoryTables {
         Set<TableRef> kept = new HashSet<>(TableRef.allOf(schema));
         for (int id : ids()) {
             if (id >= Schema.FIRST_TABLE_ID && id < belowId && !kept.contains(new TableRef(id, false))) {
-                store.drop(table(id));
+                store.drop(owned(id));
                 tables[id] = null;
             }
         }
@@ -135,6 +160,7 @@ public final class MemoryTables {
     private void add(int id, MemoryTable table) {
         if (id >= tables.length) {
             tables = Arrays.copyOf(tables, 2 * id);
+            withLeasedRows = Arrays.copyOf(withLeasedRows, 2 * id);
         }
         tables[id] = table;
     }

@@ -16,11 +16,14 @@ import org.jspecify.annotations.Nullable;
  * commits were published. Unlike the tables, it takes only committed entries, even on the lock manager.
  */
 public final class Outcomes {
-    private final Long2ObjectHashMap<Session> sessions = new Long2ObjectHashMap<>();
+    private final Long2ObjectHashMap<ClientRecord> sessions = new Long2ObjectHashMap<>();
     private final NavigableMap<Long, Long> publishedPositions = new TreeMap<>();
     private long unconfirmedBytes;
 
-    public @Nullable Session session(long clientId) {
+    /** The same as of the last whole entry. Workers read it, so it is written far less often. */
+    private volatile long publishedBytes;
+
+    public @Nullable ClientRecord session(long clientId) {
         return sessions.get(clientId);
     }
 
@@ -32,8 +35,13 @@ public final class Outcomes {
         return List.copyOf(sessions.keySet());
     }
 
+    /** From any thread. */
     public long unconfirmedBytes() {
-        return unconfirmedBytes;
+        return publishedBytes;
+    }
+
+    void endEntry() {
+        publishedBytes = unconfirmedBytes;
     }
 
     /** From disk index to position, for at least every committed publish that the disk log has not settled. */
@@ -47,7 +55,7 @@ public final class Outcomes {
             case OPEN_SESSION ->
                 sessions.putIfAbsent(
                         record.clientId(),
-                        new Session(record.position(), new String(record.payload(), StandardCharsets.UTF_8)));
+                        new ClientRecord(record.position(), new String(record.payload(), StandardCharsets.UTF_8)));
             case PUBLISH -> {
                 publishedPositions.headMap(record.settledThrough(), true).clear();
                 publishedPositions.put(record.diskIndex(), record.position());
@@ -57,7 +65,7 @@ public final class Outcomes {
     }
 
     private void applyToSession(MemoryEntry record) {
-        Session session = sessions.get(record.clientId());
+        ClientRecord session = sessions.get(record.clientId());
         if (session == null) {
             return;
         }
@@ -88,7 +96,7 @@ public final class Outcomes {
     void read(ByteSource in) {
         for (int left = in.readVarInt(); left > 0; left--) {
             long clientId = in.readLong();
-            Session session = Session.read(in);
+            ClientRecord session = ClientRecord.read(in);
             sessions.put(clientId, session);
             unconfirmedBytes += session.unconfirmedBytes();
         }

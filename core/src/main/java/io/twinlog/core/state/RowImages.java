@@ -2,6 +2,7 @@ package io.twinlog.core.state;
 
 import io.twinlog.core.memory.MemoryTable;
 import io.twinlog.core.memory.RowKey;
+import io.twinlog.core.memory.TableAccess;
 import io.twinlog.protocol.ByteSink;
 import java.util.Arrays;
 
@@ -29,9 +30,9 @@ final class RowImages {
             if (writes.onDisk()) {
                 continue;
             }
-            MemoryTable table = tables.table(writes.tableId());
+            MemoryTable table = tables.owned(writes.tableId());
             keys[count] = table.hashed(writes.array(), writes.keyOffset(), writes.keyLength());
-            table.willNeed(keys[count]);
+            tables.ownAccess().willNeed(table, keys[count]);
             tableIds[count] = writes.tableId();
             valueOffsets[count] = writes.valueOffset();
             valueLengths[count] = writes.valueLength();
@@ -42,9 +43,10 @@ final class RowImages {
     }
 
     void write(ByteSink undo) {
-        tables.store().prefetch();
+        TableAccess access = tables.ownAccess();
+        access.prefetch();
         for (int i = 0; i < count; i++) {
-            tables.write(tableIds[i], keys[i], keys[i].array(), valueOffsets[i], valueLengths[i], undo);
+            tables.write(access, tableIds[i], keys[i], keys[i].array(), valueOffsets[i], valueLengths[i], undo);
         }
         Arrays.fill(keys, 0, count, null);
         count = 0;

@@ -1,5 +1,6 @@
 package io.twinlog.core.state;
 
+import io.twinlog.core.memory.RowKey;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
 import java.util.Arrays;
@@ -27,8 +28,10 @@ public final class Writes {
         this.in = in;
     }
 
-    public static void appendMemory(ByteSink out, int tableId, byte[] key, byte @Nullable [] value) {
-        out.writeVarLong((long) tableId << 1).writeBytes(key).writeOptionalBytes(value);
+    /** The value starts its array, and has the length {@link #NONE} for a delete. */
+    public static void appendMemory(ByteSink out, int tableId, RowKey key, byte[] value, int valueLength) {
+        out.writeVarLong((long) tableId << 1).writeBytes(key.array(), key.offset(), key.length());
+        out.writeOptionalBytes(value, 0, valueLength);
     }
 
     public static void append(

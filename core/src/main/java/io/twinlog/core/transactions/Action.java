@@ -1,7 +1,6 @@
 package io.twinlog.core.transactions;
 
 import io.twinlog.protocol.ByteSink;
-import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Limits;
 
 /** A compiled {@link Step}. */
@@ -16,7 +15,7 @@ interface Action {
             } else {
                 action.run(frame, workspace, result);
             }
-            Failure.checkLimit(result.size(), Limits.RESULT_BYTES, "bytes of results");
+            workspace.checkSize(result.size(), Limits.RESULT_BYTES, "bytes of results");
         }
     }
 }

@@ -33,7 +33,7 @@ final class Compiler {
 
     private final List<KeyHints.Hint> hints = new ArrayList<>();
     private final List<Key> memoized = new ArrayList<>();
-    private final List<NewRow> earlyRows = new ArrayList<>();
+
     /** Steps from this number on cannot be referred to by what is being compiled. */
     private int visibleSteps;
 
@@ -43,11 +43,21 @@ final class Compiler {
         this.diskHasher = diskHasher;
     }
 
-    static Plan compile(Program program, Schema schema, KeyedHash memoryHasher, KeyedHash diskHasher) {
-        Compiler compiler = new Compiler(schema, memoryHasher, diskHasher);
+    static Plan compile(Program program, Workspace workspace) {
+        Compiler compiler = new Compiler(
+                workspace.schema(), workspace.state.tables().store().hasher(), workspace.diskRows.hasher());
         Action[] actions = compiler.actions(program.steps());
+        int earlyKeys = 0;
+        for (Key key : compiler.memoized) {
+            earlyKeys |= key.isKnownEarly() ? 1 << key.memo() : 0;
+        }
         return new Plan(
-                schema, actions, compiler.rowTables.size(), compiler.memoized, compiler.earlyRows, compiler.hints);
+                compiler.schema,
+                actions,
+                compiler.rowTables.size(),
+                earlyKeys,
+                KeyHints.of(compiler.hints),
+                ProgramWeight.ofSteps(program.steps()));
     }
 
     private Action[] actions(List<Step> steps) {
@@ -115,19 +125,8 @@ final class Compiler {
                 columns[slot - key.length()] = new ColumnValue(table, slot, operand(expression));
             }
         });
-        NewRow newRow = setsColumns ? newRow(number, operation, columns, lease) : null;
+        NewRow newRow = setsColumns ? new NewRow(number, columns, lease) : null;
         return new RowAction(number, operation, table, rows, key, newRow, expect, step.quiet());
-    }
-
-    private NewRow newRow(
-            int number, Step.RowOperation operation, @Nullable ColumnValue[] columns, @Nullable Operand lease) {
-        boolean early =
-                earlyRows.size() < Frame.MEMOS && RowAction.replaces(operation) && NewRow.canBuildEarly(columns, lease);
-        NewRow row = new NewRow(number, columns, lease, early ? earlyRows.size() : Frame.NO_MEMO);
-        if (early) {
-            earlyRows.add(row);
-        }
-        return row;
     }
 
     private Action scan(int number, Step.Scan step) {

@@ -3,40 +3,48 @@ package io.twinlog.core.transactions;
 import io.twinlog.core.disk.DiskRows;
 import io.twinlog.core.locks.LockOwner;
 import io.twinlog.core.locks.LockTable;
+import io.twinlog.core.memory.MemoryTable;
 import io.twinlog.core.memory.RowKey;
+import io.twinlog.core.memory.TableAccess;
 import io.twinlog.core.state.MemoryEntry;
 import io.twinlog.core.state.MemoryState;
 import io.twinlog.core.state.TableRef;
 import io.twinlog.core.state.Writes;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
-import io.twinlog.protocol.Version;
 import java.util.List;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The fast path, for a one-shot transaction that writes only memory tables. It runs in one step, so it takes no locks:
- * it writes straight into the tables and the open log entry. Its reads never wait, since others keep their writes
- * private; its writes wait for any lock on the row.
+ * The fast path, for a one-shot transaction that writes only memory tables. It runs in one step, so it takes no locks: it
+ * writes straight into the tables and into records for the log. Its reads never wait for a lock, since those who hold one
+ * keep their writes private. Its writes wait for any lock on the row.
  */
 public final class DirectWorkspace extends WritingWorkspace {
     private static final int REMEMBERED_LEASES = 4096;
 
-    private final ByteSink entry;
-    private final ByteSink undo;
-    private int entryStart;
+    private final LockTable.Probe probe;
+    private ByteSink records = new ByteSink(0);
+    private ByteSink undo = records;
+    private int recordStart;
     private int writesStart;
     private int undoStart;
+
     /** The owners of the leases that were found open since any lease last changed, by number. */
     private final Long2ObjectHashMap<String> openLeases = new Long2ObjectHashMap<>();
 
     private long checkedAtLeaseWrites = -1;
 
-    public DirectWorkspace(MemoryState state, DiskRows diskRows, LockTable locks, ByteSink entry, ByteSink undo) {
-        super(state, diskRows, locks);
-        this.entry = entry;
-        this.undo = undo;
+    public DirectWorkspace(MemoryState state, TableAccess access, DiskRows.Reader diskRows, LockTable locks) {
+        super(state, access, diskRows, locks);
+        this.probe = locks.newProbe();
+    }
+
+    /** Says where later runs append their records, and the rows that they replace. */
+    public void writeTo(ByteSink newRecords, ByteSink newUndo) {
+        records = newRecords;
+        undo = newUndo;
     }
 
     @Override
@@ -50,75 +58,78 @@ public final class DirectWorkspace extends WritingWorkspace {
 
     @Override
     boolean lacksGroup(TableRef table, RowKey key) {
-        return !table.onDisk() && !state.tables().table(table.id()).mayHaveGroup(key);
+        return !table.onDisk()
+                && unlatched(access.probeGroup(tables.table(table.id()), key, true)) == MemoryTable.ABSENT;
     }
 
     @Override
-    int write(TableRef table, RowKey key, byte @Nullable [] value, ByteSink old) {
+    int write(TableRef table, RowKey key, @Nullable ByteSink value, ByteSink old) {
         if (table.onDisk()) {
-            throw suspend(null);
+            throw Suspended.NEEDS_LOCKS;
         }
         checkLockSearch();
-        LockOwner holder = locks.holderOf(table.id(), key.array(), key.length());
+        LockOwner holder = probe.holderOf(table.id(), key.array(), key.length());
+        locksSearched += probe.searched();
         if (holder != null) {
-            throw suspend(holder);
+            throw blockedBy(holder);
         }
         int imageAt = undo.size();
-        int valueLength = lengthOf(value);
-        byte[] bytes = value == null ? key.array() : value;
-        int oldLength = state.tables().write(table.id(), key, bytes, 0, valueLength, undo);
-        if (oldLength != Writes.NONE) {
+        int valueLength = value == null ? Writes.NONE : value.size();
+        byte[] bytes = value == null ? key.array() : value.array();
+        int oldLength = tables.write(access, table.id(), key, bytes, 0, valueLength, undo);
+        if (oldLength >= 0) {
             old.writeRaw(undo.array(), imageAt + Integer.BYTES, oldLength);
-        } else if (valueLength == Writes.NONE) {
+        } else if (oldLength == TableAccess.BUSY || value == null) {
             undo.truncate(imageAt);
-            return Writes.NONE;
+            return unlatched(oldLength);
         }
         if (writeCount == 0) {
             undoStart = imageAt;
-            entryStart = entry.size();
-            writesStart = MemoryEntry.beginCommit(entry);
+            recordStart = records.size();
+            writesStart = MemoryEntry.beginCommit(records);
         }
-        Writes.appendMemory(entry, table.id(), key.array(), value);
+        Writes.appendMemory(records, table.id(), key, bytes, valueLength);
         countWrite(table, key.length(), valueLength, oldLength);
         return oldLength;
     }
 
+    /** Leases change only at the gate, so a worker needs no latch to rely on what it has seen. */
     @Override
-    void checkLease(Version granted, String principal) {
-        long leaseWrites = state.tables().leaseWrites();
-        if (leaseWrites != checkedAtLeaseWrites || openLeases.size() >= REMEMBERED_LEASES) {
-            checkedAtLeaseWrites = leaseWrites;
+    String ownerOfOpenLease(long epoch, long number) {
+        if (tables.leaseWrites() != checkedAtLeaseWrites || openLeases.size() >= REMEMBERED_LEASES) {
+            checkedAtLeaseWrites = tables.leaseWrites();
             openLeases.clear();
         }
-        if (granted.epoch() != state.epoch() || !principal.equals(openLeases.get(granted.position()))) {
-            super.checkLease(granted, principal);
-            openLeases.put(granted.position(), principal);
+        String owner = epoch == state.epoch() ? openLeases.get(number) : null;
+        if (owner == null) {
+            owner = super.ownerOfOpenLease(epoch, number);
+            openLeases.put(number, owner);
         }
+        return owner;
     }
 
     @Override
     LockingWorkspace withLocks() {
-        throw suspend(null);
+        throw Suspended.NEEDS_LOCKS;
     }
 
     @Override
     public void discard() {
         if (writeCount > 0) {
-            Writes writes = new Writes(new ByteSource(entry.array(), writesStart, entry.size() - writesStart));
-            state.tables().undo(List.of(writes), new ByteSource(undo.array(), undoStart, undo.size() - undoStart));
-            entry.truncate(entryStart);
+            Writes writes = new Writes(new ByteSource(records.array(), writesStart, records.size() - writesStart));
+            tables.undo(access, List.of(writes), new ByteSource(undo.array(), undoStart, undo.size() - undoStart));
+            records.truncate(recordStart);
             undo.truncate(undoStart);
             writeCount = 0;
         }
     }
 
-    /** Keeps what the last run wrote, if anything, and returns its position. */
-    public long commit(long clientId, long sequence, byte[] result) {
-        if (!hasWritten()) {
-            return state.position();
+    /** Keeps what the last run wrote. Returns whether that made a record, which must be given the next position. */
+    public boolean commit(long clientId, long sequence, ByteSink result) {
+        if (hasWritten()) {
+            int start = writeCount == 0 ? MemoryEntry.beginCommit(records) : writesStart;
+            MemoryEntry.endCommit(records, start, clientId, sequence, result);
         }
-        MemoryEntry.endCommit(
-                entry, writeCount == 0 ? MemoryEntry.beginCommit(entry) : writesStart, clientId, sequence, result);
-        return state.takePosition();
+        return hasWritten();
     }
 }

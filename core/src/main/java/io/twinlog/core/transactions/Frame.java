@@ -10,71 +10,137 @@ import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.StoredRow;
 import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Values;
-import io.twinlog.protocol.Version;
 import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The working memory of a running program, reused from run to run. Arguments, found rows and computed values all lie
- * in one sink, in their stored encoding, so that a value is just an offset.
+ * One call of a program: its plan, its arguments and its working memory. A frame serves many calls in turn. Arguments,
+ * found rows and computed values all lie in one sink, in their stored encoding, so that a value is just an offset.
  */
-public final class Frame {
+public final class Frame implements Operation {
     /** The offset of a null. */
     static final int NULL = 0;
 
     static final int NO_MEMO = -1;
 
-    /** The keys of one program that can be remembered, and the same for its new rows. */
+    /** The keys of one program that can be remembered. */
     static final int MEMOS = 16;
 
     private static final int NOT_FOUND = -1;
-    private static final int UNREAD = -1;
-    private static final int SHRINK_ABOVE_BYTES = 64 << 10;
+    private static final int SHRINK_ABOVE_BYTES = 16 << 10;
+    private static final int FIRST_STEPS = 16;
     private static final byte[] NO_BYTES = {};
-    private static final NewRow.@Nullable Built[] NO_ROWS = {};
 
     ByteSink memory = new ByteSink(256);
 
-    // Where a key and a new row are put together.
-    final ByteSink key = new ByteSink();
-    ByteSink value = new ByteSink(256);
-
     private final @Nullable RowKey[] keys = new RowKey[MEMOS];
-    private NewRow.@Nullable Built[] rows = NO_ROWS;
-    private byte[] encodedArguments = NO_BYTES;
-    private int[] arguments = new int[16];
+    private final @Nullable ByteSink[] keyBytes = new ByteSink[MEMOS];
+
+    /** A bit for each memo whose key is built. */
+    private int builtKeys;
+
+    private @Nullable Plan plan;
+
+    /** Why there is no plan. */
+    private @Nullable RuntimeException problem;
+
+    private int[] arguments = new int[FIRST_STEPS];
     private int argumentCount;
-    private byte[][] rowKeys = new byte[16][];
-    private int[] rowValues = new int[16];
+    private int argumentsEnd;
+    private byte[][] rowKeys = new byte[FIRST_STEPS][];
+    private int[] rowValues = new int[FIRST_STEPS];
     private String principal = "";
     private long examinedBytes;
+    private long compiledBytes;
+    private long allowance;
 
-    void begin(Prebuilt prebuilt, String caller) {
-        int steps = prebuilt.plan().steps();
-        if (steps > rowValues.length) {
-            rowKeys = new byte[steps][];
-            rowValues = new int[steps];
-        }
-        Arrays.fill(rowValues, 0, steps, NOT_FOUND);
-        for (int i = 0; i < prebuilt.keys().length; i++) {
-            keys[i] = prebuilt.keys()[i];
-        }
-        rows = prebuilt.rows();
-        encodedArguments = prebuilt.arguments();
-        argumentCount = UNREAD;
-        principal = caller;
-        examinedBytes = 0;
+    /** Makes ready to run a call whose arguments have been checked. If its program is at fault, the run says so. */
+    public void load(ProgramSource program, Workspace workspace, byte[] array, int offset, int length, String caller) {
         memory.truncate(0);
-        memory.writeByte(Values.NULL);
+        memory.writeByte(Values.NULL).writeRaw(array, offset, length);
+        principal = caller;
+        builtKeys = 0;
+        compiledBytes = 0;
+        argumentCount = 0;
+        argumentsEnd = 1;
+        plan = null;
+        problem = null;
+        try {
+            readArguments();
+            Plan found = program.planFor(workspace, this);
+            if (found.steps() > rowValues.length) {
+                rowKeys = new byte[found.steps()][];
+                rowValues = new int[found.steps()];
+            }
+            plan = found;
+        } catch (RuntimeException e) {
+            problem = e;
+        }
     }
 
-    /** After each use, since one run can leave tens of MiB here. */
-    void shrinkIfLarge() {
-        if (workingBytes() + value.array().length + encodedArguments.length > SHRINK_ABOVE_BYTES) {
+    /** Takes whatever has been added to the memory as further arguments. */
+    void readArguments() {
+        byte[] array = memory.array();
+        for (; argumentsEnd < memory.size(); argumentsEnd = Values.end(array, argumentsEnd)) {
+            if (argumentCount == arguments.length) {
+                arguments = Arrays.copyOf(arguments, 2 * argumentCount);
+            }
+            arguments[argumentCount++] = argumentsEnd;
+        }
+    }
+
+    int argumentCount() {
+        return argumentCount;
+    }
+
+    /** Counts the work of compiling a program for this call. */
+    void noteCompiled(long programBytes) {
+        compiledBytes += 2 * programBytes;
+    }
+
+    public boolean isLoaded() {
+        return plan != null || problem != null;
+    }
+
+    /** After each call, since one run can leave tens of MiB here. */
+    public void unload() {
+        plan = null;
+        problem = null;
+        if (memory.array().length > SHRINK_ABOVE_BYTES || rowValues.length > SHRINK_ABOVE_BYTES / 64) {
             memory = new ByteSink(256);
-            value = new ByteSink(256);
-            Arrays.fill(rowKeys, NO_BYTES);
-            encodedArguments = NO_BYTES;
+            arguments = new int[FIRST_STEPS];
+            rowKeys = new byte[FIRST_STEPS][];
+            rowValues = new int[FIRST_STEPS];
+        }
+    }
+
+    /** Null if the program is at fault. */
+    @Nullable
+    Plan plan() {
+        return plan;
+    }
+
+    /** Forgets all that a run, or a look ahead, has found. The keys that follow from the arguments alone stay. */
+    void rewind(Plan loaded, long newAllowance) {
+        Arrays.fill(rowValues, 0, loaded.steps(), NOT_FOUND);
+        builtKeys &= loaded.earlyKeys();
+        memory.truncate(argumentsEnd);
+        examinedBytes = 0;
+        allowance = Math.min(newAllowance, Limits.WORKING_BYTES);
+    }
+
+    @Override
+    public void run(Workspace workspace, ByteSink result) {
+        Plan loaded = plan;
+        if (loaded == null) {
+            throw Objects.requireNonNull(problem);
+        }
+        rewind(loaded, workspace.allowance() == Long.MAX_VALUE ? Long.MAX_VALUE : argumentsEnd + workspace.allowance());
+        try {
+            Action.runAll(loaded.actions(), this, workspace, result);
+        } finally {
+            workspace.spendBytes(compiledBytes + loaded.heapBytes() / 4 + workingBytes());
         }
     }
 
@@ -82,46 +148,41 @@ public final class Frame {
         return principal;
     }
 
+    /** Null unless the key is built. */
     @Nullable
     RowKey recallKey(int memo) {
-        return memo == NO_MEMO ? null : keys[memo];
+        return memo != NO_MEMO && (builtKeys & 1 << memo) != 0 ? keys[memo] : null;
     }
 
-    RowKey rememberKey(int memo, RowKey built) {
-        if (memo != NO_MEMO) {
-            keys[memo] = built;
+    /** An empty sink in which to build a key. */
+    ByteSink keySink(int memo) {
+        ByteSink sink = memo == NO_MEMO ? null : keyBytes[memo];
+        if (sink == null || sink.array().length > SHRINK_ABOVE_BYTES / MEMOS) {
+            sink = new ByteSink();
+            if (memo != NO_MEMO) {
+                keyBytes[memo] = sink;
+            }
         }
-        return built;
+        sink.truncate(0);
+        return sink;
     }
 
-    NewRow.@Nullable Built recallRow(int memo) {
-        return memo == NO_MEMO ? null : rows[memo];
+    RowKey rememberKey(int memo, ByteSink built, int hash) {
+        RowKey key = memo == NO_MEMO ? null : keys[memo];
+        key = (key != null ? key : new RowKey(NO_BYTES)).set(built.array(), 0, built.size(), hash);
+        if (memo != NO_MEMO) {
+            keys[memo] = key;
+            builtKeys |= 1 << memo;
+        }
+        return key;
     }
 
     int argument(int index) {
-        // A run whose keys and rows are all prebuilt never looks at its arguments.
-        if (argumentCount == UNREAD) {
-            readArguments();
-        }
         if (index >= argumentCount) {
             throw ErrorCode.BAD_REQUEST.failure(
                     "the program uses argument " + index + " (counting from 0), but " + argumentCount + " were given");
         }
         return arguments[index];
-    }
-
-    private void readArguments() {
-        int start = memory.size();
-        memory.writeRaw(encodedArguments);
-        int count = 0;
-        for (ByteSource in = new ByteSource(encodedArguments); in.hasRemaining(); Values.skip(in)) {
-            if (count == arguments.length) {
-                Failure.checkLimit(count + 1L, Limits.ARGUMENTS, "arguments");
-                arguments = Arrays.copyOf(arguments, count * 2);
-            }
-            arguments[count++] = start + in.position();
-        }
-        argumentCount = count;
     }
 
     /** Notes that a step found the row of this key, with its value at this offset. */
@@ -165,17 +226,20 @@ public final class Frame {
         return hasFound(step) ? source(rowValues[step]).readVarLong() : 0;
     }
 
-    /** The lease that the value at this offset names; null for a null. */
-    @Nullable
-    Version lease(int offset) {
+    /** The number of the lease that the value at this offset names, which must be open and the caller's. Zero for a null. */
+    long checkedLease(int offset, Workspace workspace) {
         if (tag(offset) == Values.NULL) {
-            return null;
+            return 0;
         }
         if (tag(offset) != Values.BYTES) {
             throw ErrorCode.WRONG_TYPE.failure("a lease is expected, not " + Values.typeName(tag(offset)));
         }
         int start = Values.contentStart(memory.array(), offset);
-        return Version.read(new ByteSource(memory.array(), start, Values.end(memory.array(), offset) - start));
+        ByteSource lease = new ByteSource(memory.array(), start, Values.end(memory.array(), offset) - start);
+        long epoch = lease.readVarLong();
+        long number = lease.readVarLong();
+        Lease.checkOwner(workspace.ownerOfOpenLease(epoch, number), principal);
+        return number;
     }
 
     int tag(int offset) {
@@ -201,11 +265,14 @@ public final class Frame {
     /** Counts work that leaves nothing in memory, since a small program can ask for any amount of it. */
     void examine(int bytes) {
         examinedBytes += bytes;
-        Failure.checkLimit(
-                workingBytes(), Limits.WORKING_BYTES, "bytes of arguments, rows, and values computed or compared");
+        if (workingBytes() > allowance) {
+            Failure.checkLimit(
+                    workingBytes(), Limits.WORKING_BYTES, "bytes of arguments, rows, and values computed or compared");
+            throw Suspended.TOO_LARGE;
+        }
     }
 
-    long workingBytes() {
+    private long workingBytes() {
         return memory.size() + examinedBytes;
     }
 

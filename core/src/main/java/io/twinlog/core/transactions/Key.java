@@ -27,15 +27,14 @@ record Key(ColumnValue[] columns, @Nullable KeyedHash hasher, boolean hashedWhol
         return Arrays.stream(columns).allMatch(column -> column.operand.isKnownEarly());
     }
 
-    /** The key fills its array. */
+    /** The key starts its array, and is good until the frame's next run. */
     RowKey build(Frame frame) {
         RowKey known = frame.recallKey(memo);
-        return known != null ? known : frame.rememberKey(memo, encode(frame));
+        return known != null ? known : encode(frame);
     }
 
     private RowKey encode(Frame frame) {
-        ByteSink key = frame.key;
-        key.truncate(0);
+        ByteSink key = frame.keySink(memo);
         int firstLength = 0;
         for (ColumnValue column : columns) {
             int offset = column.evaluate(frame);
@@ -46,9 +45,9 @@ record Key(ColumnValue[] columns, @Nullable KeyedHash hasher, boolean hashedWhol
             firstLength = firstLength == 0 ? key.size() : firstLength;
         }
         checkBytes(key.size());
-        byte[] bytes = key.toByteArray();
-        int hash = hasher == null ? RowKey.UNHASHED : hasher.tag(bytes, 0, hashedWhole ? bytes.length : firstLength);
-        return new RowKey(bytes, 0, bytes.length, hash);
+        int hash =
+                hasher == null ? RowKey.UNHASHED : hasher.tag(key.array(), 0, hashedWhole ? key.size() : firstLength);
+        return frame.rememberKey(memo, key, hash);
     }
 
     private static void checkBytes(int bytes) {
@@ -56,7 +55,7 @@ record Key(ColumnValue[] columns, @Nullable KeyedHash hasher, boolean hashedWhol
     }
 
     byte[] bytes(Frame frame) {
-        return build(frame).array();
+        return build(frame).toByteArray();
     }
 
     /** Whether the two always come out the same, their hashes too. */

@@ -23,7 +23,7 @@ import java.util.List;
 public record Lease(long number, boolean closed, int ttlMs, String principal) {
     public static List<Lease> all(MemoryState state) {
         List<Lease> leases = new ArrayList<>();
-        state.tables().table(TableRef.LEASES.id()).scan(new byte[0], null, null, (row, keyLength, valueLength) -> {
+        state.tables().owned(TableRef.LEASES.id()).scan(new byte[0], null, null, (row, keyLength, valueLength) -> {
             long number =
                     ((Value.Int64) Keys.decode(Arrays.copyOf(row, keyLength)).getFirst()).value();
             return leases.add(read(number, new ByteSource(row, keyLength, valueLength)));
@@ -69,9 +69,13 @@ public record Lease(long number, boolean closed, int ttlMs, String principal) {
     }
 
     Lease ownedBy(String caller) {
-        if (!principal.equals(caller)) {
+        checkOwner(principal, caller);
+        return this;
+    }
+
+    static void checkOwner(String owner, String caller) {
+        if (!owner.equals(caller)) {
             throw ErrorCode.FORBIDDEN.failure("the lease belongs to another credential");
         }
-        return this;
     }
 }

@@ -43,8 +43,9 @@ public final class LockingWorkspace extends WritingWorkspace {
     private long earlierWriteBytes;
     private long earlierGrowthBytes;
 
-    public LockingWorkspace(MemoryState state, DiskRows diskRows, LockTable locks, LockOwner owner) {
-        super(state, diskRows, locks);
+    /** It runs on the loop, at the gate. */
+    public LockingWorkspace(MemoryState state, DiskRows.Reader diskRows, LockTable locks, LockOwner owner) {
+        super(state, state.tables().ownAccess(), diskRows, locks);
         this.owner = owner;
     }
 
@@ -79,9 +80,11 @@ public final class LockingWorkspace extends WritingWorkspace {
 
     private void lock(TableRef table, Span span, boolean exclusive) {
         checkLockSearch();
+        long before = locks.searched();
         LockOwner blocker = locks.acquire(owner, table.id(), span, exclusive);
+        locksSearched += locks.searched() - before;
         if (blocker != null) {
-            throw suspend(blocker);
+            throw blockedBy(blocker);
         }
     }
 
@@ -92,7 +95,7 @@ public final class LockingWorkspace extends WritingWorkspace {
 
     @Override
     int get(TableRef table, RowKey key, boolean forWrite, ByteSink out) {
-        byte[] exactKey = key.array();
+        byte[] exactKey = key.toByteArray();
         lock(table, Span.prefix(exactKey), forWrite);
         NavigableMap<byte[], Pending> written = pending.get(table);
         Pending own = written == null ? null : written.get(exactKey);
@@ -118,8 +121,8 @@ public final class LockingWorkspace extends WritingWorkspace {
         NavigableMap<byte[], Pending> own = pendingIn(table);
         own = to == null ? own.tailMap(range.from(), true) : own.subMap(range.from(), true, to, false);
         boolean complete = range.inHashOrder()
-                ? scanInHashOrder(table, own, source(table, range, rows), notingEnd)
-                : RowChanges.scan(source(table, range, rows), changesIn(own), notingEnd);
+                ? scanInHashOrder(table, own, source(table, range, rows, forWrite), notingEnd)
+                : RowChanges.scan(source(table, range, rows, forWrite), changesIn(own), notingEnd);
         if (complete || range.inHashOrder()) {
             lock(table, Span.range(range.from(), to), forWrite);
         } else if (!refused.isEmpty()) {
@@ -146,19 +149,23 @@ public final class LockingWorkspace extends WritingWorkspace {
     private boolean scanInHashOrder(
             TableRef table, Map<byte[], Pending> own, RowChanges.Source source, Predicate<StoredRow> consumer) {
         own.values().forEach(this::read);
-        own.forEach((key, write) -> state.tables().overwrite(table.id(), key, write.value));
+        own.forEach((key, write) -> tables.overwrite(access, table.id(), key, write.value));
         try {
             return source.scan(consumer);
         } finally {
-            own.forEach((key, write) -> state.tables().overwrite(table.id(), key, write.original));
+            own.forEach((key, write) -> tables.overwrite(access, table.id(), key, write.original));
         }
     }
 
     @Override
-    int write(TableRef table, RowKey key, byte @Nullable [] value, ByteSink old) {
+    int write(TableRef table, RowKey key, @Nullable ByteSink value, ByteSink old) {
         int oldAt = old.size();
         int oldLength = get(table, key, true, old);
-        keep(table, key.array(), value, oldLength == Writes.NONE ? null : old.copy(oldAt, oldLength));
+        keep(
+                table,
+                key.toByteArray(),
+                value == null ? null : value.toByteArray(),
+                oldLength == Writes.NONE ? null : old.copy(oldAt, oldLength));
         return oldLength;
     }
 

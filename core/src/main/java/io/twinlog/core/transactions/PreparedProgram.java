@@ -1,120 +1,70 @@
 package io.twinlog.core.transactions;
 
-import io.twinlog.core.state.TableRef;
-import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Schema;
-import io.twinlog.protocol.program.Footprint;
 import io.twinlog.protocol.program.Program;
+import io.twinlog.protocol.wire.EncodedProgram;
+import java.lang.ref.WeakReference;
+import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** A program with its plan, which is made again whenever the schema has changed. */
-public final class PreparedProgram {
-    private final Program program;
-    private final boolean reused;
-    private final long heapBytes;
-    private volatile @Nullable Plan lastPlan;
-    private @Nullable Failure problem;
-    private long problemRevision;
+/** A program that sessions have prepared. It is kept as it was sent, and its plan only for as long as there is room. */
+public final class PreparedProgram extends ProgramSource {
+    private record Problem(Failure failure, WeakReference<Schema> schema) {}
 
-    /** @param reused whether its connection keeps it for many calls */
-    public PreparedProgram(Program program, boolean reused) {
-        this.program = program;
-        this.reused = reused;
-        this.heapBytes = ProgramWeight.ofSteps(program.steps());
-    }
+    final ByteBuffer encoded;
+    private final Programs programs;
+    private final boolean mayWrite;
 
-    public long heapBytes() {
-        return heapBytes;
-    }
+    /** How many sessions hold it. {@link Programs} guards it. */
+    int users;
 
-    public Program program() {
-        return program;
-    }
-
-    /**
-     * One call of the program.
-     *
-     * @param prebuilt from these arguments, perhaps for another plan; by {@link InlinePlans} if the program is not reused
-     * @param frame the calling thread's one
-     */
-    public Operation operation(byte[] arguments, @Nullable Prebuilt prebuilt, String principal, Frame frame) {
-        return new Invocation(this, arguments, prebuilt, principal, frame);
-    }
-
-    private record Invocation(
-            PreparedProgram program,
-            byte[] arguments,
-            @Nullable Prebuilt prebuilt,
-            String principal,
-            Frame frame) implements Operation {
-        @Override
-        public void run(Workspace workspace, ByteSink result) {
-            Prebuilt usable = prebuilt != null && program.canRun(prebuilt.plan(), workspace) ? prebuilt : null;
-            Prebuilt start = usable != null ? usable : Prebuilt.bare(program.planFor(workspace), arguments);
-            frame.begin(start, principal);
-            try {
-                Action.runAll(start.plan().actions(), frame, workspace, result);
-            } finally {
-                // Compiling costs far more than running.
-                boolean compiledForThis = usable == null && !program.reused;
-                workspace.spendBytes(
-                        (compiledForThis ? program.heapBytes * 2 : program.heapBytes / 4) + frame.workingBytes());
-                frame.shrinkIfLarge();
-            }
-        }
-
-        @Override
-        public long heapBytes() {
-            return Operation.super.heapBytes()
-                    + arguments.length
-                    + (prebuilt == null ? 0 : prebuilt.maxBytes())
-                    + (program.reused ? 0 : program.heapBytes);
-        }
-    }
-
-    /** Since the call was prebuilt the schema may have changed, and a prepared program may have been replaced. */
-    private boolean canRun(Plan prebuiltFor, Workspace workspace) {
-        return reused ? prebuiltFor == planFor(workspace) : prebuiltFor.isFor(workspace.schema());
-    }
-
-    Plan planFor(Workspace workspace) {
-        Plan plan = lastPlan;
-        if (plan == null || !plan.isFor(workspace.schema())) {
-            plan = compile(workspace);
-            lastPlan = plan;
-        }
-        return plan;
-    }
-
-    /** From any thread. */
-    @Nullable
-    Plan lastPlan() {
-        return lastPlan;
-    }
+    volatile @Nullable Plan plan;
 
     /** A failure is kept too, or each small call could cost the compiling of a large program. */
-    private Plan compile(Workspace workspace) {
-        Schema schema = workspace.schema();
-        if (problem != null && problemRevision == schema.revision()) {
-            throw problem;
+    private volatile @Nullable Problem problem;
+
+    PreparedProgram(ByteBuffer encoded, boolean mayWrite, Programs programs) {
+        this.encoded = encoded;
+        this.mayWrite = mayWrite;
+        this.programs = programs;
+    }
+
+    @Override
+    Plan planFor(Workspace workspace, Frame frame) {
+        Plan known = plan;
+        return known != null && known.isFor(workspace.schema()) ? known : compile(workspace, frame);
+    }
+
+    private Plan compile(Workspace workspace, Frame frame) {
+
+        Problem known = problem;
+        if (known != null && known.schema.refersTo(workspace.schema())) {
+            throw known.failure;
         }
         try {
-            return Compiler.compile(
-                    program, schema, workspace.state.tables().store().hasher(), workspace.diskRows.hasher());
+            Plan compiled = Compiler.compile(program(), workspace);
+            frame.noteCompiled(compiled.heapBytes());
+            programs.keep(this, compiled);
+            return compiled;
         } catch (Failure failure) {
-            problem = failure;
-            problemRevision = schema.revision();
+            problem = new Problem(failure, new WeakReference<>(workspace.schema()));
             throw failure;
         }
     }
 
-    /** Whether it could commit with writes to memory tables alone, and so leave no trace in the disk log. */
-    public boolean mayCommitInMemory(Schema schema) {
-        return new Footprint()
-                .add(program)
-                .mayCommitInMemory(name -> schema.find(name)
-                        .filter(table -> TableRef.of(table).onDisk())
-                        .isPresent());
+    @Override
+    public Program program() {
+        return EncodedProgram.decode(encoded);
+    }
+
+    @Override
+    public boolean mayWrite() {
+        return mayWrite;
+    }
+
+    @Override
+    long ownBytes() {
+        return 0;
     }
 }

@@ -42,7 +42,7 @@ record RowAction(
             workspace.noteWriteStep();
         }
         boolean written = replaces(operation);
-        byte[] value = written && newRow != null ? newRow.build(frame, workspace) : null;
+        ByteSink value = written && newRow != null ? newRow.build(frame, workspace) : null;
         int oldAt = frame.memory.size();
         int oldLength = written
                 ? workspace.write(rows, rowKey, value, frame.memory)
@@ -63,10 +63,18 @@ record RowAction(
         }
         if (written && !table.indexes().isEmpty()) {
             Indexes.update(
-                    workspace, table, rowKey.array(), existed ? frame.memory.copy(oldAt, oldLength) : null, value);
+                    workspace,
+                    table,
+                    rowKey.toByteArray(),
+                    existed ? frame.memory.copy(oldAt, oldLength) : null,
+                    value == null ? null : value.toByteArray());
         }
-        if (!quiet) {
-            Results.writeRow(result, step, table.id(), rowKey.array(), frame.memory.array(), oldAt, oldLength);
+        if (!quiet && existed) {
+            Results.beginRow(result, step, table.id())
+                    .writeBytes(rowKey.array(), 0, rowKey.length())
+                    .writeBytes(frame.memory.array(), oldAt, oldLength);
+        } else if (!quiet) {
+            Results.writeNoRow(result, step, table.id());
         }
     }
 
@@ -88,7 +96,7 @@ record RowAction(
     }
 
     private Failure failure(ErrorCode code, RowKey rowKey, String problem) {
-        String row = ValueText.of(Keys.decode(rowKey.array()));
+        String row = ValueText.of(Keys.decode(rowKey.toByteArray()));
         return code.failure("step " + step + ": row " + row + " of table " + table.name() + " " + problem);
     }
 }

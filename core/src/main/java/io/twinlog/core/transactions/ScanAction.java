@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** A step that returns one page of rows, in the order of the key or of an index. */
 record ScanAction(int step, Table table, @Nullable Index index, Bounds bounds, int limit, boolean quiet)
         implements Action {
+    private static final int PREFETCHED_ROWS = 64;
 
     @Override
     public void run(Frame frame, Workspace workspace, ByteSink result) {
@@ -30,8 +31,8 @@ record ScanAction(int step, Table table, @Nullable Index index, Bounds bounds, i
                     .map(entry -> new RowKey(Indexes.rowKey(index, entry.key())))
                     .toList();
             for (int i = 0; i < keys.size(); i++) {
-                if (i % Lookahead.BATCH == 0) {
-                    workspace.willGet(rows, keys.subList(i, Math.min(keys.size(), i + Lookahead.BATCH)));
+                if (i % PREFETCHED_ROWS == 0) {
+                    workspace.willGet(rows, keys.subList(i, Math.min(keys.size(), i + PREFETCHED_ROWS)));
                 }
                 byte[] key = keys.get(i).array();
                 byte[] value = workspace.get(rows, key, false);

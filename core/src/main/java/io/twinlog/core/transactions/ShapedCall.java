@@ -1,7 +1,6 @@
 package io.twinlog.core.transactions;
 
 import io.twinlog.protocol.ByteSink;
-import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.Values;
 import io.twinlog.protocol.program.Condition;
 import io.twinlog.protocol.program.Expression;
@@ -14,30 +13,27 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A call whose program's literals have been moved to the end of its arguments, so that calls which differ only in them are alike. */
-record ShapedCall(Shape shape, byte[] arguments) {
+record ShapedCall(Shape shape, ByteSink literals) {
     /** @param literalTypes a character for each, since whether a program compiles depends on them */
     record Shape(Program program, String literalTypes) {}
 
     /** Null if the program uses an argument that was not given, whose place a literal would take. */
-    static @Nullable ShapedCall of(Program program, byte[] arguments) {
+    static @Nullable ShapedCall of(Program program, int arguments) {
         Rewriter rewriter = new Rewriter(arguments);
         Program rewritten = new Program(rewriter.steps(program.steps()));
         return rewriter.lacksArgument
                 ? null
-                : new ShapedCall(new Shape(rewritten, rewriter.types.toString()), rewriter.arguments.toByteArray());
+                : new ShapedCall(new Shape(rewritten, rewriter.types.toString()), rewriter.arguments);
     }
 
     private static final class Rewriter {
         private final ByteSink arguments = new ByteSink(256);
         private final StringBuilder types = new StringBuilder();
-        private int given;
+        private final int given;
         private boolean lacksArgument;
 
-        Rewriter(byte[] givenArguments) {
-            arguments.writeRaw(givenArguments);
-            for (ByteSource in = new ByteSource(givenArguments); in.hasRemaining(); Values.skip(in)) {
-                given++;
-            }
+        Rewriter(int given) {
+            this.given = given;
         }
 
         List<Step> steps(List<Step> steps) {

@@ -1,10 +1,18 @@
 package io.twinlog.core.transactions;
 
-/** Unwinds a run that cannot go on yet. The workspace knows why. */
-public final class Suspended extends RuntimeException {
+/** Unwinds a run that cannot go on yet. It has no stack trace and no state, so one serves for each reason. */
+final class Suspended extends RuntimeException {
     private static final long serialVersionUID = 1;
 
-    Suspended() {
+    static final Suspended LATCH = new Suspended(Workspace.Obstacle.LATCH);
+    static final Suspended LOCK = new Suspended(Workspace.Obstacle.LOCK);
+    static final Suspended NEEDS_LOCKS = new Suspended(Workspace.Obstacle.NEEDS_LOCKS);
+    static final Suspended TOO_LARGE = new Suspended(Workspace.Obstacle.TOO_LARGE);
+
+    final Workspace.Obstacle obstacle;
+
+    private Suspended(Workspace.Obstacle obstacle) {
         super(null, null, false, false);
+        this.obstacle = obstacle;
     }
 }

@@ -5,7 +5,10 @@ import io.twinlog.core.disk.Fetched;
 import io.twinlog.core.disk.RowChanges;
 import io.twinlog.core.disk.Wanted;
 import io.twinlog.core.memory.RowKey;
+import io.twinlog.core.memory.RowVisitor;
+import io.twinlog.core.memory.TableAccess;
 import io.twinlog.core.state.MemoryState;
+import io.twinlog.core.state.MemoryTables;
 import io.twinlog.core.state.TableRef;
 import io.twinlog.core.state.Writes;
 import io.twinlog.protocol.ByteSink;
@@ -24,45 +27,102 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A transaction's view of the tables: memory rows at the tail, disk rows as published there. This class only reads;
- * its subclasses write. Every key fills its array, and neither keys nor values are changed once they are given.
+ * its subclasses write. Every key starts its array, and no key or value is kept past the call that gives it.
  *
  * <p>A disk row that has to be fetched is noted and taken as absent, so that one run finds many misses. A run with any
  * {@link #missed miss} means nothing: its caller discards it, fetches, and runs it again.
  */
 public class Workspace {
+    /** Why a run stopped before its end, if it did. */
+    public enum Obstacle {
+        NONE,
+        /** Another worker has latched something that it needs. */
+        LATCH,
+        /** A transaction holds a lock that it needs. */
+        LOCK,
+        /** It writes to disk or changes the schema, and must be run again with locks. */
+        NEEDS_LOCKS,
+        /** It is within the limits, but past its {@link #setAllowance allowance}. */
+        TOO_LARGE
+    }
+
+    /** What a row that was read may take of the heap beside its bytes. */
+    private static final int READ_ROW_BYTES = 64;
+
     private static final byte[] UNREAD = {};
     /** Copying this many bytes takes about as long as finding a row. */
     static final int BYTES_PER_ROW_OF_WORK = 256;
 
     final MemoryState state;
-    final DiskRows diskRows;
+    final MemoryTables tables;
+    final TableAccess access;
+    final DiskRows.Reader diskRows;
+
+    /** Where each row that a step writes is put together. */
+    final ByteSink newRow = new ByteSink();
+
     private final List<Wanted> missed = new ArrayList<>();
     private @Nullable Fetched fetched;
     private int rowsRead;
     private long bytesRead;
     private long otherBytes;
+    private long allowance = Long.MAX_VALUE;
+    private Obstacle obstacle = Obstacle.NONE;
 
-    public Workspace(MemoryState state, DiskRows diskRows) {
+    public Workspace(MemoryState state, TableAccess access, DiskRows.Reader diskRows) {
         this.state = state;
+        this.tables = state.tables();
+        this.access = access;
         this.diskRows = diskRows;
     }
 
-    /** Runs the operation. Returns null if it ran to its end or was suspended, and otherwise why it failed. */
-    public final @Nullable Failure run(Operation operation, @Nullable Fetched fetchedSoFar, ByteSink result) {
+    /** Later runs stop once they have read, written, computed or answered more than this many bytes. */
+    public final void setAllowance(long bytes) {
+        allowance = bytes;
+    }
+
+    final long allowance() {
+        return allowance;
+    }
+
+    final void checkSize(long bytes, long limit, String what) {
+        Failure.checkLimit(bytes, limit, what);
+        if (bytes > allowance) {
+            throw Suspended.TOO_LARGE;
+        }
+    }
+
+    /** Throws a {@link Failure} unless a request that names an epoch names this one. */
+    public static void checkEpoch(long wanted, long epoch) {
+        if (wanted != 0 && wanted != epoch) {
+            throw ErrorCode.WRONG_EPOCH.failure("the request is for epoch " + wanted + ", but the epoch is " + epoch);
+        }
+    }
+
+    /**
+     * Runs the operation. Returns null if it ran to its end or met an obstacle, and otherwise why it failed.
+     *
+     * @param epoch the one that the request is meant for, or zero for any
+     */
+    public final @Nullable Failure run(
+            Operation operation, long epoch, @Nullable Fetched fetchedSoFar, ByteSink result) {
         fetched = fetchedSoFar;
         missed.clear();
         rowsRead = 0;
         bytesRead = 0;
         otherBytes = 0;
+        obstacle = Obstacle.NONE;
         result.clear();
         begin();
         try {
+            checkEpoch(epoch, state.epoch());
             if (fetchedSoFar != null) {
                 Failure.checkLimit(fetchedSoFar.bytes(), 2L * Limits.READ_BYTES, "bytes fetched from disk");
             }
             operation.run(this, result);
             return null;
-        } catch (Suspended _) {
+        } catch (Suspended suspended) {
+            obstacle = suspended.obstacle;
             return null;
         } catch (Failure failure) {
             return failure;
@@ -72,6 +132,26 @@ public class Workspace {
     }
 
     void begin() {}
+
+    /** Takes back what the last run wrote. */
+    public void discard() {}
+
+    public final Obstacle obstacle() {
+        return obstacle;
+    }
+
+    /** Whether the last run came to an end that counts, be it a result or a failure. */
+    public final boolean isFinished() {
+        return obstacle == Obstacle.NONE && missed.isEmpty();
+    }
+
+    /** Passes on what the tables answered, unless that was another worker's latch. */
+    static int unlatched(int answer) {
+        if (answer == TableAccess.BUSY) {
+            throw Suspended.LATCH;
+        }
+        return answer;
+    }
 
     /** About how long the last run took, counted in rows read. */
     public long work() {
@@ -95,7 +175,7 @@ public class Workspace {
     int get(TableRef table, RowKey key, boolean forWrite, ByteSink out) {
         int length = table.onDisk()
                 ? diskRows.get(table.id(), key, fetched, missed, out)
-                : state.tables().table(table.id()).get(key, out);
+                : unlatched(access.get(tables.table(table.id()), key, forWrite, out));
         countRead(length);
         return length;
     }
@@ -108,8 +188,8 @@ public class Workspace {
     /** Changes nothing, but lets the cache misses of these rows overlap. */
     final void willGet(TableRef table, List<RowKey> keys) {
         if (!table.onDisk() && keys.size() > 1) {
-            keys.forEach(state.tables().table(table.id())::willNeed);
-            state.tables().store().prefetch();
+            keys.forEach(key -> access.willNeed(tables.table(table.id()), key));
+            access.prefetch();
         }
     }
 
@@ -120,7 +200,7 @@ public class Workspace {
      */
     void scan(TableRef table, KeyRange range, int rows, boolean forWrite, Predicate<StoredRow> consumer) {
         if (!range.isEmpty()) {
-            source(table, range, rows).scan(consumer);
+            source(table, range, rows, forWrite).scan(consumer);
         }
     }
 
@@ -129,41 +209,44 @@ public class Workspace {
         return false;
     }
 
-    final RowChanges.Source source(TableRef table, KeyRange range, int rows) {
+    final RowChanges.Source source(TableRef table, KeyRange range, int rows, boolean forWrite) {
         RowChanges.Source source = table.onDisk()
                 ? diskRows.range(table.id(), range.from(), range.to(), rows, fetched, missed)
-                : consumer -> scanMemory(table, range, consumer);
+                : consumer -> scanMemory(table, range, forWrite, consumer);
         return consumer -> source.scan(row -> {
             countRead(row.key().length + row.value().length);
             return consumer.test(row);
         });
     }
 
-    private boolean scanMemory(TableRef table, KeyRange range, Predicate<StoredRow> consumer) {
-        return state.tables()
-                .table(table.id())
-                .scan(
-                        range.from(),
-                        range.to(),
-                        range.after(),
-                        (row, key, value) -> consumer.test(
-                                new StoredRow(Arrays.copyOf(row, key), Arrays.copyOfRange(row, key, key + value))));
+    private boolean scanMemory(TableRef table, KeyRange range, boolean forWrite, Predicate<StoredRow> consumer) {
+        RowVisitor visitor = (row, key, value) ->
+                consumer.test(new StoredRow(Arrays.copyOf(row, key), Arrays.copyOfRange(row, key, key + value)));
+        int end = access.scan(tables.table(table.id()), range.from(), range.to(), range.after(), forWrite, visitor);
+        return unlatched(end) == TableAccess.ENDED;
     }
 
     final void countRead(int length) {
         bytesRead += length;
         Failure.checkLimit(++rowsRead, Limits.READ_ROWS, "rows read by a request");
         Failure.checkLimit(bytesRead, Limits.READ_BYTES, "bytes read by a request");
+        if (bytesRead + (long) READ_ROW_BYTES * rowsRead > allowance) {
+            throw Suspended.TOO_LARGE;
+        }
     }
 
     /** Puts, or deletes if the value is null. Appends the old value and returns its length, or {@link Writes#NONE}. */
-    int write(TableRef table, RowKey key, byte @Nullable [] value, ByteSink old) {
+    int write(TableRef table, RowKey key, @Nullable ByteSink value, ByteSink old) {
         throw readOnly();
     }
 
     /** A write whose old row the caller has, which saves a disk table from fetching it. Null deletes. */
     void overwrite(TableRef table, byte[] key, byte @Nullable [] value, byte[] old) {
-        write(table, new RowKey(key), value, new ByteSink(old.length));
+        write(
+                table,
+                new RowKey(key),
+                value == null ? null : new ByteSink(value.length).writeRaw(value),
+                new ByteSink(old.length));
     }
 
     /** The same, for a row that no watcher sees, so that any stand-in serves as its old value. */
@@ -177,9 +260,9 @@ public class Workspace {
     /** A step that writes has run. The transaction then takes a version of its own, even if the step found no row. */
     void noteWriteStep() {}
 
-    /** Fails unless the lease is open and belongs to this caller. */
-    void checkLease(Version granted, String principal) {
-        Lease.open(this, granted, false).ownedBy(principal);
+    /** Fails unless the lease is open. Returns the credential that it belongs to. */
+    String ownerOfOpenLease(long epoch, long number) {
+        return Lease.open(this, new Version(epoch, number), false).principal();
     }
 
     /** For an operation that is about to change the schema. */

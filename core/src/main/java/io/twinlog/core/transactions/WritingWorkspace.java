@@ -3,6 +3,7 @@ package io.twinlog.core.transactions;
 import io.twinlog.core.disk.DiskRows;
 import io.twinlog.core.locks.LockOwner;
 import io.twinlog.core.locks.LockTable;
+import io.twinlog.core.memory.TableAccess;
 import io.twinlog.core.state.MemoryState;
 import io.twinlog.core.state.TableRef;
 import io.twinlog.core.state.Writes;
@@ -20,24 +21,24 @@ public abstract sealed class WritingWorkspace extends Workspace permits DirectWo
     private static final int LOCKS_PER_ROW_OF_WORK = 16;
 
     final LockTable locks;
-    private long searchedBefore;
-    private boolean suspended;
+    /** How many locks the last run has had to look at. */
+    long locksSearched;
+
     private @Nullable LockOwner blocker;
     boolean ranWriteStep;
     int writeCount;
     long writeBytes;
     long growthBytes;
 
-    WritingWorkspace(MemoryState state, DiskRows diskRows, LockTable locks) {
-        super(state, diskRows);
+    WritingWorkspace(MemoryState state, TableAccess access, DiskRows.Reader diskRows, LockTable locks) {
+        super(state, access, diskRows);
         this.locks = locks;
     }
 
     @Override
     void begin() {
-        suspended = false;
         blocker = null;
-        searchedBefore = locks.searched();
+        locksSearched = 0;
     }
 
     @Override
@@ -45,19 +46,16 @@ public abstract sealed class WritingWorkspace extends Workspace permits DirectWo
         return super.work()
                 + 4L * writeCount
                 + writeBytes / BYTES_PER_ROW_OF_WORK
-                + (locks.searched() - searchedBefore) / LOCKS_PER_ROW_OF_WORK;
+                + locksSearched / LOCKS_PER_ROW_OF_WORK;
     }
 
     /** Each row of a long run may have to be checked against thousands of ranges, or of holders of one lock. */
     final void checkLockSearch() {
-        if (locks.searched() - searchedBefore > MAX_LOCKS_SEARCHED) {
+        if (locksSearched > MAX_LOCKS_SEARCHED) {
             throw ErrorCode.OVERLOADED.failure(
                     "too many locks are held on this request's tables for a request this long");
         }
     }
-
-    /** Takes back what the last run wrote. */
-    public abstract void discard();
 
     /** Old and new rows together. */
     public final long writtenBytes() {
@@ -73,11 +71,7 @@ public abstract sealed class WritingWorkspace extends Workspace permits DirectWo
         ranWriteStep = true;
     }
 
-    public final boolean isSuspended() {
-        return suspended;
-    }
-
-    /** Whom a suspended run waits for; null if it only has to be run again with locks. */
+    /** Whose lock the last run met, if any. */
     public final @Nullable LockOwner blocker() {
         return blocker;
     }
@@ -87,10 +81,9 @@ public abstract sealed class WritingWorkspace extends Workspace permits DirectWo
         return growthBytes;
     }
 
-    final Suspended suspend(@Nullable LockOwner waitFor) {
-        suspended = true;
-        blocker = waitFor;
-        return new Suspended();
+    final Suspended blockedBy(LockOwner holder) {
+        blocker = holder;
+        return Suspended.LOCK;
     }
 
     final void countWrite(TableRef table, int keyLength, int valueLength, int oldLength) {
@@ -99,7 +92,7 @@ public abstract sealed class WritingWorkspace extends Workspace permits DirectWo
         }
         writeBytes += (long) keyLength + valueLength + oldLength;
         Failure.checkLimit(++writeCount, Limits.WRITES, "rows and index entries written by a transaction");
-        Failure.checkLimit(writeBytes, Limits.WRITE_BYTES, "bytes of old and new rows written by a transaction");
+        checkSize(writeBytes, Limits.WRITE_BYTES, "bytes of old and new rows written by a transaction");
     }
 
     private static long footprint(int keyLength, int valueLength) {

@@ -1,6 +1,6 @@
 package io.twinlog.core.watches;
 
-import io.twinlog.core.port.ClientConnection;
+import io.twinlog.core.callers.ClientConnection;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Table;
 import io.twinlog.protocol.Version;

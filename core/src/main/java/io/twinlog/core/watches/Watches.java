@@ -1,7 +1,7 @@
 package io.twinlog.core.watches;
 
+import io.twinlog.core.callers.ClientConnection;
 import io.twinlog.core.cluster.Logs;
-import io.twinlog.core.port.ClientConnection;
 import io.twinlog.core.state.MemoryEntry;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.Command;

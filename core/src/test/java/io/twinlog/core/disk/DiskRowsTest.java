@@ -2,6 +2,7 @@ package io.twinlog.core.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.core.commit.Gate;
 import io.twinlog.core.memory.RowKey;
 import io.twinlog.core.port.Store;
 import io.twinlog.core.state.DiskKeys;
@@ -34,25 +35,31 @@ class DiskRowsTest {
     private final NavigableMap<Long, Integer> published = new TreeMap<>();
     private final NavigableMap<byte[], byte[]> store = new TreeMap<>(Arrays::compareUnsigned);
     private final Deque<Runnable> unsettled = new ArrayDeque<>();
+    private final Gate gate = new Gate(new NoWorkers(), new NoWorkers());
     private long settled;
 
     @Test
     void readsShowWhatIsPublishedHoweverFarTheStoreLags() {
         Random random = new Random(7);
         int answered = 0;
-        try (DiskRows rows = new DiskRows(1, 300, 3_000)) {
+        try (DiskRows rows = new DiskRows(gate, 1, 300, 3_000)) {
+            DiskRows.Reader reader = rows.newReader();
             Fetched fetched = new Fetched();
             for (long step = 1; step <= 50_000; step++) {
                 long key = random.nextInt(30);
                 switch (random.nextInt(6)) {
                     case 0 -> publish(rows, step, key, random.nextInt(3) == 0 ? null : random.nextInt(100));
                     case 1 -> Optional.ofNullable(unsettled.poll()).ifPresent(Runnable::run);
-                    case 2 -> rows.poll(step * 10_000_000, settled);
+                    case 2 -> {
+                        rows.poll(step * 10_000_000, settled);
+                        gate.open();
+                    }
                     case 3 -> fetched = random.nextInt(20) == 0 ? new Fetched() : fetched;
                     default -> {
                         List<Wanted> missed = new ArrayList<>();
-                        answered += read(rows, key, random.nextBoolean(), fetched, missed);
-                        rows.accept(missed.stream().map(this::fetch).toList(), fetched);
+                        answered += read(reader, key, random.nextBoolean(), fetched, missed);
+                        fetched.addAll(
+                                rows.accept(missed.stream().map(this::fetch).toList()));
                     }
                 }
             }
@@ -64,19 +71,21 @@ class DiskRowsTest {
     @ValueSource(ints = {2_000, 10_000_000})
     void theCacheKeepsThousandsOfTablesApartWithinItsBudget(int budget) {
         Random random = new Random(7);
-        try (DiskRows rows = new DiskRows(1, budget, 3_000)) {
+        try (DiskRows rows = new DiskRows(gate, 1, budget, 3_000)) {
+            DiskRows.Reader reader = rows.newReader();
+            gate.shut();
             for (int step = 0; step < 50_000; step++) {
                 int table = random.nextBoolean() ? random.nextInt(3) : random.nextInt(6_000);
                 byte[] key = key(random.nextInt(20));
                 byte[] value = DiskKeys.row(table, key);
                 store.put(value, value);
-                RowKey hashed = new RowKey(key, 0, key.length, rows.hasher().tag(key, 0, key.length));
+                RowKey hashed = new RowKey(key, 0, key.length, reader.hasher().tag(key, 0, key.length));
                 Fetched fetched = new Fetched();
                 List<Wanted> missed = new ArrayList<>();
                 ByteSink out = new ByteSink();
-                if (rows.get(table, hashed, fetched, missed, out) == Writes.NONE) {
-                    rows.accept(List.of(fetch(missed.getFirst())), fetched);
-                    rows.get(table, new RowKey(key), fetched, missed, out);
+                if (reader.get(table, hashed, fetched, missed, out) == Writes.NONE) {
+                    fetched.addAll(rows.accept(List.of(fetch(missed.getFirst()))));
+                    reader.get(table, new RowKey(key), fetched, missed, out);
                 }
                 rows.poll(step, 0);
 
@@ -87,7 +96,7 @@ class DiskRowsTest {
         }
     }
 
-    private int read(DiskRows rows, long key, boolean scan, Fetched fetched, List<Wanted> missed) {
+    private int read(DiskRows.Reader rows, long key, boolean scan, Fetched fetched, List<Wanted> missed) {
         Map<Long, Integer> seen = new LinkedHashMap<>();
         ByteSink out = new ByteSink();
         if (scan) {
@@ -109,6 +118,7 @@ class DiskRowsTest {
         byte[] value = number == null ? null : new byte[] {number.byteValue()};
         ByteSink writes = new ByteSink();
         Writes.append(writes, TABLE, key(key), value, null);
+        gate.shut();
         rows.publish(index, new Writes(new ByteSource(writes.toByteArray())));
         published.compute(key, (_, _) -> number);
         unsettled.add(() -> {

@@ -58,8 +58,10 @@ class LockTableTest {
         assertThat(locks.acquire(dropper, TABLE, Span.TABLE, true)).isSameAs(reader);
 
         assertThat(locks.acquire(owner(3), TABLE, prefix(2, 2), false)).isSameAs(dropper);
-        assertThat(locks.holderOf(TABLE, key(2, 2), key(2, 2).length)).isNull();
-        assertThat(locks.holderOf(TABLE, key(1, 1), key(1, 1).length)).isSameAs(reader);
+        assertThat(locks.newProbe().holderOf(TABLE, key(2, 2), key(2, 2).length))
+                .isNull();
+        assertThat(locks.newProbe().holderOf(TABLE, key(1, 1), key(1, 1).length))
+                .isSameAs(reader);
     }
 
     @Test
@@ -82,7 +84,8 @@ class LockTableTest {
                 table.acquire(owner(1), TABLE, held, false);
                 for (int i = 0; i < 16; i++) {
                     byte[] row = key(i / 4, i % 4);
-                    assertThat(table.holderOf(TABLE, row, row.length) != null).isEqualTo(contains(held, row));
+                    assertThat(table.newProbe().holderOf(TABLE, row, row.length) != null)
+                            .isEqualTo(contains(held, row));
                 }
                 assertThat(table.acquire(owner(2), TABLE, wanted, true) != null).isEqualTo(shareAKey(held, wanted));
                 assertThat(held.covers(wanted)).isEqualTo(boundsWithin(wanted, held));

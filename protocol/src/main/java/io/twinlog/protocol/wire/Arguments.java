@@ -10,10 +10,10 @@ import io.twinlog.protocol.Values;
 final class Arguments {
     private Arguments() {}
 
-    static void check(byte[] arguments) {
+    static void check(ByteSource arguments) {
         int count = 0;
-        for (ByteSource in = new ByteSource(arguments); in.hasRemaining(); count++) {
-            checkValue(in);
+        for (; arguments.hasRemaining(); count++) {
+            checkValue(arguments);
         }
         Failure.checkLimit(count, Limits.ARGUMENTS, "arguments");
     }

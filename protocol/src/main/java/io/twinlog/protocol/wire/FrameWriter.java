@@ -30,6 +30,11 @@ public final class FrameWriter {
         return this;
     }
 
+    /** The same as a {@link Reply.Done}, without making one. */
+    public void addDone(long sequence, long epoch, long position, byte[] result, int offset, int length) {
+        ReplyCodec.writeDone(sequence, epoch, position, frameWithRoom()).writeBytes(result, offset, length);
+    }
+
     public int size() {
         return out.size();
     }

@@ -24,6 +24,7 @@ public final class ReplyCodec {
     private static final int CHANGES = 9;
     private static final int WATCH_ENDED = 10;
     private static final int CHANGES_WITH_CAUSES = 11;
+    private static final int CLOCK = 12;
     private static final ErrorCode[] CODES = ErrorCode.values();
     private static final DeleteCause[] CAUSES = DeleteCause.values();
 
@@ -31,8 +32,7 @@ public final class ReplyCodec {
 
     public static void write(Reply reply, ByteSink out) {
         if (reply instanceof Reply.Done done) {
-            out.writeByte(DONE).writeVarLong(done.sequence()).writeVarLong(done.epoch());
-            out.writeVarLong(done.position()).writeBytes(done.result());
+            writeDone(done.sequence(), done.epoch(), done.position(), out).writeBytes(done.result());
         } else if (reply instanceof Reply.Failed failed) {
             out.writeByte(FAILED).writeVarLong(failed.sequence()).writeVarLong(failed.epoch());
             out.writeByte(failed.code().ordinal()).writeString(failed.message());
@@ -40,6 +40,8 @@ public final class ReplyCodec {
             writeChanges(changes, out);
         } else if (reply instanceof Reply.Pong pong) {
             out.writeByte(PONG).writeVarLong(pong.epoch()).writeVarLong(pong.diskPosition());
+        } else if (reply instanceof Reply.Clock clock) {
+            out.writeByte(CLOCK).writeVarLong(clock.nodeMicros());
         } else if (reply instanceof Reply.Welcome welcome) {
             out.writeByte(WELCOME).writeVarLong(welcome.version()).writeLong(welcome.clusterId());
             out.writeString(welcome.node()).writeList(welcome.seatAddresses(), (seat, to) -> to.writeString(seat));
@@ -61,6 +63,11 @@ public final class ReplyCodec {
         }
     }
 
+    /** All of a {@link Reply.Done} but its result. */
+    static ByteSink writeDone(long sequence, long epoch, long position, ByteSink out) {
+        return out.writeByte(DONE).writeVarLong(sequence).writeVarLong(epoch).writeVarLong(position);
+    }
+
     /** Keeps none of the source's array. */
     public static Reply read(ByteSource in) {
         int tag = in.readByte();
@@ -70,6 +77,7 @@ public final class ReplyCodec {
             case CHANGES -> readChanges(in, false);
             case CHANGES_WITH_CAUSES -> readChanges(in, true);
             case PONG -> new Reply.Pong(in.readVarLong(), in.readVarLong());
+            case CLOCK -> new Reply.Clock(in.readVarLong());
             case WELCOME ->
                 new Reply.Welcome(in.readVarInt(), in.readLong(), in.readString(), in.readList(ByteSource::readString));
             case REJECTED -> new Reply.Rejected(in.readEnum(CODES), in.readString());

@@ -2,58 +2,61 @@ package io.twinlog.protocol.wire;
 
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.Command;
-import io.twinlog.protocol.Command.ProgramRef;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.IndexDefinition;
 import io.twinlog.protocol.LeaseId;
 import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.MalformedException;
-import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Request;
 import io.twinlog.protocol.TableDefinition;
 import io.twinlog.protocol.Version;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.function.Consumer;
-import java.util.stream.IntStream;
 
-/** Reads the frames of one client's connection, trusting nothing in them. */
+/** Reads a client's messages, trusting nothing in them. Each method throws {@link MalformedException} for bad bytes. */
 public final class RequestDecoder {
-    private static final Command.Ending[] ENDINGS = Command.Ending.values();
+    private RequestDecoder() {}
 
-    /** Shared by all calls, so that the thread which runs them has one object fewer to fetch for each. */
-    private static final ProgramRef[] FIRST_PREPARED =
-            IntStream.range(0, 64).mapToObj(id -> new ProgramRef(id, null)).toArray(ProgramRef[]::new);
+    /** For the offset of each message in its frame. */
+    public static void checkStart(int offset) {
+        if (offset >= Wire.BATCH_BYTES) {
+            throw new MalformedException("a message starts more than " + Wire.BATCH_BYTES + " bytes into a frame");
+        }
+    }
 
-    /** A prepare has no answer, so its error waits for the calls that use it. */
-    private final Map<Integer, Failure> refusedPrograms = new HashMap<>();
+    public static boolean isHelloNext(ByteSource frame) {
+        return frame.array()[frame.position()] == Tags.HELLO;
+    }
 
-    private long preparedBytes;
+    /** Whether the next message is no call, and yet must not overtake the calls before it. */
+    public static boolean isOrderedNext(ByteSource frame) {
+        int tag = frame.array()[frame.position()];
+        return tag == Tags.ATTACH || tag == Tags.UNWATCH;
+    }
 
     /**
-     * Reads the messages of one frame, given without its length, and keeps none of its array.
-     *
-     * @param refusals gets the answer, with epoch zero, to each call that is past a limit or holds invalid text
-     * @throws MalformedException if the bytes do not follow the format; close the connection
+     * Reads the next message whole, and keeps none of the array. For one that is past a limit or holds invalid text, it
+     * throws a {@link Failure} after stepping over it.
      */
-    public void decode(ByteSource frame, Consumer<Request> requests, Consumer<Reply.Failed> refusals) {
-        int start = frame.position();
-        while (frame.hasRemaining()) {
-            if (frame.position() - start >= Wire.BATCH_BYTES) {
-                throw new MalformedException("a message starts more than " + Wire.BATCH_BYTES + " bytes into a frame");
-            }
-            int tag = frame.readByte();
-            switch (tag) {
-                case Tags.CALL -> call(frame, requests, refusals);
-                case Tags.PREPARE -> prepare(frame, requests);
-                case Tags.HELLO -> requests.accept(hello(frame));
-                case Tags.ATTACH -> requests.accept(new Request.Attach(frame.readLong(), frame.readVarLong()));
-                case Tags.CONFIRM -> requests.accept(confirm(frame));
-                case Tags.PING -> requests.accept(new Request.Ping());
-                case Tags.UNWATCH -> requests.accept(new Request.Unwatch(frame.readVarLong()));
-                default -> throw new MalformedException("no request has the tag " + tag);
-            }
+    public static Request read(ByteSource in) {
+        if (in.hasRemaining() && EncodedCall.comesNext(in)) {
+            EncodedCall call = new EncodedCall();
+            call.read(in);
+            call.check();
+            return call.decode(call.hasProgram() && call.preparedId() < 0 ? call.inlineProgram() : null);
+        } else if (in.hasRemaining() && EncodedProgram.comesNext(in)) {
+            EncodedProgram program = EncodedProgram.read(in);
+            return new Request.Prepare(program.id(), EncodedProgram.decode(program.bytes()));
         }
+        int tag = in.readByte();
+        return switch (tag) {
+            case Tags.HELLO -> hello(in);
+            case Tags.ATTACH -> new Request.Attach(in.readLong(), in.readVarLong());
+            case Tags.CONFIRM -> confirm(in);
+            case Tags.PING -> new Request.Ping();
+            case Tags.UNWATCH -> new Request.Unwatch(in.readVarLong());
+            case Tags.SENT_AT -> new Request.SentAt(in.readVarLong());
+            case Tags.GOODBYE -> new Request.Goodbye();
+            default -> throw new MalformedException("no request has the tag " + tag);
+        };
     }
 
     private static Request.Hello hello(ByteSource in) {
@@ -80,92 +83,7 @@ public final class RequestDecoder {
         return new Request.Confirm(below, except);
     }
 
-    private void prepare(ByteSource in, Consumer<Request> requests) {
-        int id = in.readVarInt();
-        if (id > Limits.PREPARED_PROGRAMS_PER_CONNECTION) {
-            throw new MalformedException("the id of a prepared program is " + id + "; the limit is "
-                    + Limits.PREPARED_PROGRAMS_PER_CONNECTION);
-        }
-        ByteSource program = in.readSlice(in.readVarInt());
-        Request.Prepare prepare;
-        try {
-            long total = preparedBytes + program.remaining();
-            Failure.checkLimit(total, Wire.PREPARED_BYTES_PER_CONNECTION, "bytes of programs prepared on a connection");
-            prepare = new Request.Prepare(id, ProgramDecoder.decode(program));
-            preparedBytes = total;
-        } catch (Failure failure) {
-            refusedPrograms.put(id, failure);
-            return;
-        }
-        refusedPrograms.remove(id);
-        requests.accept(prepare);
-    }
-
-    private void call(ByteSource in, Consumer<Request> requests, Consumer<Reply.Failed> refusals) {
-        long sequence = in.readVarLong();
-        int timeoutMs = in.readVarInt();
-        long epoch = in.readVarLong();
-        Request.FirstSent firstSent =
-                in.readBoolean() ? new Request.FirstSent(Version.read(in), in.readVarLong()) : null;
-        Command command;
-        try {
-            command = command(in);
-            Failure.checkLimit(timeoutMs, Limits.CALL_TIMEOUT_MS, "ms as a call's timeout");
-        } catch (Failure failure) {
-            refusals.accept(new Reply.Failed(sequence, 0, failure.code(), failure.getMessage()));
-            return;
-        }
-        requests.accept(new Request.Call(sequence, timeoutMs, epoch, firstSent, command));
-    }
-
-    /** Throws a {@link Failure} only after stepping over the whole command. */
-    private Command command(ByteSource in) {
-        int tag = in.readByte();
-        return switch (tag) {
-            case Tags.RUN -> new Command.Run(program(in), arguments(in));
-            case Tags.PART ->
-                new Command.Part(
-                        in.readVarLong(),
-                        in.readVarLong(),
-                        in.readBoolean(),
-                        in.readEnum(ENDINGS),
-                        program(in),
-                        arguments(in));
-            case Tags.READ -> {
-                boolean stale = in.readBoolean();
-                yield new Command.Read(program(in), arguments(in), stale);
-            }
-            default -> plainCommand(tag, in.readSlice(in.readVarInt()));
-        };
-    }
-
-    private ProgramRef program(ByteSource in) {
-        int preparedId = in.readVarInt() - 1;
-        try {
-            if (preparedId < 0) {
-                return new ProgramRef(0, ProgramDecoder.decode(in.readSlice(in.readVarInt())));
-            }
-            Failure refused = refusedPrograms.isEmpty() ? null : refusedPrograms.get(preparedId);
-            if (refused != null) {
-                throw refused;
-            }
-            return preparedId < FIRST_PREPARED.length ? FIRST_PREPARED[preparedId] : new ProgramRef(preparedId, null);
-        } catch (Failure failure) {
-            int argumentBytes = in.readVarInt();
-            in.skip(argumentBytes);
-            throw failure;
-        }
-    }
-
-    private static byte[] arguments(ByteSource in) {
-        byte[] arguments = in.readBytes();
-        Failure.checkLimit(arguments.length, Limits.REQUEST_BYTES, "bytes in a request");
-        Arguments.check(arguments);
-        return arguments;
-    }
-
-    private static Command plainCommand(int tag, ByteSource in) {
-        Failure.checkLimit(in.remaining(), Wire.PLAIN_COMMAND_BYTES, "bytes in a command");
+    static Command plainCommand(int tag, ByteSource in) {
         return switch (tag) {
             case Tags.CREATE_TABLE -> new Command.CreateTable(TableDefinition.read(in));
             case Tags.DROP_TABLE -> new Command.DropTable(in.readString());

@@ -36,8 +36,10 @@ public final class RequestEncoder {
             out.writeByte(Tags.PREPARE).writeVarLong(prepare.id()).writeBytes(ProgramEncoder.encode(prepare.program()));
         } else if (request instanceof Request.Unwatch unwatch) {
             out.writeByte(Tags.UNWATCH).writeVarLong(unwatch.sequence());
+        } else if (request instanceof Request.SentAt sent) {
+            out.writeByte(Tags.SENT_AT).writeVarLong(sent.nodeMicros());
         } else {
-            out.writeByte(Tags.PING);
+            out.writeByte(request instanceof Request.Goodbye ? Tags.GOODBYE : Tags.PING);
         }
     }
 

@@ -9,6 +9,8 @@ final class Tags {
     static final int CONFIRM = 5;
     static final int PING = 6;
     static final int UNWATCH = 7;
+    static final int SENT_AT = 8;
+    static final int GOODBYE = 9;
 
     static final int RUN = 1;
     static final int PART = 2;

@@ -22,6 +22,9 @@ public final class Wire {
     /** The first version in which a watched delete names its cause. */
     public static final int DELETE_CAUSES_VERSION = 2;
 
+    /** The first version in which a timeout counts from when the call was made, and a client can say goodbye. */
+    public static final int DEADLINES_VERSION = 2;
+
     public static final int LENGTH_BYTES = Integer.BYTES;
 
     /** Every message starts within this many bytes of its frame's start, which bounds the work of one frame. */

@@ -34,7 +34,7 @@ class CodecTest {
     private static final Step ABORT = new Step.Abort(new Expression.Argument(0));
 
     private final List<Request> requests = new ArrayList<>();
-    private final List<Reply.Failed> refusals = new ArrayList<>();
+    private final List<Failure> refusals = new ArrayList<>();
 
     @Property(tries = 1500, seed = "1")
     void aRequestSurvivesTheWire(@ForAll long seed) {
@@ -170,17 +170,6 @@ class CodecTest {
         }
     }
 
-    @Test
-    void aBadPreparedProgramFailsTheCallsThatUseIt() {
-        ByteSink frame = new ByteSink().writeByte(Tags.PREPARE).writeByte(5);
-        frame.writeBytes(new byte[] {1, Tags.ABORT_STEP, Tags.LITERAL, Values.STRING, 1, (byte) 0xFF});
-        RequestEncoder.write(call(5, new byte[0]), frame);
-        RequestEncoder.write(call(6, new byte[0]), frame);
-        decode(frame.toByteArray());
-        assertThat(refusals).extracting(Reply.Failed::sequence).containsExactly(5L);
-        assertThat(requests).hasSize(1);
-    }
-
     private static Request call(int preparedId, byte[] arguments) {
         return new Request.Call(
                 preparedId, 1, 0, null, new Command.Run(new Command.ProgramRef(preparedId, null), arguments));
@@ -197,15 +186,21 @@ class CodecTest {
                 .writeByte(Tags.PING)
                 .toByteArray());
         assertThat(refusals).singleElement().satisfies(refusal -> {
-            assertThat(refusal.sequence()).isEqualTo(9);
             assertThat(refusal.code()).isEqualTo(code);
-            assertThat(refusal.message()).contains(cause);
+            assertThat(refusal.getMessage()).contains(cause);
         });
         assertThat(requests).containsExactly(new Request.Ping());
     }
 
     private void decode(byte[] frame) {
-        new RequestDecoder().decode(new ByteSource(frame), requests::add, refusals::add);
+        for (ByteSource in = new ByteSource(frame); in.hasRemaining(); ) {
+            RequestDecoder.checkStart(in.position());
+            try {
+                requests.add(RequestDecoder.read(in));
+            } catch (Failure refusal) {
+                refusals.add(refusal);
+            }
+        }
     }
 
     private static byte[] encode(Request request) {

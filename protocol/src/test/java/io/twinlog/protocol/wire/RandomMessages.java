@@ -46,7 +46,7 @@ final class RandomMessages {
             case 3 ->
                 new Request.Confirm(
                         number(), random.longs(random.nextInt(4), 0, 1L << 50).toArray());
-            case 4 -> new Request.Ping();
+            case 4 -> one(new Request[] {new Request.Ping(), new Request.Goodbye(), new Request.SentAt(number())});
             case 5 -> new Request.Unwatch(number());
             default ->
                 new Request.Call(
@@ -85,7 +85,7 @@ final class RandomMessages {
             case 4 -> new Reply.SchemaChanged(new Schema(number(), count(), some(this::table)));
             case 5 -> new Reply.Done(number(), number(), number(), bytes());
             case 6 -> new Reply.Failed(number(), number(), one(ErrorCode.values()), text());
-            case 7 -> new Reply.Pong(number(), number());
+            case 7 -> one(new Reply[] {new Reply.Pong(number(), number()), new Reply.Clock(number())});
             case 8 -> changes(one(new Boolean[] {false, true}));
             default -> new Reply.WatchEnded(number(), one(Reply.WatchEnd.values()), version());
         };

@@ -2,12 +2,12 @@ package io.twinlog.server.admin;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.twinlog.core.callers.ClientConnection;
 import io.twinlog.core.cluster.OrderResult;
 import io.twinlog.core.cluster.Seat;
 import io.twinlog.core.engine.EngineStatus;
 import io.twinlog.core.node.AdminHandler;
 import io.twinlog.core.node.Node;
-import io.twinlog.core.port.ClientConnection;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;

@@ -1,8 +1,8 @@
 package io.twinlog.server.admin;
 
+import io.twinlog.core.callers.ClientConnection;
 import io.twinlog.core.cluster.ClusterStatus;
 import io.twinlog.core.node.AdminHandler;
-import io.twinlog.core.port.ClientConnection;
 import io.twinlog.core.port.Store;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;

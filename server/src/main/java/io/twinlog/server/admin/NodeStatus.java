@@ -2,10 +2,10 @@ package io.twinlog.server.admin;
 
 import io.twinlog.core.cluster.ClusterStatus;
 import io.twinlog.core.cluster.FeatureStatus;
+import io.twinlog.core.commit.Counters;
+import io.twinlog.core.commit.Latencies;
 import io.twinlog.core.engine.EngineStatus;
 import io.twinlog.core.integrity.IntegrityStatus;
-import io.twinlog.core.manager.Counters;
-import io.twinlog.core.manager.Latencies;
 import io.twinlog.core.node.Node;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;

@@ -1,10 +1,10 @@
 package io.twinlog.server.http;
 
 import io.twinlog.client.Twinlog;
+import io.twinlog.core.port.Access;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.server.admin.Operator;
 import io.twinlog.server.json.Transactions;
-import io.twinlog.server.security.Access;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

@@ -10,6 +10,7 @@ import io.twinlog.core.port.Lane;
 import io.twinlog.core.port.PeerNetwork;
 import io.twinlog.core.port.Ports;
 import io.twinlog.core.port.Store;
+import io.twinlog.core.port.Threads;
 import io.twinlog.protocol.ByteSink;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -35,7 +36,7 @@ final class Stage implements Clock, AutoCloseable {
     private final SplittableRandom random = new SplittableRandom(1);
     private long now = 1;
 
-    final class Actor implements PeerNetwork {
+    final class Actor implements PeerNetwork, Threads {
         private final Seat seat;
         private final ArrayDeque<Runnable> inbox = new ArrayDeque<>();
         private final Store logStore = new ScratchStore(inbox::add);
@@ -55,7 +56,8 @@ final class Stage implements Clock, AutoCloseable {
                     .with(ClusterSettings.Sizes.DEFAULT.withWindowBytes(WINDOW_BYTES));
             node = new Node(
                     new NodeSettings(cluster, EngineSettings.withBudgets(BUDGET_BYTES, BUDGET_BYTES, BUDGET_BYTES)),
-                    new Ports(Stage.this, random, this, logStore, tableStore));
+                    new Ports(Stage.this, random, this, logStore, tableStore),
+                    this);
         }
 
         void kill() {
@@ -84,6 +86,26 @@ final class Stage implements Clock, AutoCloseable {
         @Override
         public void forget(String address) {}
 
+        @Override
+        public int workers() {
+            return 1;
+        }
+
+        @Override
+        public void onLoop(Runnable task) {
+            inbox.add(task);
+        }
+
+        @Override
+        public void onWorker(int worker, Runnable task) {
+            inbox.add(task);
+        }
+
+        @Override
+        public void awaitWorkers(int times) {
+            throw new IllegalStateException("the worker runs only between the loop's passes");
+        }
+
         private void tell(Consumer<Listener> news) {
             if (node != null) {
                 inbox.add(() -> news.accept(node().peers()));
@@ -98,7 +120,7 @@ final class Stage implements Clock, AutoCloseable {
             for (int left = inbox.size(); left > 0; left--) {
                 inbox.remove().run();
             }
-            return node.poll();
+            return Math.min(node.poll(), node.workers().getFirst().poll(Integer.MAX_VALUE));
         }
     }
 

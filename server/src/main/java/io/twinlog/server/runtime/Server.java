@@ -8,6 +8,7 @@ import io.twinlog.core.cluster.Seat;
 import io.twinlog.core.manager.EngineSettings;
 import io.twinlog.core.node.Node;
 import io.twinlog.core.node.NodeSettings;
+import io.twinlog.core.port.Authenticator;
 import io.twinlog.core.port.Ports;
 import io.twinlog.core.port.Store;
 import io.twinlog.server.OpenFileBudget;
@@ -15,19 +16,17 @@ import io.twinlog.server.admin.AdminActions;
 import io.twinlog.server.admin.NodeStatus;
 import io.twinlog.server.http.HttpServer;
 import io.twinlog.server.http.NodeHandle;
-import io.twinlog.server.security.Authenticator;
 import io.twinlog.server.security.CredentialReader;
 import io.twinlog.server.security.Credentials;
 import io.twinlog.server.security.Tls;
 import io.twinlog.server.storage.DataFolder;
 import io.twinlog.server.storage.RocksStore;
 import io.twinlog.server.storage.StoreKind;
-import io.twinlog.server.transport.Clients;
-import io.twinlog.server.transport.IoThreads;
 import io.twinlog.server.transport.Loop;
 import io.twinlog.server.transport.PeerAdmission;
 import io.twinlog.server.transport.SeatPort;
 import io.twinlog.server.transport.TcpPeerNetwork;
+import io.twinlog.server.transport.WorkerThreads;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -51,7 +50,8 @@ public final class Server implements NodeHandle, AutoCloseable {
     private final ServerSettings settings;
     private final Deque<AutoCloseable> parts;
     private final Loop loop;
-    private final IoThreads ioThreads;
+    private final WorkerThreads workers;
+    private final SeatPort port;
     private final Authenticator authenticator;
     private final SecurityWatch security;
     private final Node node;
@@ -83,27 +83,31 @@ public final class Server implements NodeHandle, AutoCloseable {
                     settings.cluster().seats().stream().map(Seat::toString).toList();
             own(DataFolder.lock(settings.data())).claimFor(name(), seats);
         }
-        loop = new Loop(onBug);
+        loop = new Loop("loop", onBug);
+        workers = new WorkerThreads(loop, WorkerThreads.countForThisMachine(), onBug);
         Store logStore = openStore(StoreKind.LOG, settings.memory().logStoreBytes());
         Store tableStore = openStore(StoreKind.TABLES, settings.memory().tableStoreBytes());
-        ioThreads = own(IoThreads.forThisMachine());
+
         security = new SecurityWatch(settings);
         PeerAdmission admission =
                 new PeerAdmission(security::rootHashes, security::admitsOldNodes, security::couldRestart);
         TcpPeerNetwork peers = own(new TcpPeerNetwork(loop, settings.tls(), admission));
         var random = new SplittableRandom(new SecureRandom().nextLong());
-        node = new Node(nodeSettings(), new Ports(new SystemClock(), random, peers, logStore, tableStore));
+        node = new Node(nodeSettings(), new Ports(new SystemClock(), random, peers, logStore, tableStore), workers);
         own(node);
+        own(workers);
         own(loop);
         peers.deliverTo(node.peers());
         node.onAdmin(
                 new AdminActions(node, this::statusNow, loop, tableStore instanceof RocksStore tables ? tables : null));
-        Clients clients = new Clients(loop, node.clients());
+
         Credentials credentials = new Credentials(security.rootHashes());
         authenticator = settings.rootHashes() == null ? Authenticator.OPEN : follow(credentials);
         SeatPort.Guard guard = new SeatPort.Guard(settings.tls(), authenticator, maxClients);
-        own(new SeatPort(loop, peers, clients, guard)).listen(settings.listen(), ioThreads);
-        loop.start(() -> pass(clients, peers));
+        workers.assignTo(node.workers());
+        port = own(new SeatPort(loop, peers, workers, guard));
+        port.listen(settings.listen());
+        workers.start(() -> pass(peers));
         own(security).start(new SecurityWatch.Hooks(this, peers::probe, credentials::replaceRoot));
     }
 
@@ -120,17 +124,10 @@ public final class Server implements NodeHandle, AutoCloseable {
     }
 
     /** Returns the nanoseconds until the next is due. */
-    private long pass(Clients clients, TcpPeerNetwork peers) {
-        // Answers that the acknowledgements just read have freed must not wait while new requests run.
-        if (clients.hasRequests()) {
-            node.applyCommitted();
-            clients.flush(node.engine().epoch());
-        }
-        clients.deliver();
+    private long pass(TcpPeerNetwork peers) {
         long sleepNanos = node.poll();
         peers.flush();
-        clients.flush(node.engine().epoch());
-        return clients.hasRequests() ? 0 : sleepNanos;
+        return sleepNanos;
     }
 
     private <T extends AutoCloseable> T own(T part) {
@@ -151,16 +148,12 @@ public final class Server implements NodeHandle, AutoCloseable {
         MemoryBudget memory = settings.memory();
         return new NodeSettings(
                 settings.cluster(),
-                EngineSettings.withBudgets(memory.memoryTableBytes(), memory.rowCacheBytes(), memory.watchBytes())
-                        .with(new LiveHeap()));
+                EngineSettings.withBudgets(memory.memoryTableBytes(), memory.rowCacheBytes(), memory.watchBytes()));
     }
 
     private Credentials follow(Credentials credentials) {
-        CredentialReader reader = new CredentialReader(node.clients(), loop, credentials);
-        var _ = ioThreads
-                .group()
-                .scheduleWithFixedDelay(
-                        () -> loop.execute(reader::refresh), 0, CredentialReader.REFRESH_MILLIS, TimeUnit.MILLISECONDS);
+        CredentialReader reader = new CredentialReader(node.workers().getFirst(), credentials);
+        workers.repeatOnFirst(reader::refresh, CredentialReader.REFRESH_MILLIS);
         return credentials;
     }
 
@@ -180,7 +173,8 @@ public final class Server implements NodeHandle, AutoCloseable {
             http.close();
         }
         loop.close();
-        ioThreads.close();
+        workers.close();
+        port.close();
     }
 
     @Override

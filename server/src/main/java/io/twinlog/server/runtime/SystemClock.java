@@ -3,7 +3,7 @@ package io.twinlog.server.runtime;
 import io.twinlog.core.port.Clock;
 
 /** The machine's clocks. */
-final class SystemClock implements Clock {
+public final class SystemClock implements Clock {
     private final long origin = System.nanoTime();
 
     @Override

@@ -1,6 +1,7 @@
 package io.twinlog.server.security;
 
-import io.twinlog.core.port.ClientConnection;
+import io.twinlog.core.worker.LocalCaller;
+import io.twinlog.core.worker.Worker;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Limits;
@@ -11,36 +12,32 @@ import io.twinlog.protocol.StepResult;
 import io.twinlog.protocol.program.Expression;
 import io.twinlog.protocol.program.Program;
 import io.twinlog.protocol.program.Step;
-import io.twinlog.protocol.wire.Wire;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
-/** Reads the table of credentials from the node's own copy, as a client inside the process. It lives on the loop. */
-public final class CredentialReader implements ClientConnection {
+/** Reads the table of credentials from the node's own copy, as a client inside the process. It lives on a worker's thread. */
+public final class CredentialReader {
     /** How often to call {@link #refresh}, and so about how soon a change takes effect. */
     public static final int REFRESH_MILLIS = 250;
 
     private static final int TIMEOUT_MILLIS = 5_000;
 
-    private final Listener node;
-    private final Executor loop;
+    private final Worker worker;
     private final Credentials credentials;
     private CredentialRows found = new CredentialRows();
+    private @Nullable LocalCaller node;
     private long sequence;
     private int refreshesWaited;
     private boolean reading;
 
-    public CredentialReader(Listener node, Executor loop, Credentials credentials) {
-        this.node = node;
-        this.loop = loop;
+    public CredentialReader(Worker worker, Credentials credentials) {
+        this.worker = worker;
         this.credentials = credentials;
     }
 
     public void refresh() {
-        if (sequence == 0) {
-            node.onRequests(this, List.of(new Request.Hello(Wire.LOWEST_VERSION, Wire.HIGHEST_VERSION, 0, "")));
-        }
+
         if (!reading || ++refreshesWaited * REFRESH_MILLIS > TIMEOUT_MILLIS) {
             found = new CredentialRows();
             readPage(Map.of());
@@ -53,13 +50,8 @@ public final class CredentialReader implements ClientConnection {
         Map<String, Expression> none = Map.of();
         Step scan = new Step.Scan(Credential.TABLE.name(), null, none, none, none, after, Limits.SCAN_ROWS, false);
         Command read = new Command.Read(new Command.ProgramRef(0, new Program(List.of(scan))), new byte[0], true);
-        node.onRequests(this, List.of(new Request.Call(++sequence, TIMEOUT_MILLIS, 0, null, read)));
-    }
-
-    @Override
-    public void send(Reply reply) {
-        // Later, because the node does not expect a request while it sends a reply.
-        loop.execute(() -> receive(reply));
+        node = node != null ? node : new LocalCaller(worker, this::receive);
+        node.send(new Request.Call(++sequence, TIMEOUT_MILLIS, 0, null, read));
     }
 
     private void receive(Reply reply) {
@@ -82,27 +74,4 @@ public final class CredentialReader implements ClientConnection {
             }
         }
     }
-
-    @Override
-    public boolean congested() {
-        return false;
-    }
-
-    @Override
-    public String principal() {
-        return Credential.ROOT;
-    }
-
-    @Override
-    public boolean isAdmin() {
-        return true;
-    }
-
-    @Override
-    public boolean isInternal() {
-        return true;
-    }
-
-    @Override
-    public void close() {}
 }

@@ -1,5 +1,7 @@
 package io.twinlog.server.security;
 
+import io.twinlog.core.port.Access;
+import io.twinlog.core.port.Authenticator;
 import io.twinlog.protocol.ErrorCode;
 import java.util.HashMap;
 import java.util.List;

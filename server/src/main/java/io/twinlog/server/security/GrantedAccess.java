@@ -1,14 +1,13 @@
 package io.twinlog.server.security;
 
+import io.twinlog.core.port.Access;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
-import io.twinlog.protocol.Request;
 import io.twinlog.protocol.program.Program;
 import io.twinlog.protocol.program.Step;
 import io.twinlog.server.security.Rights.Level;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** Holds a connection to its credential's rights. A program is judged by all its steps, on every branch. */
@@ -16,8 +15,6 @@ final class GrantedAccess implements Access {
     private final Credential credential;
     private final boolean runsCluster;
     private final Consumer<GrantedAccess> onClose;
-    /** A prepare has no answer, so its refusal waits for the calls that use it. */
-    private final Map<Integer, Failure> forbiddenPrograms = new HashMap<>();
 
     GrantedAccess(Credential credential, Consumer<GrantedAccess> onClose) {
         this.credential = credential;
@@ -39,29 +36,14 @@ final class GrantedAccess implements Access {
         return runsCluster;
     }
 
+    /** The node itself sees to it that a lease is used only by the name that it was granted to. */
     @Override
-    public void check(Request request) {
+    public void check(Command command) {
         if (runsCluster) {
             return;
         }
-        if (request instanceof Request.Call call) {
-            checkCommand(call.command());
-        } else if (request instanceof Request.Prepare prepare) {
-            try {
-                checkSteps(prepare.program());
-                forbiddenPrograms.remove(prepare.id());
-            } catch (Failure forbidden) {
-                forbiddenPrograms.put(prepare.id(), forbidden);
-            }
-        }
-    }
-
-    /** The node itself sees to it that a lease is used only by the name that it was granted to. */
-    private void checkCommand(Command command) {
         switch (command) {
-            case Command.Run run -> checkProgram(run.program());
-            case Command.Part part -> checkProgram(part.program());
-            case Command.Read read -> checkProgram(read.program());
+            case Command.WithProgram _ -> throw new IllegalArgumentException("it is judged by its program");
             case Command.Watch watch -> require(Level.READ, watch.table());
             case Command.CreateTable create ->
                 require(Level.ADMIN, create.definition().name());
@@ -84,19 +66,9 @@ final class GrantedAccess implements Access {
         }
     }
 
-    private void checkProgram(Command.ProgramRef program) {
-        if (program.inline() != null) {
-            checkSteps(program.inline());
-        } else if (!forbiddenPrograms.isEmpty()) {
-            Failure forbidden = forbiddenPrograms.get(program.preparedId());
-            if (forbidden != null) {
-                throw forbidden;
-            }
-        }
-    }
-
-    private void checkSteps(Program program) {
-        for (Step step : program.allSteps()) {
+    @Override
+    public void check(Program program) {
+        for (Step step : runsCluster ? List.<Step>of() : program.allSteps()) {
             if (step instanceof Step.OnTable onTable) {
                 require(needsWrite(onTable) ? Level.WRITE : Level.READ, onTable.table());
             }

@@ -10,21 +10,23 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /**
- * The one thread that runs a node. It sleeps on the sockets from other nodes itself, so a follower takes an append and
- * answers it with a single wake-up. Each pass reads those sockets, runs the tasks from other threads, and then calls
- * the node.
+ * A thread that drives a node's loop, or one of its workers. It sleeps on their sockets itself, so a follower takes an
+ * append and answers it with a single wake-up. Each pass reads those sockets, runs the tasks from other threads, and
+ * then polls.
  */
 public final class Loop implements Executor, AutoCloseable {
     private static final long TASK_NANOS_PER_PASS = TimeUnit.MILLISECONDS.toNanos(5);
 
-    private final Thread thread = new FastThreadLocalThread(this::run, "loop");
-    private final ManualIoEventLoop events = new ManualIoEventLoop(thread, Sockets.ioHandlers());
+    private final Thread thread;
+    private final ManualIoEventLoop events;
     private final Consumer<Throwable> onBug;
     private LongSupplier pass = () -> Long.MAX_VALUE;
-    private boolean broken;
+    private volatile boolean broken;
 
     /** @param onBug gets whatever the node throws; the node is never called again */
-    public Loop(Consumer<Throwable> onBug) {
+    public Loop(String name, Consumer<Throwable> onBug) {
+        this.thread = new FastThreadLocalThread(this::run, name);
+        this.events = new ManualIoEventLoop(thread, Sockets.ioHandlers());
         this.onBug = onBug;
     }
 
@@ -73,6 +75,10 @@ public final class Loop implements Executor, AutoCloseable {
     private void halt(Throwable bug) {
         broken = true;
         onBug.accept(bug);
+    }
+
+    boolean isBroken() {
+        return broken;
     }
 
     EventLoop events() {

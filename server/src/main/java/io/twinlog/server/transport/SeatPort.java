@@ -6,13 +6,15 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.ssl.SslHandler;
+import io.twinlog.core.port.Access;
+import io.twinlog.core.port.Authenticator;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.MalformedException;
 import io.twinlog.protocol.wire.Wire;
 import io.twinlog.server.OpenFileBudget;
-import io.twinlog.server.security.Authenticator;
 import io.twinlog.server.security.Tls;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -28,14 +30,19 @@ import org.jspecify.annotations.Nullable;
 /** Listens on a seat's address, and tells nodes from clients by the first four bytes that they send. */
 public final class SeatPort implements AutoCloseable {
     private static final long HELLO_SECONDS = 10;
+    private static final int NODE_READ_BYTES = 256 << 10;
 
     /** Who may come in. */
     public record Guard(@Nullable Tls tls, Authenticator authenticator, int maxClients) {}
 
     private final Loop loop;
     private final TcpPeerNetwork peers;
-    private final Clients clients;
+    private final WorkerThreads workers;
     private final Guard guard;
+    /** They accept connections and do TLS handshakes, which would hold up a worker for milliseconds. */
+    private final EventLoopGroup acceptors =
+            Sockets.threads("acceptor", Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 8));
+
     private final CloseOnError errors = new CloseOnError();
     private final AtomicInteger clientCount = new AtomicInteger();
     private final SequencedSet<Channel> unknown = new LinkedHashSet<>();
@@ -46,17 +53,17 @@ public final class SeatPort implements AutoCloseable {
 
     private @Nullable Channel listener;
 
-    public SeatPort(Loop loop, TcpPeerNetwork peers, Clients clients, Guard guard) {
+    public SeatPort(Loop loop, TcpPeerNetwork peers, WorkerThreads workers, Guard guard) {
         this.loop = loop;
         this.peers = peers;
-        this.clients = clients;
+        this.workers = workers;
         this.guard = guard;
     }
 
     /** Returns the address that it listens on. */
-    public InetSocketAddress listen(InetSocketAddress address, IoThreads ioThreads) throws IOException {
+    public InetSocketAddress listen(InetSocketAddress address) throws IOException {
         var bound = new ServerBootstrap()
-                .group(ioThreads.group())
+                .group(acceptors)
                 .channel(Sockets.serverChannel())
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .handler(new AcceptLimit(_ -> unknownPlaces.tryAcquire()))
@@ -64,7 +71,7 @@ public final class SeatPort implements AutoCloseable {
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
-                        ioThreads.countUntilClosed(channel);
+
                         accept(channel);
                     }
                 })
@@ -102,13 +109,18 @@ public final class SeatPort implements AutoCloseable {
         if (guard.tls() != null) {
             channel.pipeline().addLast(guard.tls().accept(channel.alloc()));
         }
-        channel.pipeline().addLast(new MagicReader(settled), errors);
+        ReadSizes sizes = new ReadSizes();
+        channel.config().setRecvByteBufAllocator(sizes);
+        channel.pipeline().addLast(new MagicReader(settled, sizes), errors);
     }
 
     private final class MagicReader extends ByteToMessageDecoder {
         private final Runnable onOpen;
 
-        MagicReader(Runnable onOpen) {
+        private final ReadSizes sizes;
+
+        MagicReader(Runnable onOpen, ReadSizes sizes) {
+            this.sizes = sizes;
             this.onOpen = onOpen;
         }
 
@@ -117,8 +129,15 @@ public final class SeatPort implements AutoCloseable {
             if (in.readableBytes() < Integer.BYTES) {
                 return;
             }
-            FrameReader reader = switch (in.readInt()) {
-                case Wire.MAGIC -> clientReader(context.channel());
+            int magic = in.readInt();
+            if (magic == Wire.MAGIC) {
+                ClientChannel client = new ClientChannel(context.channel(), workers.assign(context.channel()));
+                context.pipeline().replace(this, null, client);
+                client.moveToWorker(counting(context.channel()), sizes);
+                return;
+            }
+            sizes.follow(() -> NODE_READ_BYTES);
+            FrameReader reader = switch (magic) {
                 case PeerHello.MAGIC -> new IncomingPeer(ofNode(context.channel()), peers, loop, onOpen);
                 case LifelineHello.MAGIC ->
                     new IncomingLifeline(
@@ -136,17 +155,18 @@ public final class SeatPort implements AutoCloseable {
             return channel;
         }
 
-        private FrameReader clientReader(Channel channel) {
-            Authenticator counting = (token, onRevoked) -> {
+        private Authenticator counting(Channel channel) {
+            return (token, onRevoked) -> {
                 if (clientCount.incrementAndGet() > guard.maxClients()) {
                     clientCount.decrementAndGet();
                     throw ErrorCode.OVERLOADED.failure(
                             "the node has its limit of " + guard.maxClients() + " client connections");
                 }
                 channel.closeFuture().addListener(_ -> clientCount.decrementAndGet());
-                return guard.authenticator().admit(token, onRevoked);
+                Access access = guard.authenticator().admit(token, onRevoked);
+                onOpen.run();
+                return access;
             };
-            return new ClientReader(channel, clients, counting, onOpen);
         }
     }
 
@@ -154,6 +174,8 @@ public final class SeatPort implements AutoCloseable {
     public void close() {
         if (listener != null) {
             listener.close().awaitUninterruptibly();
+            listener = null;
         }
+        Sockets.stop(acceptors);
     }
 }

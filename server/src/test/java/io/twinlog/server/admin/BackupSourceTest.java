@@ -2,8 +2,10 @@ package io.twinlog.server.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.core.callers.Binding;
+import io.twinlog.core.callers.ClientConnection;
+import io.twinlog.core.callers.Pool;
 import io.twinlog.core.cluster.ClusterStatus;
-import io.twinlog.core.port.ClientConnection;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.Reply;
 import io.twinlog.server.storage.RocksStore;
@@ -91,4 +93,14 @@ class BackupSourceTest implements ClientConnection {
 
     @Override
     public void close() {}
+
+    @Override
+    public void bind(Binding binding, Reply.Attached answer) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public Pool.Account waiting() {
+        throw new UnsupportedOperationException();
+    }
 }

@@ -8,11 +8,11 @@ import io.twinlog.client.Scan;
 import io.twinlog.client.Steps;
 import io.twinlog.client.TableBuilder;
 import io.twinlog.client.Terms;
+import io.twinlog.core.port.Access;
 import io.twinlog.protocol.ColumnType;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
-import io.twinlog.protocol.Request;
 import io.twinlog.protocol.program.Program;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,7 +48,11 @@ class RightsTest {
 
     private static boolean allows(Access access, Command command) {
         try {
-            access.check(new Request.Call(1, 1, 0, null, command));
+            if (command instanceof Command.Run run) {
+                access.check(run.program().inline());
+            } else {
+                access.check(command);
+            }
             return true;
         } catch (Failure failure) {
             assertThat(failure.code()).isEqualTo(ErrorCode.FORBIDDEN);
@@ -90,18 +94,6 @@ class RightsTest {
                         new Command.DropTable(table),
                         new Command.DropIndex(table, "i")))
                 .allMatch(command -> allows(access, command) == admin);
-    }
-
-    @Test
-    void aPreparedProgramIsJudgedAsItWasLastPrepared() {
-        Access access = access("read:t");
-        Command run = new Command.Run(new Command.ProgramRef(5, null), new byte[0]);
-        access.check(new Request.Prepare(5, program(steps -> steps.get("t", KEY))));
-        assertThat(allows(access, run)).isTrue();
-        access.check(new Request.Prepare(5, program(steps -> steps.put("t", KEY))));
-        assertThat(allows(access, run)).isFalse();
-        access.check(new Request.Prepare(5, program(steps -> steps.get("t", KEY))));
-        assertThat(allows(access, run)).isTrue();
     }
 
     @Test

@@ -4,8 +4,6 @@ import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Request;
-import io.twinlog.protocol.Value;
-import io.twinlog.protocol.Values;
 import io.twinlog.protocol.wire.FrameWriter;
 import io.twinlog.protocol.wire.ReplyCodec;
 import io.twinlog.protocol.wire.Wire;
@@ -32,9 +30,9 @@ final class RawClient implements AutoCloseable {
         socket.getOutputStream().write(new FrameWriter().addMagic().finish().toByteArray());
     }
 
-    static Request.Call run(long sequence, int argumentBytes) {
-        byte[] arguments = Values.encode(List.of(Value.of(new byte[argumentBytes])));
-        return new Request.Call(sequence, 1000, 0, null, new Command.Run(new Command.ProgramRef(1, null), arguments));
+    /** A call that any node hands to its loop. */
+    static Request.Call admin(long sequence, int bytes) {
+        return new Request.Call(sequence, 1000, 0, null, new Command.Admin("a", "x".repeat(bytes)));
     }
 
     RawClient hello(String token) throws IOException {

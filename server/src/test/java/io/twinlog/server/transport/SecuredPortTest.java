@@ -50,7 +50,6 @@ class SecuredPortTest {
         ours = authority("ours");
         theirs = authority("theirs");
         node = endpoint(tls(ours, ours));
-        node.onRequest = (client, _) -> client.send(new Reply.Welcome(1, 1, client.principal(), List.of()));
     }
 
     @AfterEach
@@ -212,6 +211,8 @@ class SecuredPortTest {
             assertThat(((Reply.Welcome) reader.next()).node()).isEqualTo("reader");
             assertThat(((Reply.Welcome) root.next()).node()).isEqualTo("root");
 
+            reader.send(List.of(new Request.Attach(5, 1)));
+            assertThat(reader.next()).isInstanceOf(Reply.Attached.class);
             Command drop = new Command.DropTable("t");
             reader.send(List.of(
                     new Request.Call(1, 1000, 0, null, drop),
@@ -223,7 +224,7 @@ class SecuredPortTest {
             assertThat(reader.closedByNode()).isTrue();
             assertRejected("reader-token", ErrorCode.UNAUTHENTICATED);
             root.send(List.of(new Request.Ping()));
-            assertThat(root.next()).isInstanceOf(Reply.Welcome.class);
+            assertThat(root.next()).isInstanceOf(Reply.Pong.class);
         }
     }
 

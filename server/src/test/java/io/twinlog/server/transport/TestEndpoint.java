@@ -2,13 +2,31 @@ package io.twinlog.server.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.core.port.Arrival;
-import io.twinlog.core.port.ClientConnection;
+import io.twinlog.core.callers.Binding;
+import io.twinlog.core.callers.Budget;
+import io.twinlog.core.callers.ClientConnection;
+import io.twinlog.core.commit.Counters;
+import io.twinlog.core.commit.Gate;
+import io.twinlog.core.disk.DiskReader;
+import io.twinlog.core.disk.DiskRows;
+import io.twinlog.core.disk.Found;
+import io.twinlog.core.disk.Wanted;
+import io.twinlog.core.manager.EngineSettings;
+import io.twinlog.core.port.Authenticator;
+import io.twinlog.core.port.Clock;
 import io.twinlog.core.port.Lane;
 import io.twinlog.core.port.LifelineEnd;
 import io.twinlog.core.port.PeerNetwork;
+import io.twinlog.core.state.ClientRecord;
+import io.twinlog.core.state.MemoryState;
+import io.twinlog.core.worker.Desk;
+import io.twinlog.core.worker.HandedCall;
+import io.twinlog.core.worker.Worker;
+import io.twinlog.core.worker.Workplace;
+import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Request;
-import io.twinlog.server.security.Authenticator;
+import io.twinlog.protocol.Version;
+import io.twinlog.server.runtime.SystemClock;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -19,21 +37,25 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /** The whole transport on a loopback port, with queues in place of a node. */
-final class TestEndpoint implements PeerNetwork.Listener, ClientConnection.Listener, AutoCloseable {
+final class TestEndpoint implements PeerNetwork.Listener, Desk, AutoCloseable {
     static final long EPOCH = 7;
     static final SeatPort.Guard OPEN = new SeatPort.Guard(null, Authenticator.OPEN, 100);
 
     final BlockingQueue<byte[]> messages = new LinkedBlockingQueue<>();
     final BlockingQueue<String> events = new LinkedBlockingQueue<>();
     final List<Throwable> bugs = new CopyOnWriteArrayList<>();
-    final Loop loop = new Loop(bugs::add);
+    final Loop loop = new Loop("loop", bugs::add);
+    final Budget budget = new Budget(EngineSettings.DEFAULT.pendingBytes());
     final int port;
-    volatile BiConsumer<ClientConnection, Request> onRequest = (_, _) -> {};
+    /** Gets the calls that are handed to the loop. The tables are never fit to be read. */
+    volatile BiConsumer<ClientConnection, Request.Call> onCall = (_, _) -> {};
 
     private final BlockingQueue<LifelineEnd> lifelineEnds = new LinkedBlockingQueue<>();
-    private final IoThreads ioThreads = new IoThreads(2);
+    private final WorkerThreads workers = new WorkerThreads(loop, 2, bugs::add);
+    private final DiskRows diskRows;
     private final TcpPeerNetwork peers;
     private final SeatPort seat;
 
@@ -44,15 +66,18 @@ final class TestEndpoint implements PeerNetwork.Listener, ClientConnection.Liste
     TestEndpoint(int wantedPort, SeatPort.Guard guard) throws IOException {
         peers = new TcpPeerNetwork(loop, guard.tls(), PeerAdmission.OPEN);
         peers.deliverTo(this);
-        Clients clients = new Clients(loop, this);
-        seat = new SeatPort(loop, peers, clients, guard);
-        loop.start(() -> {
-            clients.deliver();
+        Clock clock = new SystemClock();
+        Gate gate = new Gate(workers, clock);
+        diskRows = new DiskRows(gate, 1, 1 << 10, 1 << 10);
+        Workplace place = new Workplace(clock, workers, gate, budget, diskRows, new Counters());
+        place.note(false, EPOCH, 0);
+        workers.assignTo(List.of(new Worker(0, place, this), new Worker(1, place, this)));
+        seat = new SeatPort(loop, peers, workers, guard);
+        workers.start(() -> {
             peers.flush();
-            clients.flush(EPOCH);
-            return clients.hasRequests() ? 0 : TimeUnit.MILLISECONDS.toNanos(100);
+            return TimeUnit.MILLISECONDS.toNanos(100);
         });
-        port = seat.listen(new InetSocketAddress(InetAddress.getLoopbackAddress(), wantedPort), ioThreads)
+        port = seat.listen(new InetSocketAddress(InetAddress.getLoopbackAddress(), wantedPort))
                 .getPort();
     }
 
@@ -143,9 +168,29 @@ final class TestEndpoint implements PeerNetwork.Listener, ClientConnection.Liste
     }
 
     @Override
-    public void onArrivals(ClientConnection connection, List<Arrival> arrivals) {
-        List<Request> requests = arrivals.stream().map(Arrival::request).toList();
-        requests.forEach(request -> onRequest.accept(connection, request));
+    public void onRequest(ClientConnection connection, Request request) {
+        if (request instanceof Request.Hello) {
+            connection.send(new Reply.Welcome(1, 1, connection.principal(), List.of()));
+        } else if (request instanceof Request.Attach attach) {
+            Binding binding = new Binding(attach.clientId(), new ClientRecord(1, connection.principal()), 0);
+            connection.bind(binding, new Reply.Attached(attach.attempt(), 1, new Version(EPOCH, 1), 0));
+        }
+    }
+
+    @Override
+    public boolean onCall(ClientConnection connection, HandedCall call) {
+        onCall.accept(connection, call.request());
+        return false;
+    }
+
+    @Override
+    public void fetch(List<Wanted> wanted, DiskReader.Asker asker, Consumer<List<Found>> done) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void whenCurrent(MemoryState memory, Runnable action) {
+        throw new UnsupportedOperationException();
     }
 
     @Override
@@ -157,8 +202,9 @@ final class TestEndpoint implements PeerNetwork.Listener, ClientConnection.Liste
     public void close() {
         seat.close();
         loop.close();
+        workers.close();
         peers.close();
-        ioThreads.close();
+        diskRows.close();
         assertThat(bugs).isEmpty();
     }
 }

@@ -1,90 +1,126 @@
 package io.twinlog.simulation;
 
-import io.twinlog.core.port.Arrival;
-import io.twinlog.core.port.ClientConnection;
-import io.twinlog.protocol.Reply;
-import io.twinlog.protocol.Request;
-import io.twinlog.protocol.wire.FrameWriter;
+import io.twinlog.core.port.Authenticator;
+import io.twinlog.core.port.Outlet;
+import io.twinlog.core.worker.Session;
+import io.twinlog.core.worker.Worker;
+import io.twinlog.protocol.ByteSource;
+import io.twinlog.protocol.Failure;
+import io.twinlog.protocol.MalformedException;
+import io.twinlog.protocol.wire.ReplyCodec;
 import io.twinlog.protocol.wire.RequestDecoder;
 import io.twinlog.protocol.wire.Wire;
 import io.twinlog.simulation.world.Socket;
 import io.twinlog.simulation.world.Task;
-import java.util.ArrayList;
-import java.util.List;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The node's end of a client's connection, through the real wire format. */
-final class AcceptedClient implements ClientConnection, Socket.Reader {
+/** The node's end of a client's connection. */
+final class AcceptedClient implements Outlet, Socket.Reader {
     private static final Logger LOG = LoggerFactory.getLogger(AcceptedClient.class);
+
     /** Far less than a real socket holds, so that a short stall is enough to congest it. */
-    private static final int CONGESTED_BYTES = 2 << 10;
+    private static final int SOCKET_BYTES = 1 << 10;
 
     private final Task task;
     private final Socket socket;
-    private final Listener node;
-    private final FrameReader frames = new FrameReader(Integer.BYTES, Wire.REQUEST_FRAME_BYTES);
-    private final RequestDecoder decoder = new RequestDecoder();
-    private final FrameWriter writer = new FrameWriter();
-    private Function<List<Request>, List<Arrival>> prebuilder = Arrival::plain;
+    private final Session session;
+    private final FrameReader tracedRequests = new FrameReader(Integer.BYTES, Wire.REQUEST_FRAME_BYTES);
+    private final FrameReader tracedReplies = new FrameReader(0, Wire.REPLY_FRAME_BYTES);
 
-    AcceptedClient(Task task, Socket socket, Listener node) {
+    /** What has arrived and the session has not been given, as the kernel would hold it. */
+    private final Deque<ByteBuffer> unread = new ArrayDeque<>();
+
+    private int magicLeft = Integer.BYTES;
+    private boolean reading = true;
+
+    AcceptedClient(Task task, Socket socket, Worker worker) {
         this.task = task;
         this.socket = socket;
-        this.node = node;
+        this.session = worker.open(this, Authenticator.OPEN);
         socket.read(this);
     }
 
     @Override
     public void onBytes(byte[] bytes) {
-        List<Request> requests = new ArrayList<>();
-        frames.add(bytes, frame -> decoder.decode(frame, requests::add, this::send));
-        if (!requests.isEmpty()) {
-            if (LOG.isTraceEnabled()) {
-                requests.forEach(request -> LOG.trace("from {}: {}", socket.peerName(), request));
+        if (LOG.isTraceEnabled()) {
+            tracedRequests.add(bytes, frame -> trace("from", frame, RequestDecoder::read));
+        }
+        int skipped = Math.min(magicLeft, bytes.length);
+        magicLeft -= skipped;
+        unread.add(ByteBuffer.wrap(bytes, skipped, bytes.length - skipped));
+        deliver();
+    }
+
+    private void deliver() {
+        while (reading && !unread.isEmpty()) {
+            ByteBuffer first = unread.getFirst();
+            ByteBuffer read = first.slice(first.position(), Math.min(first.remaining(), session.readLimit()));
+            first.position(first.position() + read.remaining());
+            if (!first.hasRemaining()) {
+                unread.removeFirst();
             }
-            node.onArrivals(this, prebuilder.apply(requests));
+            session.receive(read);
+        }
+    }
+
+    private <T> void trace(String way, ByteSource frame, Function<ByteSource, T> reader) {
+        while (frame.hasRemaining()) {
+            try {
+                LOG.trace("{} {}: {}", way, socket.peerName(), reader.apply(frame));
+            } catch (Failure failure) {
+                LOG.trace("{} {}: a request with {}", way, socket.peerName(), failure.getMessage());
+            }
         }
     }
 
     @Override
     public void onClosed() {
-        node.onClosed(this);
+        session.onClosed();
     }
 
     @Override
-    public void send(Reply reply) {
-        LOG.trace("to {}: {}", socket.peerName(), reply);
-        socket.write(writer.add(reply).finish().toByteArray());
-        writer.clear();
-    }
-
-    @Override
-    public void prebuildWith(Function<List<Request>, List<Arrival>> prebuilder) {
-        this.prebuilder = prebuilder;
-    }
-
-    @Override
-    public boolean congested() {
-        return socket.unsentBytes() > CONGESTED_BYTES;
-    }
-
-    @Override
-    public String principal() {
-        return "";
-    }
-
-    @Override
-    public boolean isAdmin() {
-        return true;
-    }
-
-    @Override
-    public void close() {
-        if (socket.isOpen()) {
-            socket.close();
-            task.deliver(this::onClosed);
+    public void write(byte[] bytes, int offset, int length) {
+        byte[] copy = Arrays.copyOfRange(bytes, offset, offset + length);
+        if (LOG.isTraceEnabled()) {
+            tracedReplies.add(copy, frame -> trace("to", frame, ReplyCodec::read));
         }
+        socket.write(copy);
+    }
+
+    @Override
+    public void flush() {}
+
+    @Override
+    public long unsentBytes() {
+        return Math.max(0, socket.unsentBytes() - SOCKET_BYTES);
+    }
+
+    @Override
+    public long congestedBytes() {
+        return SOCKET_BYTES;
+    }
+
+    @Override
+    public void setReading(boolean wanted) {
+        reading = wanted;
+        if (wanted) {
+            task.deliver(this::deliver);
+        }
+    }
+
+    @Override
+    public void onMalformed(MalformedException problem) {
+        LOG.error("A client broke the protocol", problem);
+    }
+
+    @Override
+    public void close(boolean gently) {
+        socket.close();
     }
 }

@@ -125,13 +125,15 @@ public final class SimulatedNode {
         PeerPort peers = new PeerPort(network, task);
         DiskStore logStore = new DiskStore(world, task, logDisk);
         DiskStore tableStore = new DiskStore(world, task, tableDisk);
-        Node node = new Node(settings, new Ports(task, world.dice().fork(), peers, logStore, tableStore));
+        SimulatedWorkers workers = new SimulatedWorkers(task, world.dice());
+        Node node = new Node(settings, new Ports(task, world.dice().fork(), peers, logStore, tableStore), workers);
+        workers.drive(node.workers());
         Life started = new Life(this, task, node, peers);
         life = started;
         peers.listen(node.peers());
         logStore.listen(node.stores());
         tableStore.listen(node.stores());
-        task.accept(socket -> new AcceptedClient(task, socket, node.clients()));
+        task.accept(socket -> new AcceptedClient(task, socket, workers.any()));
         task.onDeath(() -> {
             life = null;
             observers.forEach(observer -> observer.died(started));
@@ -139,7 +141,7 @@ public final class SimulatedNode {
         });
         observers.forEach(observer -> observer.started(started));
         task.loop(() -> {
-            long sleep = node.poll();
+            long sleep = workers.pass(node);
             observers.forEach(observer -> observer.passEnded(started));
             return sleep;
         });

@@ -150,7 +150,6 @@ class CatchUpTest {
                         usual.pendingBytes(),
                         usual.batchBytes(),
                         copyPartBytes,
-                        usual.sessionTimeout(),
-                        usual.heap()));
+                        usual.sessionTimeout()));
     }
 }

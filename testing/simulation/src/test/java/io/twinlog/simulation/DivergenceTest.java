@@ -250,7 +250,7 @@ class DivergenceTest {
     }
 
     private Table table(String name) {
-        return cluster.awaitLeader().node().engine().memory().schema().tables().stream()
+        return cluster.awaitLeader().node().engine().stillMemory().schema().tables().stream()
                 .filter(table -> table.name().equals(name))
                 .findFirst()
                 .orElseThrow();
@@ -261,7 +261,7 @@ class DivergenceTest {
     }
 
     private static void changeLastMemoryRow(SimulatedNode node, int tableId) {
-        MemoryState memory = node.node().engine().memory();
+        MemoryState memory = node.node().engine().stillMemory();
         List<byte[]> last = new ArrayList<>();
         memory.tables().table(tableId).scan(new byte[0], null, null, (row, keyLength, valueLength) -> {
             last.clear();
@@ -269,7 +269,7 @@ class DivergenceTest {
             last.add(Arrays.copyOfRange(row, keyLength, keyLength + valueLength));
             return true;
         });
-        memory.tables().overwrite(tableId, last.get(0), changed(last.get(1)));
+        memory.tables().overwrite(memory.tables().ownAccess(), tableId, last.get(0), changed(last.get(1)));
     }
 
     private static Map.Entry<byte[], byte[]> lastDiskRow(SimulatedNode node, int tableId) {

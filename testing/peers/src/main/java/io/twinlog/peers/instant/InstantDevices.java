@@ -31,7 +31,6 @@ final class InstantDevices {
     private static final long LOCKED = -1;
     private static final int TOPIC_BITS = 8;
     private static final long TOPICS = (1 << TOPIC_BITS) - 1;
-    private static final byte[] NO_BYTES = {};
 
     private final Names names;
     private final AtomicLong position = new AtomicLong();
@@ -137,12 +136,14 @@ final class InstantDevices {
 
         private void writeRow(int step, boolean found, List<Value> columns) {
             if (!found) {
-                Results.writeRow(result, step, table, NO_BYTES, NO_BYTES, 0, -1);
+                Results.writeNoRow(result, step, table);
                 return;
             }
             ByteSink body = new ByteSink().writeVarLong(0);
             columns.forEach(column -> Values.write(column, body));
-            Results.writeRow(result, step, table, Keys.encode(List.of(clientId)), body.array(), 0, body.size());
+            Results.beginRow(result, step, table)
+                    .writeBytes(Keys.encode(List.of(clientId)))
+                    .writeBytes(body.array(), 0, body.size());
         }
     }
 }

@@ -58,7 +58,7 @@ public final class InstantStore {
     }
 
     private void serveRequests() {
-        RequestDecoder decoder = new RequestDecoder();
+
         FrameWriter answers = new FrameWriter();
         FrameWriter passed = new FrameWriter().addMagic();
         ByteSink result = new ByteSink();
@@ -66,7 +66,9 @@ public final class InstantStore {
                 FramedSocket requests = new FramedSocket(client)) {
             client.getInputStream().skipNBytes(Wire.LENGTH_BYTES);
             while (true) {
-                decoder.decode(new ByteSource(requests.read()), r -> serve(r, result, answers, passed), answers::add);
+                for (ByteSource frame = new ByteSource(requests.read()); frame.hasRemaining(); ) {
+                    serve(RequestDecoder.read(frame), result, answers, passed);
+                }
                 flush(passed, node.getOutputStream());
                 flush(answers, client.getOutputStream());
             }

@@ -312,8 +312,7 @@ class ExactlyOnceTest extends EngineScenario {
                 usual.pendingBytes(),
                 usual.batchBytes(),
                 usual.copyPartBytes(),
-                Duration.ofSeconds(15),
-                usual.heap());
+                Duration.ofSeconds(15));
     }
 
     private CompletableFuture<Result> incrementUnanswered(String... tables) {

@@ -14,15 +14,14 @@ import io.twinlog.client.Reads;
 import io.twinlog.client.Result;
 import io.twinlog.client.Scan;
 import io.twinlog.client.Steps;
-import io.twinlog.client.Terms;
 import io.twinlog.client.Twinlog;
 import io.twinlog.protocol.ErrorCode;
-import io.twinlog.protocol.program.Condition;
 import io.twinlog.simulation.SimulatedNode;
 import io.twinlog.simulation.world.Time;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -112,7 +111,10 @@ class OverloadTest extends EngineScenario {
         run(steps -> steps.put(MEMORY, id("large").and("data", MEBIBYTE)));
         Twinlog greedy = connectWithoutRetries();
         Twinlog modest = connectWithoutRetries();
-        cluster.nodesExcept(List.of(manager())).forEach(SimulatedNode::pause);
+        SimulatedNode manager = manager();
+        long before = status(manager).totals().reads();
+        long position = manager.node().engine().stillMemory().position();
+        cluster.nodesExcept(List.of(manager)).forEach(SimulatedNode::pause);
         CompletableFuture<Void> gets = allOf(many(40, _ -> {
             cluster.runFor(MILLISECOND);
             return greedy.runAsync(steps(steps -> steps.get(MEMORY, id("large"))));
@@ -120,10 +122,11 @@ class OverloadTest extends EngineScenario {
 
         CompletableFuture<Result> small = increment(modest, "a", MEMORY);
         cluster.runFor(5 * MILLISECOND);
+        assertThat(status(manager).totals().reads() - before).isBetween(1L, 34L);
+        assertThat(manager.node().engine().stillMemory().position()).isEqualTo(position + 1);
         cluster.nodes().forEach(SimulatedNode::resume);
-
         await(small);
-        assertFails(gets, ErrorCode.OVERLOADED);
+        await(gets);
     }
 
     @Test
@@ -134,13 +137,14 @@ class OverloadTest extends EngineScenario {
                 .prepare();
         Twinlog modest = connectWithoutRetries();
         SimulatedNode manager = manager();
+        long before = status(manager).totals().reads();
         var _ = many(400, _ -> db.runAsync(scan, Arguments.none()));
-        assertThat(cluster.world().runUntil(() -> status(manager).waiting() > 150, SECOND))
+        assertThat(cluster.world().runUntil(() -> status(manager).totals().reads() > before, SECOND))
                 .isTrue();
 
         await(allOf(many(5, _ -> modest.runAsync(scan, Arguments.none()))));
 
-        assertThat(status(manager()).waiting()).isPositive();
+        assertThat(status(manager).totals().reads() - before).isLessThan(405);
     }
 
     @Test
@@ -246,18 +250,18 @@ class OverloadTest extends EngineScenario {
 
     @Test
     void largePreparedProgramsOfAllConnectionsTogetherAreBounded() {
-        Condition[] checks = many(200_000, _ -> Terms.all()).toArray(Condition[]::new);
-        Prepared large = steps(steps -> steps.when(Terms.all(checks), () -> {})).prepare();
-        many(3, _ -> await(cluster.connect().runAsync(large, Arguments.none())));
+        IntFunction<Prepared> large = number -> steps(steps -> many(
+                        3,
+                        part -> steps.put(MEMORY, id(number + "/" + part).and("data", MEBIBYTE))
+                                .quiet()))
+                .prepare();
+        many(5, number -> await(cluster.connect().runAsync(large.apply(number), Arguments.none())));
 
         assertFails(
-                cluster.connect().withTimeout(Duration.ofMillis(500)).runAsync(large, Arguments.none()),
-                ErrorCode.UNAVAILABLE,
-                "prepared programs");
-
+                cluster.connect().runAsync(large.apply(5), Arguments.none()), ErrorCode.TOO_LARGE, "prepared programs");
         await(db.runAsync(steps(steps -> steps.put(MEMORY, id("a"))).prepare(), Arguments.none()));
         cluster.clients().get(1).task().kill();
-        await(cluster.connect().runAsync(large, Arguments.none()));
+        await(cluster.connect().runAsync(large.apply(5), Arguments.none()));
     }
 
     @Test

@@ -3,14 +3,13 @@ package io.twinlog.simulation.engine;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.core.port.ClientConnection;
+import io.twinlog.core.port.Access;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Request;
 import io.twinlog.protocol.wire.ReplyCodec;
 import io.twinlog.simulation.SimulatedNode;
-import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -21,12 +20,10 @@ class ProtocolVersionTest extends EngineScenario {
     @CsvSource({"1, 9", "2, 11"})
     void aWatchedDeleteComesInTheFormThatWasAgreed(int version, byte tag) {
         await(increment(db, "a", MEMORY));
-        Recorder client = new Recorder();
+
         SimulatedNode node = follower();
-        List<Request> requests = List.of(
-                new Request.Hello(1, version, 0, ""),
-                new Request.Call(1, 1000, 0, null, new Command.Watch(MEMORY, List.of(), null)));
-        node.life().task().deliver(() -> node.node().onRequests(client, requests));
+        RawSession client = new RawSession(cluster, node, version, Access.OPEN);
+        client.send(new Request.Call(1, 1000, 0, null, new Command.Watch(MEMORY, List.of(), null)));
         cluster.runFor(SECOND);
 
         run(steps -> steps.delete(MEMORY, id("a")));
@@ -38,38 +35,13 @@ class ProtocolVersionTest extends EngineScenario {
                         reply instanceof Reply.Changes batch && !batch.changes().isEmpty())
                 .map(ProtocolVersionTest::tagOf)
                 .containsExactly(tag);
+        assertThat(client.replies.stream().anyMatch(Reply.Clock.class::isInstance))
+                .isEqualTo(version >= 2);
     }
 
     private static byte tagOf(Reply reply) {
         ByteSink out = new ByteSink();
         ReplyCodec.write(reply, out);
         return out.array()[0];
-    }
-
-    private static final class Recorder implements ClientConnection {
-        final List<Reply> replies = new ArrayList<>();
-
-        @Override
-        public void send(Reply reply) {
-            replies.add(reply);
-        }
-
-        @Override
-        public boolean congested() {
-            return false;
-        }
-
-        @Override
-        public String principal() {
-            return "";
-        }
-
-        @Override
-        public boolean isAdmin() {
-            return false;
-        }
-
-        @Override
-        public void close() {}
     }
 }

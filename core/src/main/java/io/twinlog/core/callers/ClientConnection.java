@@ -1,0 +1,27 @@
+package io.twinlog.core.callers;
+
+import io.twinlog.protocol.Reply;
+
+/** A session as the loop sees it. Whatever is asked here is done by the session's worker, in order. */
+public interface ClientConnection {
+    /** Does nothing once the session is closed. */
+    void send(Reply reply);
+
+    /** Answers an attach. From that answer on, the worker runs the client's calls under the binding. */
+    void bind(Binding binding, Reply.Attached answer);
+
+    /** True while the client is not taking its replies, or the node has no room for more. */
+    boolean congested();
+
+    /** What its calls hold while they wait. */
+    Pool.Account waiting();
+
+    /** Who authenticated, or empty when no credentials are needed. Clients' records and leases belong to it. */
+    String principal();
+
+    /** Whether it may end leases that are not its own. */
+    boolean isAdmin();
+
+    /** Closes it after the replies so far. */
+    void close();
+}

@@ -1,0 +1,133 @@
+package io.twinlog.core.commit;
+
+import io.twinlog.core.port.Clock;
+import io.twinlog.core.port.Threads;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+
+/**
+ * Keeps the loop and the workers from using the tables at the same time. Workers are inside while they run a batch. The
+ * loop shuts the gate before it touches anything that they use, and opens it at the end of its pass. A worker that had
+ * to wait gets one batch before the gate shuts again, so a busy loop cannot starve it.
+ */
+public final class Gate {
+    private static final int OUTSIDE = 0;
+    private static final int INSIDE = 1;
+    private static final int WAITING = 2;
+    private static final int INVITED = 3;
+
+    /** Each worker's state has cache lines of its own. */
+    private static final int STRIDE = 32;
+
+    /** An invited worker whose thread is busy elsewhere loses its turn after this long. */
+    private static final long INVITATION_NANOS = 200_000;
+
+    private final Threads threads;
+    private final Clock clock;
+    private final int workers;
+    private final AtomicIntegerArray states;
+    private volatile boolean shut;
+    private Runnable onShut = () -> {};
+    private long timesShut;
+
+    public enum Entry {
+        REFUSED,
+        /** The worker should leave soon if the gate is shut meanwhile. */
+        FREE,
+        /** The worker may finish its batch. */
+        INVITED
+    }
+
+    public Gate(Threads threads, Clock clock) {
+        this.threads = threads;
+        this.clock = clock;
+        this.workers = threads.workers();
+        this.states = new AtomicIntegerArray((workers + 2) * STRIDE);
+    }
+
+    private static int slot(int worker) {
+        return (worker + 1) * STRIDE;
+    }
+
+    /** On a worker. One that is refused is woken when it may try again. */
+    public Entry enter(int worker) {
+        int slot = slot(worker);
+        if (shut && states.get(slot) == WAITING) {
+            return Entry.REFUSED;
+        }
+        if (states.getAndSet(slot, INSIDE) == INVITED) {
+            return Entry.INVITED;
+        }
+        if (!shut) {
+            return Entry.FREE;
+        }
+        states.set(slot, WAITING);
+        // The loop may have opened the gate without seeing that this worker waits.
+        return shut ? Entry.REFUSED : enter(worker);
+    }
+
+    /** On a worker, when its batch is over or it has nothing to run. */
+    public void leave(int worker) {
+        if (states.get(slot(worker)) != OUTSIDE) {
+            states.set(slot(worker), OUTSIDE);
+        }
+    }
+
+    /** On any thread. To a worker inside, it means that the loop is waiting. */
+    public boolean isShut() {
+        return shut;
+    }
+
+    /** On the loop. The action is run each time that the last worker has left. */
+    public void whenShut(Runnable action) {
+        onShut = action;
+    }
+
+    /** On the loop. Returns once no worker is inside. */
+    public void shut() {
+        if (shut) {
+            return;
+        }
+        shut = true;
+        timesShut++;
+        long start = clock.nowNanos();
+        int times = 0;
+        for (int worker = 0; worker < workers; worker++) {
+            while (mustWaitFor(slot(worker), start)) {
+                threads.awaitWorkers(times++);
+            }
+        }
+        onShut.run();
+    }
+
+    private boolean mustWaitFor(int slot, long sinceNanos) {
+        int state = states.get(slot);
+        if (state == INVITED) {
+            return clock.nowNanos() - sinceNanos < INVITATION_NANOS || !states.compareAndSet(slot, INVITED, WAITING);
+        }
+        return state == INSIDE;
+    }
+
+    /** On the loop, before it touches what workers use. */
+    public void checkShut() {
+        if (!shut) {
+            throw new IllegalStateException("the loop touched the tables while workers could use them");
+        }
+    }
+
+    /** On the loop. */
+    public void open() {
+        if (!shut) {
+            return;
+        }
+        shut = false;
+        for (int worker = 0; worker < workers; worker++) {
+            if (states.get(slot(worker)) == WAITING && states.compareAndSet(slot(worker), WAITING, INVITED)) {
+                threads.wakeWorker(worker);
+            }
+        }
+    }
+
+    public long timesShut() {
+        return timesShut;
+    }
+}

@@ -1,0 +1,108 @@
+package io.twinlog.core.engine;
+
+import io.twinlog.core.cluster.Logs;
+import io.twinlog.core.manager.Link;
+import io.twinlog.core.manager.LockManager;
+import io.twinlog.core.state.DiskState;
+import io.twinlog.protocol.Reply;
+import io.twinlog.protocol.Request;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Moves a node from role to role as its leadership comes and goes, and tells clients where to attach. */
+final class Roles {
+    private static final Logger LOG = LoggerFactory.getLogger(Roles.class);
+
+    private final Logs logs;
+    private final DiskState disk;
+    private final Applier applier;
+    private final Links links;
+    private Role role = new Role.Following();
+    private String leaderAddressSent = "";
+
+    Roles(Logs logs, DiskState disk, Applier applier, Links links) {
+        this.logs = logs;
+        this.disk = disk;
+        this.applier = applier;
+        this.links = links;
+    }
+
+    /** The role now. A lock manager that has been deposed is stopped first, so that it never acts again. */
+    Role current() {
+        if (role instanceof Role.Leading(Registrar registrar, LockManager manager) && !registrar.isCurrent()) {
+            LOG.info("Registration {} has ended on this node", manager.registration());
+            manager.stop();
+            role = new Role.Following();
+            links.detachAll(detached());
+        }
+        return role;
+    }
+
+    /** The role as of the last pass, for those who only look. */
+    Role last() {
+        return role;
+    }
+
+    void attach(Link link, Request.Attach attach) {
+        if (current() instanceof Role.Leading leading) {
+            links.noteAttach(link, null);
+            leading.manager().attach(link, attach);
+        } else if (logs.leadership() != 0) {
+            links.noteAttach(link, attach);
+        } else {
+            links.noteAttach(link, null);
+            link.accept(detached());
+        }
+    }
+
+    /** Registers this node if it leads, and otherwise tells clients of any new leader. */
+    void poll() {
+        role = switch (current()) {
+            case Role.Leading leading -> leading;
+            case Role.Following following ->
+                logs.leadership() == 0 ? follow(following) : register(new Registrar(logs, disk));
+            case Role.Registering(Registrar registrar) ->
+                logs.leadership() == 0 ? follow(new Role.Following()) : register(registrar);
+        };
+        leaderAddressSent = logs.leaderAddress();
+    }
+
+    private Role follow(Role.Following following) {
+        if (links.hasWaitingAttach() || hasNewLeader()) {
+            links.detachAll(detached());
+        }
+        return following;
+    }
+
+    private Role register(Registrar registrar) {
+        long registration = registrar.advance(applier.memory(), applier.appliedIndex());
+        if (registration == 0) {
+            return new Role.Registering(registrar);
+        }
+        LOG.info(
+                "This node is the lock manager, with registration {} in epoch {}",
+                registration,
+                applier.memory().epoch());
+        LockManager manager = new LockManager(applier.context(), registration);
+        links.onRegistered(manager::attach, detached());
+        return new Role.Leading(registrar, manager);
+    }
+
+    /** Whether {@link #poll} has something to do. */
+    boolean hasWork() {
+        return switch (role) {
+            case Role.Following _ -> hasNewLeader() || logs.leadership() != 0;
+            case Role.Registering(Registrar registrar) ->
+                hasNewLeader() || logs.leadership() == 0 || registrar.canAdvance(applier.appliedIndex());
+            case Role.Leading leading -> !leading.registrar().isCurrent();
+        };
+    }
+
+    private boolean hasNewLeader() {
+        return !logs.leaderAddress().equals(leaderAddressSent);
+    }
+
+    private Reply.Detached detached() {
+        return new Reply.Detached(applier.memory().epoch(), logs.leaderAddress(), logs.whyUnavailable());
+    }
+}

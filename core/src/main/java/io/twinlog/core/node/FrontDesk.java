@@ -1,0 +1,109 @@
+package io.twinlog.core.node;
+
+import io.twinlog.core.callers.ClientConnection;
+import io.twinlog.core.cluster.Cluster;
+import io.twinlog.core.disk.DiskReader;
+import io.twinlog.core.disk.Found;
+import io.twinlog.core.disk.Wanted;
+import io.twinlog.core.engine.Engine;
+import io.twinlog.core.state.MemoryState;
+import io.twinlog.core.worker.Desk;
+import io.twinlog.core.worker.HandedCall;
+import io.twinlog.protocol.Command;
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Failure;
+import io.twinlog.protocol.Reply;
+import io.twinlog.protocol.Request;
+import io.twinlog.protocol.wire.Wire;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Takes hellos and operators' requests from the workers, and passes the rest on to the engine. */
+final class FrontDesk implements Desk {
+    private final Cluster cluster;
+    private final Engine engine;
+    private long announcedRoster;
+    private AdminHandler admin = (_, _, _) -> {
+        throw ErrorCode.BAD_REQUEST.failure("this node takes no operator's requests");
+    };
+
+    FrontDesk(Cluster cluster, Engine engine) {
+        this.cluster = cluster;
+        this.engine = engine;
+    }
+
+    void onAdmin(AdminHandler handler) {
+        admin = handler;
+    }
+
+    @Override
+    public void onRequest(ClientConnection connection, Request request) {
+        if (request instanceof Request.Hello hello) {
+            greet(connection, hello);
+        } else {
+            engine.onRequest(connection, request);
+        }
+    }
+
+    private void greet(ClientConnection connection, Request.Hello hello) {
+        int version = Math.min(hello.highestVersion(), Wire.HIGHEST_VERSION);
+        long clusterId = cluster.clusterId();
+        String problem = "";
+        if (version < Math.max(hello.lowestVersion(), Wire.LOWEST_VERSION)) {
+            problem = "speaks protocol versions %d to %d, and the client %d to %d"
+                    .formatted(
+                            Wire.LOWEST_VERSION, Wire.HIGHEST_VERSION, hello.lowestVersion(), hello.highestVersion());
+        } else if (hello.clusterId() != 0 && clusterId != 0 && hello.clusterId() != clusterId) {
+            problem = "belongs to cluster %016x, and the client to %016x".formatted(clusterId, hello.clusterId());
+        }
+        if (problem.isEmpty()) {
+            welcome(connection, version);
+            engine.onWelcomed(connection, version);
+        } else {
+            connection.send(new Reply.Rejected(ErrorCode.INCOMPATIBLE, "node " + cluster.name() + " " + problem));
+            connection.close();
+        }
+    }
+
+    private void welcome(ClientConnection connection, int version) {
+        connection.send(new Reply.Welcome(version, cluster.clusterId(), cluster.name(), cluster.seatAddresses()));
+    }
+
+    /** A client that knew only the old seats would be lost once those are gone. */
+    void announceSeats() {
+        if (announcedRoster != cluster.rosterRevision()) {
+            announcedRoster = cluster.rosterRevision();
+            engine.links().forEach(link -> welcome(link.connection(), link.protocolVersion()));
+        }
+    }
+
+    @Override
+    public boolean onCall(ClientConnection connection, HandedCall call) {
+        if (!(call.request().command() instanceof Command.Admin command)) {
+            return engine.onCall(connection, call);
+        }
+        long sequence = call.request().sequence();
+        try {
+            admin.handle(connection, sequence, command);
+        } catch (Failure failure) {
+            connection.send(new Reply.Failed(sequence, engine.epoch(), failure.code(), failure.getMessage()));
+        }
+        return false;
+    }
+
+    @Override
+    public void onClosed(ClientConnection connection) {
+        admin.onClosed(connection);
+        engine.onClosed(connection);
+    }
+
+    @Override
+    public void fetch(List<Wanted> wanted, DiskReader.Asker asker, Consumer<List<Found>> done) {
+        engine.fetch(wanted, asker, done);
+    }
+
+    @Override
+    public void whenCurrent(MemoryState memory, Runnable action) {
+        engine.whenCurrent(memory, action);
+    }
+}

@@ -1,0 +1,43 @@
+package io.twinlog.core.port;
+
+import io.twinlog.protocol.Command;
+import io.twinlog.protocol.program.Program;
+
+/** What one session may do. Each check throws a {@link io.twinlog.protocol.Failure} for what is not allowed. */
+public interface Access {
+    /** For a node that asks for no credentials. */
+    Access OPEN = new Access() {
+        @Override
+        public String principal() {
+            return "";
+        }
+
+        @Override
+        public boolean isAdmin() {
+            return true;
+        }
+
+        @Override
+        public void check(Program program) {}
+
+        @Override
+        public void check(Command command) {}
+
+        @Override
+        public void close() {}
+    };
+
+    /** Who authenticated, or empty when no credentials are needed. Clients' records and leases belong to it. */
+    String principal();
+
+    /** Whether it may end leases that are not its own. */
+    boolean isAdmin();
+
+    void check(Program program);
+
+    /** For a command that has no program. */
+    void check(Command command);
+
+    /** The session has ended. */
+    void close();
+}

@@ -1,0 +1,30 @@
+package io.twinlog.core.port;
+
+/**
+ * The threads that drive a node: its loop, and one for each worker. Several may be the same thread. A task is never run
+ * before the call that hands it over has returned, tasks for one thread run in order, and a poll follows them.
+ */
+public interface Threads {
+    /** From 1 to 16. */
+    int workers();
+
+    void onLoop(Runnable task);
+
+    void onWorker(int worker, Runnable task);
+
+    /** Has the loop polled soon. */
+    default void wakeLoop() {
+        onLoop(() -> {});
+    }
+
+    default void wakeWorker(int worker) {
+        onWorker(worker, () -> {});
+    }
+
+    /**
+     * Called again and again by the loop while workers finish their batches.
+     *
+     * @param times how often it has been called in this wait
+     */
+    void awaitWorkers(int times);
+}

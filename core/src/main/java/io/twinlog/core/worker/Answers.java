@@ -1,0 +1,172 @@
+package io.twinlog.core.worker;
+
+import io.twinlog.core.commit.Batch;
+import io.twinlog.core.commit.Tail;
+import io.twinlog.core.state.MemoryState;
+import io.twinlog.protocol.ByteSink;
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Failure;
+import io.twinlog.protocol.Reply;
+import io.twinlog.protocol.Schema;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The answers of one batch, held until the memory log has committed an entry that was proposed after it. That commits all
+ * that they saw, and proves that this node was still the lock manager when they had arrived.
+ */
+final class Answers implements Batch.Holder {
+    private static final int KEPT_BYTES = 32 << 10;
+    private static final Failure ROLE_CHANGED = ErrorCode.UNAVAILABLE.failure("this node's role has just changed");
+
+    final Batch batch;
+    private final Worker worker;
+    private final Runnable send = this::send;
+    private final @Nullable Session[] sessions = new Session[Runner.CALLS];
+    private final @Nullable Failure[] failures = new Failure[Runner.CALLS];
+    private final boolean[] reads = new boolean[Runner.CALLS];
+
+    /** A stale read needs no lock manager, so it is kept, and starts over if this one is deposed. */
+    private final @Nullable Call[] staleReads = new Call[Runner.CALLS];
+
+    private final long[] sequences = new long[Runner.CALLS];
+    private final long[] positions = new long[Runner.CALLS];
+    private final int[] resultEnds = new int[Runner.CALLS];
+    private ByteSink results = new ByteSink(1 << 10);
+    private Schema schema = Schema.EMPTY;
+    private long epoch;
+    private int count;
+    private int placed;
+    private int unplacedCommits;
+    private int unchanged;
+
+    Answers(Worker worker) {
+        this.worker = worker;
+        this.batch = new Batch(worker.number, this);
+    }
+
+    void open(MemoryState memory, long nowNanos) {
+        batch.open(nowNanos);
+        epoch = memory.epoch();
+        schema = memory.schema();
+    }
+
+    /** @param wrote whether it takes a position of its own, and not that of the last write before it */
+    void addDone(Call call, boolean wrote, ByteSink result) {
+        unplacedCommits += wrote ? 1 : 0;
+        unchanged += wrote ? 0 : 1;
+        results.writeRaw(result.array(), 0, result.size());
+        call.session.answers.add(result.size());
+        add(call, null);
+    }
+
+    void addFailed(Call call, Failure failure) {
+        add(call, failure);
+    }
+
+    private void add(Call call, @Nullable Failure failure) {
+        sessions[count] = call.session;
+        failures[count] = failure;
+        reads[count] = call.binding == null;
+        sequences[count] = call.encoded.sequence();
+        positions[count] = unplacedCommits;
+        if (call.encoded.isStaleRead()) {
+            staleReads[count] = call;
+        } else {
+            worker.recycle(call);
+        }
+        resultEnds[count++] = results.size();
+    }
+
+    /** Gives the answers since the last call their positions. The latches of their calls must still be held. */
+    void place(Tail tail) {
+        if (placed < count) {
+            long before = tail.place(batch, unplacedCommits, count - placed);
+            for (; placed < count; placed++) {
+                positions[placed] += before;
+            }
+            unplacedCommits = 0;
+        }
+    }
+
+    /** Passes the batch on to the loop. */
+    void handTo(Tail tail) {
+        worker.place.counters.countReads(unchanged);
+        tail.hand(batch);
+    }
+
+    boolean isEmpty() {
+        return count == 0;
+    }
+
+    long bytes() {
+        return (long) results.size() + batch.records().size() + batch.undo().size();
+    }
+
+    @Override
+    public void onCommitted() {
+
+        worker.execute(send);
+    }
+
+    private void send() {
+        for (int i = 0; i < count; i++) {
+            Outbox outbox = Objects.requireNonNull(sessions[i]).outbox;
+            Failure failure = failures[i];
+            if (failure != null) {
+                outbox.send(new Reply.Failed(sequences[i], epoch, failure.code(), failure.getMessage()));
+            } else {
+                outbox.sendIfNewer(schema);
+                outbox.sendDone(sequences[i], epoch, positions[i], results.array(), resultAt(i), resultLength(i));
+            }
+        }
+        end();
+    }
+
+    /** Clients ask the next lock manager about their calls. Nobody will be asked about a read. */
+    @Override
+    public void onAbandoned() {
+        worker.execute(() -> {
+            for (int i = 0; i < count; i++) {
+                Call stale = staleReads[i];
+                staleReads[i] = null;
+                if (stale != null) {
+                    stale.session.intake.wake(stale);
+                } else if (reads[i]) {
+                    Objects.requireNonNull(sessions[i])
+                            .outbox
+                            .send(new Reply.Failed(
+                                    sequences[i], epoch, ROLE_CHANGED.code(), ROLE_CHANGED.getMessage()));
+                }
+            }
+            end();
+        });
+    }
+
+    private int resultAt(int answer) {
+        return answer == 0 ? 0 : resultEnds[answer - 1];
+    }
+
+    private int resultLength(int answer) {
+        return resultEnds[answer] - resultAt(answer);
+    }
+
+    private void end() {
+        for (int i = 0; i < count; i++) {
+            Objects.requireNonNull(sessions[i]).answers.add(-resultLength(i));
+            Call stale = staleReads[i];
+            if (stale != null) {
+                worker.recycle(stale);
+            }
+            staleReads[i] = null;
+            sessions[i] = null;
+            failures[i] = null;
+        }
+        count = placed = unchanged = 0;
+        schema = Schema.EMPTY;
+        results = results.array().length > KEPT_BYTES ? new ByteSink(1 << 10) : results;
+        results.truncate(0);
+        batch.shrink();
+        worker.runner.recycle(this);
+    }
+}

@@ -1,0 +1,55 @@
+package io.twinlog.core.worker;
+
+import io.twinlog.core.commit.Tail;
+import io.twinlog.core.disk.DiskRows;
+import io.twinlog.core.memory.TableAccess;
+import io.twinlog.core.state.MemoryState;
+import io.twinlog.core.transactions.DirectWorkspace;
+import io.twinlog.core.transactions.Lookahead;
+import io.twinlog.core.transactions.Room;
+import io.twinlog.core.transactions.Workspace;
+import org.jspecify.annotations.Nullable;
+
+/** One worker's tools for one view of the tables. They are made, and put away, inside the gate. */
+final class Bench {
+    final View view;
+    final MemoryState memory;
+    final TableAccess tables;
+    final Workspace reader;
+    final Lookahead lookahead;
+
+    /** Null on a follower. */
+    final @Nullable Writing writing;
+
+    record Writing(DirectWorkspace workspace, Tail tail, Room room) {}
+
+    private Bench(View view, MemoryState memory, DiskRows.Reader diskRows) {
+        this.view = view;
+        this.memory = memory;
+        TableAccess.Mode mode = view instanceof View.Leading ? TableAccess.Mode.LATCHING : TableAccess.Mode.READING;
+        tables = memory.tables().store().newAccess(mode);
+        reader = new Workspace(memory, tables, diskRows);
+        lookahead = new Lookahead(memory, tables, diskRows);
+        writing = view instanceof View.Leading leading
+                ? new Writing(
+                        new DirectWorkspace(memory, tables, diskRows, leading.locks()), leading.tail(), leading.room())
+                : null;
+    }
+
+    /** The tools for a view, which may be those at hand. Null if its tables are not fit to be used. */
+    static @Nullable Bench of(View view, @Nullable Bench last, DiskRows.Reader diskRows) {
+        if (last != null && last.view.equals(view)) {
+            return last;
+        }
+        Bench next = switch (view) {
+            case View.Unfit _ -> null;
+            case View.Following following -> new Bench(view, following.memory(), diskRows);
+            case View.Leading leading -> new Bench(view, leading.memory(), diskRows);
+        };
+        // The accesses to tables that were cleared have gone with them.
+        if (last != null && next != null && last.memory.equals(next.memory)) {
+            last.tables.close();
+        }
+        return next;
+    }
+}

@@ -1,0 +1,187 @@
+package io.twinlog.core.worker;
+
+import io.twinlog.core.callers.Permit;
+import io.twinlog.core.callers.Pool;
+import io.twinlog.protocol.ByteSource;
+import io.twinlog.protocol.MalformedException;
+import io.twinlog.protocol.wire.Wire;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/** Cuts a session's bytes into frames, and keeps them undecoded until their turn. Each is paid for from its first byte. */
+final class Inbox {
+    /** What it takes to keep a frame, however small. */
+    private static final int FRAME_BYTES = 128;
+
+    /** Only a connection whose other end has closed brings this much after reading was stopped. */
+    private static final int MOST_STASHED_BYTES = 1 << 20;
+
+    final class Frame {
+        final byte[] bytes;
+        final long arrivedNanos;
+        private int users = 1;
+
+        private Frame(int length, long arrivedNanos) {
+            this.bytes = new byte[length];
+            this.arrivedNanos = arrivedNanos;
+        }
+
+        Frame retain() {
+            users++;
+            return this;
+        }
+
+        void release() {
+            if (--users == 0) {
+                account.add(-(long) FRAME_BYTES - bytes.length);
+                if (equals(overdraft)) {
+                    overdraft = null;
+                    line.leave();
+                }
+            }
+        }
+    }
+
+    private final Pool.Account account;
+    private final Permit.Place line;
+    private final ArrayDeque<Frame> frames = new ArrayDeque<>(4);
+
+    /** What is left of the first frame. */
+    private @Nullable ByteSource unread;
+
+    private int length;
+    private int lengthBytes;
+    private @Nullable Frame unfinished;
+    private int filled;
+
+    /** The frame that was let in by the permit. */
+    private @Nullable Frame overdraft;
+
+    /** Bytes that came when no frame could be begun. */
+    private @Nullable ByteBuffer stash;
+
+    Inbox(Pool.Account account, Permit largeFrame) {
+        this.account = account;
+        this.line = largeFrame.newPlace();
+    }
+
+    /** The bytes to cut frames from: these, after any that were stashed. Whatever is left of them must be stashed. */
+    ByteBuffer afterStash(ByteBuffer arrived) {
+        ByteBuffer earlier = stash;
+        if (earlier == null) {
+            return arrived;
+        }
+        stash = null;
+        account.add(-earlier.capacity());
+        return arrived.hasRemaining()
+                ? ByteBuffer.allocate(earlier.remaining() + arrived.remaining())
+                        .put(earlier)
+                        .put(arrived)
+                        .flip()
+                : earlier;
+    }
+
+    /** @param own whether the buffer may be kept */
+    void stash(ByteBuffer rest, boolean own) {
+        if (rest.remaining() > MOST_STASHED_BYTES) {
+            throw new MalformedException("it went on sending after the node had stopped reading");
+        }
+        if (rest.hasRemaining()) {
+            stash = own ? rest : ByteBuffer.allocate(rest.remaining()).put(rest).flip();
+            account.add(stash.capacity());
+        }
+    }
+
+    /** Takes bytes until a frame is whole, and returns it. Returns null if they run out, or there is no room. */
+    @Nullable
+    Frame assemble(ByteBuffer in, int limit, long nowNanos) {
+        for (; lengthBytes < Wire.LENGTH_BYTES && in.hasRemaining(); lengthBytes++) {
+            length = length << Byte.SIZE | (in.get() & 0xFF);
+        }
+        if (unfinished == null && lengthBytes == Wire.LENGTH_BYTES) {
+            unfinished = begin(Wire.checkFrameLength(length, limit), nowNanos);
+        }
+        Frame frame = unfinished;
+        if (frame == null) {
+            return null;
+        }
+        int count = Math.min(in.remaining(), length - filled);
+        in.get(frame.bytes, filled, count);
+        filled += count;
+        if (filled < length) {
+            return null;
+        }
+        unfinished = null;
+        length = lengthBytes = filled = 0;
+        frames.add(frame);
+        return frame;
+    }
+
+    private @Nullable Frame begin(int frameLength, long nowNanos) {
+        long bytes = (long) FRAME_BYTES + frameLength;
+        if (account.take(bytes)) {
+            leaveLine();
+            return new Frame(frameLength, nowNanos);
+        }
+        // A session with calls to run makes its own room.
+        if (overdraft != null || !frames.isEmpty() || !line.ask()) {
+            return null;
+        }
+        account.add(bytes);
+        overdraft = new Frame(frameLength, nowNanos);
+        return overdraft;
+    }
+
+    /** For a session that will not ask for room again soon. */
+    void leaveLine() {
+        if (overdraft == null) {
+            line.leave();
+        }
+    }
+
+    /** Whether bytes wait for room, or for leave to go on. */
+    boolean isHeldUp() {
+        return stash != null || (unfinished == null && lengthBytes == Wire.LENGTH_BYTES);
+    }
+
+    /** Whether a frame has begun and not ended. */
+    boolean isArriving() {
+        return unfinished != null;
+    }
+
+    /** How long the frame that is arriving has taken so far. */
+    long unfinishedNanos(long nowNanos) {
+        return unfinished == null ? 0 : nowNanos - unfinished.arrivedNanos;
+    }
+
+    /** The messages that are left of the first frame, or null if there are none at all. */
+    @Nullable
+    ByteSource unread() {
+        if (unread != null && !unread.hasRemaining()) {
+            unread = null;
+            frames.removeFirst().release();
+        }
+        if (unread == null && !frames.isEmpty()) {
+            unread = new ByteSource(first().bytes);
+        }
+        return unread;
+    }
+
+    Frame first() {
+        return frames.getFirst();
+    }
+
+    void close() {
+        frames.forEach(Frame::release);
+        frames.clear();
+        unread = null;
+        if (unfinished != null) {
+            unfinished.release();
+            unfinished = null;
+        }
+        afterStash(ByteBuffer.allocate(0));
+        lengthBytes = 0;
+        leaveLine();
+    }
+}

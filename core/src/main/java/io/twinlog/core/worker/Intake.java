@@ -1,0 +1,367 @@
+package io.twinlog.core.worker;
+
+import io.twinlog.core.callers.Binding;
+import io.twinlog.core.callers.FairQueue;
+import io.twinlog.core.callers.Permit;
+import io.twinlog.protocol.ByteSource;
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Failure;
+import io.twinlog.protocol.MalformedException;
+import io.twinlog.protocol.Reply;
+import io.twinlog.protocol.Request;
+import io.twinlog.protocol.Version;
+import io.twinlog.protocol.program.Program;
+import io.twinlog.protocol.wire.EncodedCall;
+import io.twinlog.protocol.wire.EncodedProgram;
+import io.twinlog.protocol.wire.RequestDecoder;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes a session's calls from its inbox in order. Each is dropped, refused, handed to the loop, held back for lack of
+ * room, or given to the worker to run. This is the one place where a call is shed, and it happens before any work on it.
+ */
+final class Intake {
+    /** A longer message may decode to many megabytes, and takes the permit for large runs. */
+    private static final int SMALL_MESSAGE_BYTES = 64 << 10;
+
+    /** A turn ends after this many messages that gave the worker nothing to run. */
+    private static final int MOST_PASSED = 1024;
+
+    private static final Failure TOO_LATE = ErrorCode.TIMED_OUT.failure("its time ran out before it could run");
+    private static final long[] NONE = {};
+
+    private final Session session;
+    private final Worker worker;
+    private final Workplace place;
+    private final FairQueue<Intake>.Share share;
+    private final Permit.Place permit;
+    private final SessionPrograms programs;
+
+    /** Calls that were taken and must be taken again, before any new one. */
+    private final ArrayDeque<Call> returned = new ArrayDeque<>(2);
+
+    private @Nullable Binding binding;
+    private Version boundRecord = Version.ZERO;
+    private long lastSequence;
+    private long confirmedBelow;
+    private long[] unconfirmed = NONE;
+
+    /** No later than the moment from which the next calls' timeouts count, if the client has said. */
+    private long sentAtNanos = Long.MAX_VALUE;
+
+    private boolean stalled;
+    private boolean awaitsPermit;
+
+    Intake(Session session) {
+        this.session = session;
+        this.worker = session.worker;
+        this.place = worker.place;
+        this.share = worker.queue.newShare(this);
+        this.permit = place.budget.largeRun().newPlace();
+        this.programs = new SessionPrograms(place.programs);
+    }
+
+    void bind(Binding newBinding, Version record) {
+        binding = newBinding;
+        boundRecord = record;
+        lastSequence = 0;
+    }
+
+    /** A confirmation may name calls that their client has given up on, and that are still in the inbox. */
+    void noteConfirmed(Request.Confirm confirm) {
+        if (confirm.below() >= confirmedBelow) {
+            confirmedBelow = confirm.below();
+            unconfirmed = confirm.except().clone();
+            Arrays.sort(unconfirmed);
+        }
+    }
+
+    /** On arrival, steps over a call. A renewal goes at once, since a backlog of calls must not cost a client its lease. */
+    void screenCall(Inbox.Frame frame, ByteSource in) {
+        int start = in.position();
+        worker.screened.read(in);
+        if (worker.screened.isRenewal() && binding != null) {
+            Call call = worker.newCall(session);
+            call.read(session, frame, new ByteSource(frame.bytes, start, in.position() - start), frame.arrivedNanos);
+            call.binding = binding;
+            handOver(call, false);
+        }
+        worker.screened.clear();
+    }
+
+    void onFrame() {
+        if (binding != null) {
+            binding.noteHeard();
+        }
+        if (!stalled) {
+            share.join();
+        }
+    }
+
+    /** Lets a stalled session try again. Returns whether it was stalled. */
+    boolean resume() {
+        boolean was = stalled;
+        if (stalled) {
+            stalled = false;
+            share.join();
+        }
+        return was;
+    }
+
+    /**
+     * The next call for the worker to run, or null if the turn is over.
+     *
+     * @param first false if earlier calls of this turn have yet to run, which nothing may then overtake
+     */
+    @Nullable
+    Call next(boolean first, long nowNanos) {
+        awaitsPermit = false;
+        for (int passed = 0; passed < MOST_PASSED && !stalled && !session.isClosed(); passed++) {
+            if (!session.outbox.hasRoom() || session.link().isFull()) {
+                stall();
+                break;
+            }
+            Call call = returned.pollFirst();
+            if (call == null) {
+                ByteSource in = session.inbox.unread();
+                if (in == null) {
+                    break;
+                } else if (EncodedCall.comesNext(in)) {
+                    call = read(in);
+                } else if (!takeMessage(in, first)) {
+                    break;
+                }
+            }
+            if (call != null && !isShed(call, nowNanos)) {
+                if (!first && (call.large || !runsHere(call))) {
+                    returned.addFirst(call);
+                    break;
+                } else if (admit(call)) {
+                    return call;
+                }
+            }
+            share.charge(1);
+        }
+        return null;
+    }
+
+    /** Returns false, leaving it unread, if the message has to wait. */
+    private boolean takeMessage(ByteSource in, boolean first) {
+        int start = in.position();
+        if (EncodedProgram.comesNext(in)) {
+            if (in.remaining() > 2 * SMALL_MESSAGE_BYTES && !hasPermit()) {
+                return false;
+            }
+            programs.prepare(EncodedProgram.read(in), session.link().access());
+            share.charge((in.position() - start) / 8);
+            return true;
+        }
+        if (!first && RequestDecoder.isOrderedNext(in)) {
+            return false;
+        }
+        Request request = RequestDecoder.read(in);
+        if (request instanceof Request.SentAt sent) {
+            sentAtNanos = TimeUnit.MICROSECONDS.toNanos(sent.nodeMicros());
+        } else if (request instanceof Request.Attach || request instanceof Request.Unwatch) {
+            session.link().hand(request, 0);
+        }
+        return true;
+    }
+
+    /** Returns null for a call that gets no answer here. */
+    private @Nullable Call read(ByteSource in) {
+        Inbox.Frame frame = session.inbox.first();
+        Call call = worker.newCall(session);
+        call.read(session, frame, in, Math.min(sentAtNanos, frame.arrivedNanos));
+        EncodedCall encoded = call.encoded;
+        if (!encoded.isLocal()) {
+            long sequence = encoded.sequence();
+            if (binding == null || encoded.isRenewal() || sequence <= lastSequence || isConfirmed(sequence)) {
+                worker.recycle(call);
+                return null;
+            }
+            lastSequence = sequence;
+            call.binding = binding;
+            Request.FirstSent firstSent = encoded.firstSent();
+            call.mayHaveRun = firstSent != null
+                    && (sequence <= binding.highestRecorded()
+                            || !firstSent.session().equals(boundRecord));
+        }
+        call.large = encoded.bytes() > SMALL_MESSAGE_BYTES;
+        if (encoded.hasProgram() && encoded.preparedId() >= 0) {
+            SessionPrograms.Slot slot = programs.get(encoded.preparedId());
+            call.prepared = slot;
+            call.large |= slot.bytes() > SMALL_MESSAGE_BYTES;
+        }
+        return call;
+    }
+
+    private boolean isConfirmed(long sequence) {
+        return sequence < confirmedBelow && Arrays.binarySearch(unconfirmed, sequence) < 0;
+    }
+
+    private static boolean runsHere(Call call) {
+        return call.encoded.isRead() || (call.encoded.isRun() && !call.mayHaveRun);
+    }
+
+    /** Ends a call that nobody waits for any more. The loop does the same for the calls that it is handed. */
+    boolean isShed(Call call, long nowNanos) {
+        if (call.isOrphan()) {
+            worker.recycle(call);
+        } else if (nowNanos >= call.deadlineNanos && runsHere(call)) {
+            refuse(call, TOO_LATE);
+        } else {
+            return false;
+        }
+        return true;
+    }
+
+    /** Returns true if the call is ready to run here. Otherwise it has been dealt with, or the session is stalled. */
+    private boolean admit(Call call) {
+        boolean here = runsHere(call);
+
+        if ((here && !worker.runner.hasRoom()) || (call.large && !hasPermit())) {
+            returned.addFirst(call);
+            stall();
+            return false;
+        }
+        if (!here) {
+
+            share.charge(call.encoded.bytes() / 8);
+            handOver(call, false);
+            return false;
+        }
+        try {
+            check(call);
+            return true;
+        } catch (Failure failure) {
+            refuse(call, failure);
+            return false;
+        } catch (MalformedException e) {
+            worker.recycle(call);
+            session.closeAsMalformed(e);
+            return false;
+        }
+    }
+
+    private boolean hasPermit() {
+        awaitsPermit = !permit.ask() || place.budget.answers().isShort();
+        if (awaitsPermit) {
+            stall();
+        }
+        return !awaitsPermit;
+    }
+
+    /**
+     * Returns true, and stalls the session, if the loop has yet to take a call that it was handed. A write that ran here
+     * meanwhile would overtake that one.
+     */
+    boolean awaitsLoop() {
+        boolean waits = session.link().whenCallsTaken(this::resume);
+        stalled |= waits;
+        return waits;
+    }
+
+    private void stall() {
+        stalled = true;
+        worker.attendTo(session);
+    }
+
+    /** Checks its bytes and its rights, and finds its program. */
+    private void check(Call call) {
+        if (call.program != null) {
+            return;
+        }
+        call.encoded.check();
+        if (call.prepared != null) {
+            call.program = call.prepared.usable();
+        } else if (call.encoded.hasProgram()) {
+            Program inline = call.encoded.inlineProgram();
+            session.link().access().check(inline);
+            call.program = place.programs.inline(inline);
+        }
+    }
+
+    /** Gives the call to the loop, which answers it from now on. */
+    void handOver(Call call, boolean needsLocks) {
+        try {
+            check(call);
+            Request.Call request = call.encoded.decode(null);
+            if (call.program == null) {
+                session.link().access().check(request.command());
+            }
+            session.link().hand(call, request, needsLocks);
+            worker.recycle(call);
+        } catch (Failure failure) {
+            refuse(call, failure);
+        } catch (MalformedException e) {
+            worker.recycle(call);
+            session.closeAsMalformed(e);
+        }
+    }
+
+    /** For a refusal that says nothing about the data, and so need not wait for the log. */
+    void refuse(Call call, Failure failure) {
+        ErrorCode code = call.mayHaveRun ? ErrorCode.UNKNOWN_OUTCOME : failure.code();
+        place.counters.countFailure(code);
+        if (!call.isOrphan()) {
+            session.outbox.send(
+                    new Reply.Failed(call.encoded.sequence(), place.pong().epoch(), code, failure.getMessage()));
+        }
+        worker.recycle(call);
+    }
+
+    /** Takes back a call that did not run. It will be the next. */
+    void putBack(Call call) {
+        if (session.isClosed()) {
+            worker.recycle(call);
+        } else {
+            call.dropInlineProgram();
+            returned.addFirst(call);
+        }
+    }
+
+    /** Takes back a call that has waited for something, and may now run. */
+    void wake(Call call) {
+        if (session.isClosed()) {
+            worker.recycle(call);
+        } else {
+            returned.addLast(call);
+            if (!stalled) {
+                share.join();
+            }
+        }
+    }
+
+    void charge(long work) {
+        share.charge(work);
+    }
+
+    /** After the calls of its turn have run. */
+    void endTurn() {
+        if (!awaitsPermit) {
+            permit.leave();
+        }
+        if (!stalled && (!returned.isEmpty() || session.inbox.unread() != null)) {
+            share.join();
+        }
+    }
+
+    /** Called while it is not reading its replies, when it must hold up nobody in the line for the permit. */
+    void leaveLine() {
+        if (awaitsPermit) {
+            awaitsPermit = false;
+            permit.leave();
+        }
+    }
+
+    void close() {
+        returned.forEach(worker::recycle);
+        returned.clear();
+        programs.close();
+        permit.leave();
+    }
+}

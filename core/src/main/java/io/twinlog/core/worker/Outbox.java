@@ -1,0 +1,134 @@
+package io.twinlog.core.worker;
+
+import io.twinlog.core.callers.Pool;
+import io.twinlog.core.port.Outlet;
+import io.twinlog.protocol.Reply;
+import io.twinlog.protocol.Schema;
+
+/** A session's replies, from their encoding until they have left the process. */
+final class Outbox {
+    /** A client that takes less than this in half a second is not reading, as far as the node's memory is concerned. */
+    private static final int PROGRESS_BYTES = 256 << 10;
+
+    final long congestedBytes;
+    private final long mostHeldBytes;
+    private final Workplace place;
+    private final ReplyWriter writer;
+    private final Outlet outlet;
+    private final Pool.Account account;
+    private final Runnable onBacklog;
+    private long schemaRevision;
+    private boolean awaitsFlush;
+    private boolean closed;
+    private long unsentBytes;
+    private long sentSinceProgress;
+    private long progressNanos;
+
+    /** @param onBacklog is run when a flush leaves bytes behind; {@link #review} must then be called now and then */
+    Outbox(Workplace place, ReplyWriter writer, Outlet outlet, Pool.Account account, Runnable onBacklog) {
+        this.place = place;
+        this.writer = writer;
+        this.outlet = outlet;
+        this.mostHeldBytes = place.budget.answers().capacityBytes() / 8;
+        this.congestedBytes = outlet.congestedBytes();
+        this.account = account;
+        this.onBacklog = onBacklog;
+    }
+
+    void send(Reply reply) {
+        if (!closed) {
+            writer.framesFor(this).add(reply);
+        }
+    }
+
+    void sendDone(long sequence, long epoch, long position, byte[] result, int offset, int length) {
+        if (!closed) {
+            writer.framesFor(this).addDone(sequence, epoch, position, result, offset, length);
+        }
+    }
+
+    boolean lacks(Schema schema) {
+        return schema.revision() > schemaRevision;
+    }
+
+    /** Comes before any reply that may name one of its tables. */
+    void sendIfNewer(Schema schema) {
+        if (lacks(schema) && !closed) {
+            schemaRevision = schema.revision();
+            writer.framesFor(this);
+            writer.spill();
+            byte[] frame = place.frameOf(schema);
+            write(frame, frame.length);
+        }
+    }
+
+    /** Returns true for the first call since the last flush. */
+    boolean awaitFlush() {
+        boolean first = !awaitsFlush;
+        awaitsFlush = true;
+        return first;
+    }
+
+    void write(byte[] bytes, int length) {
+        if (!closed) {
+            outlet.write(bytes, 0, length);
+            account.add(length);
+            unsentBytes += length;
+        }
+    }
+
+    void flush() {
+        awaitsFlush = false;
+        if (!closed) {
+            outlet.flush();
+            review();
+            if (hasBacklog()) {
+                onBacklog.run();
+            }
+        }
+    }
+
+    /** Gives back the room of what has left since it last looked. */
+    void review() {
+        long sent = unsentBytes - (closed ? 0 : outlet.unsentBytes());
+        if (sent != 0) {
+            account.add(-sent);
+            unsentBytes -= sent;
+            sentSinceProgress += sent;
+        }
+        if (unsentBytes == 0) {
+            progressNanos = 0;
+        } else if (progressNanos == 0 || sentSinceProgress >= PROGRESS_BYTES) {
+            progressNanos = place.clock.nowNanos();
+            sentSinceProgress = 0;
+        }
+    }
+
+    boolean hasBacklog() {
+        return unsentBytes > 0;
+    }
+
+    /** For how long the client has left its replies unread. */
+    long unreadNanos(long nowNanos) {
+        return progressNanos == 0 ? 0 : nowNanos - progressNanos;
+    }
+
+    /** Whether it should be given no more replies for now. Those that wait for the log do not count against the limit. */
+    boolean isCongested() {
+        return unsentBytes >= congestedBytes || (unsentBytes > 0 && !account.hasRoomFor(0));
+    }
+
+    /** Whether more of its calls may run. This also counts the answers that wait for the log. */
+    boolean hasRoom() {
+        return !isCongested() && account.hasRoomFor(0) && account.heldBytes() <= mostHeldBytes;
+    }
+
+    void close(boolean gently) {
+        if (gently) {
+            writer.spill();
+        }
+        closed = true;
+        review();
+        outlet.close(gently);
+    }
+}

@@ -1,0 +1,153 @@
+package io.twinlog.core.worker;
+
+import io.twinlog.core.disk.Fetched;
+import io.twinlog.core.disk.Found;
+import io.twinlog.core.disk.Wanted;
+import io.twinlog.core.state.MemoryState;
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Failure;
+import io.twinlog.protocol.Limits;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A worker's calls that wait for disk rows, or for proof that a follower is current. They hold up no other call. */
+final class ParkedCalls {
+    /** After this long, a read on a follower is better off at the lock manager. */
+    private static final long PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(Limits.READ_PATIENCE_MS);
+
+    private static final long EXPIRY_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    private static final Failure NO_ROOM = ErrorCode.OVERLOADED.failure("too many calls are waiting on this node");
+    private static final Failure LATE_READ =
+            ErrorCode.UNAVAILABLE.failure("this node could not reach a confirmed state, or its disk, in time");
+    private static final Failure LATE_CALL =
+            ErrorCode.TIMED_OUT.failure("the request's time ran out while it waited for a disk read");
+
+    private record Ticket(Call call, int waitNumber) {}
+
+    private final Worker worker;
+    private final Workplace place;
+    private final SequencedSet<Call> parked = new LinkedHashSet<>();
+
+    /** The reads of this pass that need proof, which they share. */
+    private List<Ticket> unasked = new ArrayList<>();
+
+    private @Nullable MemoryState unaskedIn;
+    private long nextExpiryNanos;
+
+    ParkedCalls(Worker worker) {
+        this.worker = worker;
+        this.place = worker.place;
+    }
+
+    void awaitCurrent(Call call, MemoryState memory) {
+        if (!memory.equals(unaskedIn)) {
+            ask();
+            unaskedIn = memory;
+        }
+        if (park(call)) {
+            unasked.add(new Ticket(call, call.waitNumber));
+        }
+    }
+
+    /** At the end of each pass. */
+    void ask() {
+        List<Ticket> tickets = unasked;
+        MemoryState memory = unaskedIn;
+        unaskedIn = null;
+        if (memory != null && !tickets.isEmpty()) {
+            unasked = new ArrayList<>();
+            Runnable proved = () -> tickets.forEach(ticket -> onCurrent(ticket, memory));
+            place.threads.onLoop(() -> worker.desk.whenCurrent(memory, () -> worker.execute(proved)));
+        }
+    }
+
+    private void onCurrent(Ticket ticket, MemoryState memory) {
+        if (unpark(ticket)) {
+            ticket.call.currentIn = memory;
+            ticket.call.session.intake.wake(ticket.call);
+        }
+    }
+
+    void awaitRows(Call call, List<Wanted> missed) {
+        Fetched fetched = call.fetched != null ? call.fetched : new Fetched();
+        call.fetched = fetched;
+        if (park(call)) {
+            Ticket ticket = new Ticket(call, call.waitNumber);
+            List<Wanted> wanted = List.copyOf(missed);
+            Consumer<List<Found>> done = found -> worker.execute(() -> onRows(ticket, fetched, found));
+            place.threads.onLoop(() -> worker.desk.fetch(wanted, fetched, done));
+        }
+    }
+
+    private void onRows(Ticket ticket, Fetched fetched, List<Found> found) {
+        if (unpark(ticket)) {
+            fetched.addAll(found);
+            if (hasRoomToWait(ticket.call)) {
+                ticket.call.session.intake.wake(ticket.call);
+            }
+        }
+    }
+
+    private boolean park(Call call) {
+        if (!hasRoomToWait(call)) {
+            return false;
+        }
+        if (!(place.view() instanceof View.Leading)) {
+            call.deadlineNanos = Math.min(call.deadlineNanos, place.clock.nowNanos() + PATIENCE_NANOS);
+        }
+        return parked.add(call);
+    }
+
+    /** Returns false, having refused the call, if there is no room. */
+    private static boolean hasRoomToWait(Call call) {
+        boolean room = call.chargeForWaiting();
+        if (!room) {
+            call.session.intake.refuse(call, NO_ROOM);
+        }
+        return room;
+    }
+
+    private boolean unpark(Ticket ticket) {
+        boolean waiting = ticket.call.waitNumber == ticket.waitNumber;
+        if (waiting) {
+            ticket.call.waitNumber++;
+            parked.remove(ticket.call);
+        }
+        return waiting;
+    }
+
+    /** They were waiting under other rules, so each is run again from the start. */
+    void wakeAll() {
+        while (!parked.isEmpty()) {
+            Call call = parked.removeFirst();
+            call.waitNumber++;
+            call.session.intake.wake(call);
+        }
+    }
+
+    int count() {
+        return parked.size();
+    }
+
+    /** Ends the calls whose time is up or whose caller is gone. Returns the nanoseconds until it has more to do. */
+    long poll(long nowNanos) {
+        if (!parked.isEmpty() && nowNanos >= nextExpiryNanos) {
+            nextExpiryNanos = nowNanos + EXPIRY_PERIOD_NANOS;
+            for (Iterator<Call> calls = parked.iterator(); calls.hasNext(); ) {
+                Call call = calls.next();
+                if (nowNanos >= call.deadlineNanos || call.isOrphan()) {
+                    calls.remove();
+                    call.session.intake.refuse(call, call.binding == null ? LATE_READ : LATE_CALL);
+                }
+            }
+        }
+        return parked.isEmpty() ? Long.MAX_VALUE : nextExpiryNanos - nowNanos;
+    }
+}

@@ -1,0 +1,367 @@
+package io.twinlog.core.worker;
+
+import io.twinlog.core.callers.Pool;
+import io.twinlog.core.commit.Gate;
+import io.twinlog.core.commit.Tail;
+import io.twinlog.core.disk.DiskRows;
+import io.twinlog.core.state.ClientRecord;
+import io.twinlog.core.state.MemoryState;
+import io.twinlog.core.transactions.DirectWorkspace;
+import io.twinlog.core.transactions.Frame;
+import io.twinlog.core.transactions.Workspace;
+import io.twinlog.protocol.ByteSink;
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Failure;
+import io.twinlog.protocol.wire.EncodedCall;
+import java.util.ArrayDeque;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs a batch of calls inside the gate, a step at a time. It first loads all their rows into the processor's cache. On
+ * the lock manager it then runs them in groups: a group latches what it touches, takes its place in the log, and only then
+ * lets its latches go. A call that meets another worker's latch is undone, ends its group, and is tried again, so no
+ * worker ever waits while it holds a latch.
+ */
+final class Runner {
+    private static final Logger LOG = LoggerFactory.getLogger(Runner.class);
+
+    static final int CALLS = 64;
+
+    /** Fewer would make the workers contend for the tail, and more for each other's latches. */
+    private static final int GROUP_CALLS = 8;
+
+    // Work is counted in rows read, as Workspace.work does.
+    private static final long WORK_PER_RUN = 20;
+    private static final long GROUP_WORK = 600;
+    private static final long BATCH_WORK = 16_000;
+
+    private static final long BATCH_BYTES = 256 << 10;
+
+    /** What a run may read, write or answer without the permit for large runs. */
+    private static final long SMALL_RUN_BYTES = 512 << 10;
+
+    private static final int MOST_HELD_BATCHES = 256;
+    private static final int MOST_SPARE_BATCHES = 32;
+    private static final int TRIES_BEFORE_PRECEDENCE = 8;
+
+    /** Waking a thread takes about this long, so a shorter wait is better spent trying. */
+    private static final long SPIN_NANOS = 60_000;
+
+    private static final long NOT_BLOCKED = -1;
+    private static final Failure NOT_CAUGHT_UP =
+            ErrorCode.UNAVAILABLE.failure("this node is not caught up with a lock manager");
+
+    private final Worker worker;
+    private final Workplace place;
+    private final DiskRows.Reader diskRows;
+    private final Frame[] frames = Stream.generate(Frame::new).limit(CALLS).toArray(Frame[]::new);
+    private final ByteSink result = new ByteSink(1024);
+    private final ArrayDeque<Answers> spareAnswers = new ArrayDeque<>();
+
+    /** The calls that are still to run. While inside the gate, the first has the frame {@link #nextFrame}. */
+    private final ArrayDeque<Call> calls = new ArrayDeque<>(CALLS);
+
+    /** The tools of the last stay. */
+    private @Nullable Bench bench;
+
+    /** Null unless it is inside the gate on the lock manager. */
+    private @Nullable Answers answers;
+
+    private Gate.Entry entry = Gate.Entry.REFUSED;
+    private int nextFrame;
+    private int heldBatches;
+    private long allowance;
+    private long nowNanos;
+    private long batchWork;
+    private long groupWork;
+    private int groupCalls;
+    private int tries;
+    private long blockedSinceNanos = NOT_BLOCKED;
+
+    Runner(Worker worker) {
+        this.worker = worker;
+        this.place = worker.place;
+        this.diskRows = place.diskRows.newReader();
+    }
+
+    boolean isIdle() {
+        return calls.isEmpty() && entry == Gate.Entry.REFUSED;
+    }
+
+    boolean isFull() {
+        return calls.size() == CALLS;
+    }
+
+    void add(Call call) {
+        calls.add(call);
+    }
+
+    /** False while so much waits for the memory log that new calls should not be taken. */
+    boolean hasRoom() {
+        return heldBatches < MOST_HELD_BATCHES
+                && !(place.view() instanceof View.Leading leading
+                        && leading.tail().isFull());
+    }
+
+    void recycle(Answers ended) {
+        heldBatches--;
+        if (spareAnswers.size() < MOST_SPARE_BATCHES) {
+            spareAnswers.push(ended);
+        }
+        worker.onRoom();
+    }
+
+    /** Enters the gate, or runs one call. Returns zero to go on, or the nanoseconds for which it is better to sleep. */
+    long step() {
+        if (entry == Gate.Entry.REFUSED) {
+            return enter();
+        }
+        Bench tools = Objects.requireNonNull(bench);
+        Bench.Writing writing = tools.writing;
+        boolean ran =
+                !(writing != null && groupCalls == 0 && writing.tail().mustGiveWay(worker.number)) && runFirst(tools);
+        if (!ran) {
+            return onBlocked(tools);
+        }
+        tries = 0;
+        blockedSinceNanos = NOT_BLOCKED;
+        if (batchWork >= BATCH_WORK || (answers != null && answers.bytes() >= BATCH_BYTES)) {
+            putBackAll();
+        }
+        if (calls.isEmpty()) {
+            leave(tools);
+        } else if (++groupCalls == GROUP_CALLS || groupWork >= GROUP_WORK) {
+            endGroup(tools);
+            if (entry == Gate.Entry.FREE && place.gate.isShut()) {
+                leave(tools);
+            }
+        }
+        return 0;
+    }
+
+    private long enter() {
+        nowNanos = place.clock.nowNanos();
+        entry = place.gate.enter(worker.number);
+        if (entry == Gate.Entry.REFUSED) {
+            return hasSpunEnough() ? Long.MAX_VALUE : 0;
+        }
+        blockedSinceNanos = NOT_BLOCKED;
+        Bench tools = Bench.of(place.view(), bench, diskRows);
+        bench = tools;
+        if (tools != null && tools.writing != null) {
+            answers = spareAnswers.isEmpty() ? new Answers(worker) : spareAnswers.pop();
+            answers.open(tools.memory, nowNanos);
+            tools.writing.workspace().writeTo(answers.batch.records(), answers.batch.undo());
+        }
+        Pool room = place.budget.answers();
+        allowance = Math.clamp(room.freeBytes() / 16, room.grainBytes(), SMALL_RUN_BYTES);
+        batchWork = 0;
+        nextFrame = 0;
+        for (int left = calls.size(); left > 0; left--) {
+            load(calls.removeFirst(), tools);
+        }
+        if (tools != null && !calls.isEmpty()) {
+            tools.lookahead.warm(frames, nextFrame);
+            nextFrame = 0;
+        } else {
+            leave(tools);
+        }
+        return 0;
+    }
+
+    private boolean hasSpunEnough() {
+        blockedSinceNanos = blockedSinceNanos == NOT_BLOCKED ? nowNanos : blockedSinceNanos;
+        return nowNanos - blockedSinceNanos >= SPIN_NANOS;
+    }
+
+    /** Gives the call the next frame, if these tables can answer it now. */
+    private void load(Call call, @Nullable Bench tools) {
+        EncodedCall encoded = call.encoded;
+        boolean wantsCurrent = !encoded.isStaleRead() || call.mustBeCurrent;
+        if (call.isOrphan()) {
+            worker.recycle(call);
+        } else if (tools == null || (tools.writing == null && wantsCurrent && !place.isFollowing())) {
+            call.session.intake.refuse(call, NOT_CAUGHT_UP);
+        } else if (tools.writing == null && wantsCurrent && !tools.memory.equals(call.currentIn)) {
+            worker.parked.awaitCurrent(call, tools.memory);
+        } else {
+            frames[nextFrame++].load(
+                    Objects.requireNonNull(call.program),
+                    tools.reader,
+                    encoded.array(),
+                    encoded.argumentsAt(),
+                    encoded.argumentsLength(),
+                    call.session.link().principal());
+            calls.add(call);
+        }
+    }
+
+    /** Returns false, with the call undone and still first, if it met a latch. */
+    private boolean runFirst(Bench tools) {
+        Call call = calls.removeFirst();
+        Frame frame = frames[nextFrame++];
+        Intake intake = call.session.intake;
+        if (intake.isShed(call, nowNanos)) {
+            frame.unload();
+            return true;
+        }
+        Bench.Writing writing = call.binding == null ? null : Objects.requireNonNull(tools.writing);
+        Workspace workspace = writing == null ? tools.reader : writing.workspace();
+        Failure failure = run(call, frame, workspace);
+        if (failure == null && writing != null && workspace.isFinished()) {
+            ClientRecord client = Objects.requireNonNull(call.binding).record();
+            failure = writing.room().refusalToCommit(writing.workspace(), client, result.size());
+        }
+        // Only a run shows whether a call can be finished here, or will follow its client's last one to the loop.
+        boolean overtakes = writing != null && workspace.isFinished() && intake.awaitsLoop();
+        if (failure != null || overtakes || !workspace.isFinished()) {
+            workspace.discard();
+        }
+        if (workspace.obstacle() == Workspace.Obstacle.LATCH) {
+            calls.addFirst(call);
+            nextFrame--;
+            return false;
+        }
+        long work = WORK_PER_RUN + workspace.work();
+        intake.charge(work);
+        groupWork += work;
+        batchWork += work;
+        frame.unload();
+        if (overtakes) {
+            calls.addFirst(call);
+            putBackAll();
+        } else {
+            settle(call, tools, workspace, failure);
+        }
+        return true;
+    }
+
+    private @Nullable Failure run(Call call, Frame frame, Workspace workspace) {
+        try {
+            workspace.setAllowance(call.large ? Long.MAX_VALUE : allowance);
+            return workspace.run(frame, call.encoded.epoch(), call.fetched, result);
+        } catch (RuntimeException bug) {
+            LOG.error("A transaction failed unexpectedly", bug);
+            return ErrorCode.INTERNAL.failure("the request failed unexpectedly and was undone: " + bug);
+        }
+    }
+
+    private void settle(Call call, Bench tools, Workspace workspace, @Nullable Failure failure) {
+        if (!workspace.missed().isEmpty()) {
+            worker.parked.awaitRows(call, workspace.missed());
+            return;
+        }
+        switch (workspace.obstacle()) {
+            case NONE -> answer(call, tools, workspace, failure);
+            case LOCK -> call.session.intake.handOver(call, false);
+            case NEEDS_LOCKS -> call.session.intake.handOver(call, true);
+            case TOO_LARGE -> {
+                call.large = true;
+                calls.addFirst(call);
+                putBackAll();
+            }
+            case LATCH -> throw new IllegalStateException("a call that met a latch must be tried again");
+        }
+    }
+
+    private void answer(Call call, Bench tools, Workspace workspace, @Nullable Failure failure) {
+        if (failure != null && failure.code() == ErrorCode.OVERLOADED) {
+            call.session.intake.refuse(call, failure);
+        } else if (answers == null) {
+            answerAtOnce(call, tools.memory, failure);
+        } else if (failure != null) {
+            place.counters.countFailure(failure.code());
+            answers.addFailed(call, failure);
+        } else {
+            boolean wrote = call.binding != null
+                    && workspace instanceof DirectWorkspace direct
+                    && direct.commit(call.binding.clientId(), call.encoded.sequence(), result);
+            answers.addDone(call, wrote, result);
+        }
+        result.clear();
+    }
+
+    /** A follower has read only what is committed. */
+    private void answerAtOnce(Call call, MemoryState memory, @Nullable Failure failure) {
+        if (failure == null) {
+            place.counters.countReads(1);
+            call.session.outbox.sendIfNewer(memory.schema());
+            call.session.outbox.sendDone(
+                    call.encoded.sequence(), memory.epoch(), memory.position(), result.array(), 0, result.size());
+            worker.recycle(call);
+        } else if (isAboutSchema(failure) && !memory.equals(call.currentIn)) {
+            call.mustBeCurrent = true;
+            call.session.intake.wake(call);
+        } else {
+            call.session.intake.refuse(call, failure);
+        }
+    }
+
+    /** An error has no version to say how old it is, and one about the schema is never retried. So it may not be stale. */
+    private static boolean isAboutSchema(Failure failure) {
+        return switch (failure.code()) {
+            case NO_SUCH_TABLE, NO_SUCH_INDEX, NO_SUCH_COLUMN, WRONG_TYPE -> true;
+            default -> false;
+        };
+    }
+
+    /** Another worker has a latch that the first call needs, or has precedence. */
+    private long onBlocked(Bench tools) {
+        Tail tail = Objects.requireNonNull(tools.writing).tail();
+        endGroup(tools);
+        if (++tries >= TRIES_BEFORE_PRECEDENCE) {
+            tail.claimPrecedence(worker.number);
+        }
+        boolean tired = hasSpunEnough();
+        if (tired || (entry == Gate.Entry.FREE && place.gate.isShut())) {
+            leave(tools);
+        }
+        return tired ? SPIN_NANOS : 0;
+    }
+
+    private void endGroup(Bench tools) {
+        if (answers != null && tools.writing != null) {
+            Tail tail = tools.writing.tail();
+            answers.place(tail);
+            tools.tables.releaseLatches();
+            if (groupCalls > 0) {
+                tail.dropPrecedence(worker.number);
+            }
+        }
+        groupCalls = 0;
+        groupWork = 0;
+        nowNanos = place.clock.nowNanos();
+    }
+
+    private void putBackAll() {
+        while (!calls.isEmpty()) {
+            Call call = calls.removeLast();
+            call.session.intake.putBack(call);
+        }
+    }
+
+    private void leave(@Nullable Bench tools) {
+        Answers held = answers;
+        if (held != null && tools != null && tools.writing != null) {
+            endGroup(tools);
+            tools.writing.tail().dropPrecedence(worker.number);
+            if (held.isEmpty()) {
+                spareAnswers.push(held);
+            } else {
+                heldBatches++;
+                held.handTo(tools.writing.tail());
+            }
+        }
+        for (int i = nextFrame; i < CALLS && frames[i].isLoaded(); i++) {
+            frames[i].unload();
+        }
+        answers = null;
+        groupCalls = 0;
+        entry = Gate.Entry.REFUSED;
+        place.gate.leave(worker.number);
+    }
+}

@@ -1,0 +1,277 @@
+package io.twinlog.core.worker;
+
+import io.twinlog.core.callers.Budget;
+import io.twinlog.core.callers.Pool;
+import io.twinlog.core.port.Authenticator;
+import io.twinlog.core.port.Outlet;
+import io.twinlog.protocol.ByteSource;
+import io.twinlog.protocol.Failure;
+import io.twinlog.protocol.MalformedException;
+import io.twinlog.protocol.Reply;
+import io.twinlog.protocol.Request;
+import io.twinlog.protocol.Schema;
+import io.twinlog.protocol.wire.EncodedCall;
+import io.twinlog.protocol.wire.EncodedProgram;
+import io.twinlog.protocol.wire.RequestDecoder;
+import io.twinlog.protocol.wire.Wire;
+import java.nio.ByteBuffer;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One caller of a node, over a socket or within the process: its bytes, rights, programs and replies. Only its worker's
+ * thread may use it. Frames are screened as they arrive, so that what must not wait behind the caller's other calls does
+ * not, and the {@link Intake} takes the rest in order.
+ */
+public final class Session {
+    private static final Logger LOG = LoggerFactory.getLogger(Session.class);
+
+    /** Room for a hello with the longest token. */
+    private static final int FIRST_FRAME_BYTES = 4 * Wire.TOKEN_BYTES;
+
+    private static final int LEAST_READ_BYTES = 512;
+    private static final long SOON_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+    private static final long LATER_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+    private static final long LONGEST_FRAME_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+    // How long a caller may hold memory that others need, by not sending the rest of a frame or by not reading.
+    private static final long HURRIED_FRAME_NANOS = TimeUnit.SECONDS.toNanos(2);
+    private static final long HURRIED_READ_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    final Worker worker;
+    final Pool.Account requests;
+    final Pool.Account waiting;
+    final Pool.Account answers;
+    final Inbox inbox;
+    final Outbox outbox;
+    final Intake intake;
+    private final Workplace place;
+    private final Outlet outlet;
+    private final Authenticator authenticator;
+    private @Nullable LoopLink link;
+
+    /** The protocol version, or zero until the node has welcomed the caller. */
+    private int version;
+
+    private boolean reading = true;
+    private boolean closed;
+
+    Session(Worker worker, Outlet outlet, Authenticator authenticator) {
+        this.worker = worker;
+        this.place = worker.place;
+        this.outlet = outlet;
+        this.authenticator = authenticator;
+        requests = place.budget.requests().newAccount();
+        waiting = place.budget.waiting().newAccount();
+        answers = place.budget.answers().newAccount();
+        inbox = new Inbox(requests, place.budget.largeFrame());
+        outbox = new Outbox(place, worker.replies, outlet, answers, () -> worker.attendTo(this));
+        intake = new Intake(this);
+    }
+
+    /** How many bytes to read for it at a time. What is read cannot be refused, so it shrinks with the node's room. */
+    public int readLimit() {
+        long room = version == 0 ? 0 : place.budget.requests().freeBytes() / 64;
+        return Math.clamp(room, LEAST_READ_BYTES, Wire.BATCH_BYTES);
+    }
+
+    /** Takes all of the bytes, which follow the protocol's magic number, and keeps none of the buffer. */
+    public void receive(ByteBuffer bytes) {
+        if (closed) {
+            return;
+        }
+        try {
+            long now = place.clock.nowNanos();
+            ByteBuffer in = inbox.afterStash(bytes);
+            while (takesFrames()) {
+                Inbox.Frame frame =
+                        inbox.assemble(in, link == null ? FIRST_FRAME_BYTES : Wire.REQUEST_FRAME_BYTES, now);
+                if (frame == null) {
+                    break;
+                }
+                screen(frame);
+            }
+            if (!closed) {
+                inbox.stash(in, !bytes.hasRemaining());
+                setReading();
+            }
+        } catch (MalformedException e) {
+            closeAsMalformed(e);
+        }
+    }
+
+    private boolean takesFrames() {
+        return !closed && (link == null || (version != 0 && !outbox.isCongested()));
+    }
+
+    private void setReading() {
+        boolean wanted = !inbox.isHeldUp();
+        if (wanted != reading) {
+            reading = wanted;
+            outlet.setReading(wanted);
+        }
+        if (!wanted || inbox.isArriving()) {
+            worker.attendTo(this);
+        }
+    }
+
+    private void screen(Inbox.Frame frame) {
+        if (link == null) {
+            greet(Objects.requireNonNull(inbox.unread()));
+            return;
+        }
+        ByteSource in = new ByteSource(frame.bytes);
+        boolean pinged = false;
+        while (in.hasRemaining() && !closed) {
+            RequestDecoder.checkStart(in.position());
+            if (EncodedCall.comesNext(in)) {
+                intake.screenCall(frame, in);
+            } else if (EncodedProgram.comesNext(in)) {
+                var _ = EncodedProgram.read(in);
+            } else {
+                pinged |= screen(RequestDecoder.read(in), link);
+            }
+        }
+        if (pinged) {
+            outbox.send(place.pong());
+            tellTime();
+        }
+        intake.onFrame();
+    }
+
+    /** Returns true for a ping. */
+    private boolean screen(Request request, LoopLink loop) {
+        switch (request) {
+            case Request.Confirm confirm -> {
+                intake.noteConfirmed(confirm);
+                loop.hand(confirm, Long.BYTES * confirm.except().length);
+            }
+            case Request.Goodbye _ -> {
+                loop.hand(request, 0);
+                close(true);
+            }
+            case Request.Hello _ -> throw new MalformedException("a connection has only one hello");
+            default -> {}
+        }
+        return request instanceof Request.Ping;
+    }
+
+    private void greet(ByteSource in) {
+        if (!RequestDecoder.isHelloNext(in)
+                || !(RequestDecoder.read(in) instanceof Request.Hello hello)
+                || in.hasRemaining()) {
+            throw new MalformedException("a connection must begin with a hello, alone in its frame");
+        }
+        try {
+            link = new LoopLink(this, authenticator.admit(hello.token(), () -> worker.execute(() -> close(false))));
+            link.hand(hello, 0);
+        } catch (Failure failure) {
+            outbox.send(new Reply.Rejected(failure.code(), failure.getMessage()));
+            close(true);
+        }
+    }
+
+    /** The node's steady clock, from which a client tells it when each call was made. */
+    private void tellTime() {
+        if (version >= Wire.DEADLINES_VERSION) {
+            outbox.send(new Reply.Clock(TimeUnit.NANOSECONDS.toMicros(place.clock.nowNanos())));
+        }
+    }
+
+    /** A reply from the loop, made when this schema was the last committed. */
+    void deliver(Reply reply, Schema schema) {
+        if (reply instanceof Reply.Done || reply instanceof Reply.Changes || reply instanceof Reply.Attached) {
+            outbox.sendIfNewer(schema);
+        }
+        outbox.send(reply);
+        if (version == 0 && reply instanceof Reply.Welcome welcome) {
+            version = welcome.version();
+            tellTime();
+            offerSchema();
+            receive(ByteBuffer.allocate(0));
+        }
+    }
+
+    /** Sends the latest schema unasked, now or when there is room. Several changes may then come as one. */
+    void offerSchema() {
+        Schema schema = place.schema();
+        if (version == 0 || !outbox.lacks(schema)) {
+            return;
+        }
+        if (!outbox.hasBacklog() && answers.hasRoomFor(place.frameOf(schema).length)) {
+            outbox.sendIfNewer(schema);
+        } else {
+            worker.attendTo(this);
+        }
+    }
+
+    /** Takes up whatever has had to wait. Returns the nanoseconds until it wants that again. */
+    long attend(long nowNanos) {
+        outbox.review();
+        if (!closed && isHoarding(nowNanos)) {
+            LOG.debug("Closing a connection that holds memory and neither sends nor reads");
+            close(false);
+        }
+        if (closed) {
+            return Long.MAX_VALUE;
+        }
+        offerSchema();
+        if (outbox.isCongested()) {
+            inbox.leaveLine();
+            intake.leaveLine();
+            return outbox.unreadNanos(nowNanos) < LATER_NANOS ? SOON_NANOS : LATER_NANOS;
+        }
+        if (inbox.isHeldUp()) {
+            receive(ByteBuffer.allocate(0));
+        }
+        if (intake.resume() || inbox.isHeldUp()) {
+            return SOON_NANOS;
+        }
+        return inbox.isArriving() || outbox.hasBacklog() || outbox.lacks(place.schema()) ? LATER_NANOS : Long.MAX_VALUE;
+    }
+
+    private boolean isHoarding(long nowNanos) {
+        Budget budget = place.budget;
+        boolean holdsRequests = requests.heldBytes() > budget.requests().grainBytes()
+                && (budget.requests().isShort() || budget.largeFrame().hasWaiters());
+        boolean holdsAnswers = answers.heldBytes() > budget.answers().grainBytes()
+                && budget.answers().isShort();
+        return inbox.unfinishedNanos(nowNanos) > (holdsRequests ? HURRIED_FRAME_NANOS : LONGEST_FRAME_NANOS)
+                || ((holdsRequests || holdsAnswers) && outbox.unreadNanos(nowNanos) > HURRIED_READ_NANOS);
+    }
+
+    LoopLink link() {
+        return Objects.requireNonNull(link);
+    }
+
+    boolean isClosed() {
+        return closed;
+    }
+
+    void closeAsMalformed(MalformedException problem) {
+        outlet.onMalformed(problem);
+        close(false);
+    }
+
+    /** The other end has closed, or the connection broke. */
+    public void onClosed() {
+        close(false);
+    }
+
+    /** Calls that have not run are dropped. Their client never learns whether they arrived. */
+    void close(boolean gently) {
+        if (!closed) {
+            closed = true;
+            intake.close();
+            inbox.close();
+            outbox.close(gently);
+            worker.forget(this);
+            if (link != null) {
+                link.onClosed();
+            }
+        }
+    }
+}

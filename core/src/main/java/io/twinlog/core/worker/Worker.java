@@ -1,0 +1,191 @@
+package io.twinlog.core.worker;
+
+import io.twinlog.core.callers.FairQueue;
+import io.twinlog.core.port.Authenticator;
+import io.twinlog.core.port.Outlet;
+import io.twinlog.protocol.wire.EncodedCall;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * One core's calls, from bytes to answers. Its thread gives each {@link Session} the bytes that have arrived, runs the
+ * tasks that the loop has sent, calls {@link #poll}, and sleeps until more arrives or the time that it returned is up.
+ */
+public final class Worker {
+    /** A batch takes no more calls once those that it has are this large. */
+    private static final int BATCH_BYTES = 64 << 10;
+
+    /** Filling a batch stops after this many sessions, even if none had anything to run. */
+    private static final int MOST_TURNS = 256;
+
+    private static final int MOST_SPARE_CALLS = 4 * Runner.CALLS;
+
+    /** Attending to sessions takes at most about a twentieth of the thread, however many need it. */
+    private static final long REST_PER_SESSION_NANOS = 5_000;
+
+    private static final long SOON_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+    final int number;
+    final Workplace place;
+    final Desk desk;
+    final FairQueue<Intake> queue = new FairQueue<>();
+    final ReplyWriter replies = new ReplyWriter();
+    final ParkedCalls parked;
+    final Runner runner;
+
+    /** For stepping over calls as they arrive. */
+    final EncodedCall screened = new EncodedCall();
+
+    private final Set<Session> sessions = new LinkedHashSet<>();
+
+    /** The sessions that wait for something that sends no word, such as room or a socket that drains. */
+    private final Set<Session> unattended = new LinkedHashSet<>();
+
+    /** Those whose calls are in the batch. */
+    private final List<Intake> inTurn = new ArrayList<>();
+
+    private final ArrayDeque<Call> spareCalls = new ArrayDeque<>();
+    private long attendAtNanos = Long.MAX_VALUE;
+    private long restUntilNanos;
+    private volatile int parkedCount;
+
+    public Worker(int number, Workplace place, Desk desk) {
+        this.number = number;
+        this.place = place;
+        this.desk = desk;
+        this.parked = new ParkedCalls(this);
+        this.runner = new Runner(this);
+    }
+
+    /** On its thread. */
+    public Session open(Outlet outlet, Authenticator authenticator) {
+        Session session = new Session(this, outlet, authenticator);
+        sessions.add(session);
+        return session;
+    }
+
+    /** From any thread. The task runs on this worker's. */
+    public void execute(Runnable task) {
+        place.threads.onWorker(number, task);
+    }
+
+    /** From the loop. */
+    public void onSchemaChanged() {
+        execute(() -> List.copyOf(sessions).forEach(Session::offerSchema));
+    }
+
+    /** From the loop. */
+    public void onViewChanged() {
+        execute(parked::wakeAll);
+    }
+
+    /** Whether its last pass ended before its batch did. */
+    public boolean isInBatch() {
+        return !runner.isIdle();
+    }
+
+    /** From any thread: how many of its calls wait for the disk or for the lock manager's word. */
+    public int waitingCount() {
+        return parkedCount;
+    }
+
+    /**
+     * Sends the answers that are ready, and runs at most one batch. Returns the nanoseconds until it wants another pass.
+     *
+     * @param steps it stops after this many, each about one call, even in the middle of a batch
+     */
+    public long poll(int steps) {
+        replies.flush();
+        long now = place.clock.nowNanos();
+        if (now >= attendAtNanos) {
+            attend(now);
+        }
+        if (runner.isIdle()) {
+            fillBatch(now);
+        }
+        long sleep = 0;
+        for (int left = steps; left > 0 && sleep == 0 && !runner.isIdle(); left--) {
+            sleep = runner.step();
+        }
+        if (runner.isIdle()) {
+            inTurn.forEach(Intake::endTurn);
+            inTurn.clear();
+            sleep = queue.isEmpty() ? Long.MAX_VALUE : 0;
+        }
+        parked.ask();
+        sleep = Math.min(sleep, parked.poll(now));
+        if (parkedCount != parked.count()) {
+            parkedCount = parked.count();
+        }
+        replies.flush();
+        return Math.min(sleep, Math.max(0, attendAtNanos - now));
+    }
+
+    private void fillBatch(long nowNanos) {
+        long bytes = 0;
+        while (!queue.isEmpty() && !runner.isFull() && bytes < BATCH_BYTES && inTurn.size() < MOST_TURNS) {
+            Intake intake = Objects.requireNonNull(queue.next());
+            inTurn.add(intake);
+            for (boolean first = true; !runner.isFull() && bytes < BATCH_BYTES; first = false) {
+                Call call = intake.next(first, nowNanos);
+                if (call == null) {
+                    break;
+                }
+                runner.add(call);
+                bytes += call.large ? BATCH_BYTES : call.encoded.bytes();
+            }
+        }
+    }
+
+    Call newCall(Session session) {
+        return spareCalls.isEmpty() ? new Call(session) : spareCalls.pop();
+    }
+
+    /** The call has ended, as far as this worker is concerned. */
+    void recycle(Call call) {
+        call.release();
+        if (spareCalls.size() < MOST_SPARE_CALLS) {
+            spareCalls.push(call);
+        }
+    }
+
+    void attendTo(Session session) {
+        unattended.add(session);
+        attendBy(place.clock.nowNanos() + SOON_NANOS);
+    }
+
+    /** A batch has been committed, which may be what stalled sessions wait for. */
+    void onRoom() {
+        if (!unattended.isEmpty()) {
+            attendBy(0);
+        }
+    }
+
+    private void attendBy(long nanos) {
+        attendAtNanos = Math.min(attendAtNanos, Math.max(nanos, restUntilNanos));
+    }
+
+    private void attend(long nowNanos) {
+        List<Session> due = List.copyOf(unattended);
+        unattended.clear();
+        attendAtNanos = Long.MAX_VALUE;
+        restUntilNanos = nowNanos + due.size() * REST_PER_SESSION_NANOS;
+        for (Session session : due) {
+            long again = session.attend(nowNanos);
+            if (again != Long.MAX_VALUE) {
+                unattended.add(session);
+                attendBy(nowNanos + again);
+            }
+        }
+    }
+
+    void forget(Session session) {
+        sessions.remove(session);
+        unattended.remove(session);
+    }
+}

@@ -1,0 +1,95 @@
+package io.twinlog.core.worker;
+
+import io.twinlog.core.callers.Budget;
+import io.twinlog.core.commit.Counters;
+import io.twinlog.core.commit.Gate;
+import io.twinlog.core.disk.DiskRows;
+import io.twinlog.core.port.Clock;
+import io.twinlog.core.port.Threads;
+import io.twinlog.core.transactions.Programs;
+import io.twinlog.protocol.Reply;
+import io.twinlog.protocol.Schema;
+import io.twinlog.protocol.wire.FrameWriter;
+import org.jspecify.annotations.Nullable;
+
+/** What a node's workers share with each other and with the loop. The loop alone changes it. */
+public final class Workplace {
+    final Clock clock;
+    final Threads threads;
+    final Gate gate;
+    final Budget budget;
+    final Programs programs;
+    final DiskRows diskRows;
+    final Counters counters;
+
+    private volatile View view = new View.Unfit();
+    private volatile boolean following;
+    private volatile Reply.Pong pong = new Reply.Pong(0, 0);
+    private volatile Schema schema = Schema.EMPTY;
+    private volatile @Nullable SchemaFrame schemaFrame;
+
+    private record SchemaFrame(long revision, byte[] bytes) {}
+
+    public Workplace(Clock clock, Threads threads, Gate gate, Budget budget, DiskRows diskRows, Counters counters) {
+        this.clock = clock;
+        this.threads = threads;
+        this.gate = gate;
+        this.budget = budget;
+        this.programs = new Programs(budget.programs());
+        this.diskRows = diskRows;
+        this.counters = counters;
+    }
+
+    public Programs programs() {
+        return programs;
+    }
+
+    public View view() {
+        return view;
+    }
+
+    public void setView(View newView) {
+        gate.checkShut();
+        view = newView;
+    }
+
+    /** Whether the node hears from a leader, or a replica from its source. */
+    boolean isFollowing() {
+        return following;
+    }
+
+    /** The answer to a ping. */
+    public Reply.Pong pong() {
+        return pong;
+    }
+
+    /** In each pass. It writes only what has changed, since workers read all of this. */
+    public void note(boolean isFollowing, long epoch, long diskPosition) {
+        if (following != isFollowing) {
+            following = isFollowing;
+        }
+        if (pong.epoch() != epoch || pong.diskPosition() != diskPosition) {
+            pong = new Reply.Pong(epoch, diskPosition);
+        }
+    }
+
+    /** The last that was committed here. */
+    public Schema schema() {
+        return schema;
+    }
+
+    public void setSchema(Schema committed) {
+        schema = committed;
+    }
+
+    /** The schema as clients get it. It is encoded once for all of them. */
+    byte[] frameOf(Schema wanted) {
+        SchemaFrame known = schemaFrame;
+        if (known == null || known.revision != wanted.revision()) {
+            FrameWriter frames = new FrameWriter().add(new Reply.SchemaChanged(wanted.withoutRowData()));
+            known = new SchemaFrame(wanted.revision(), frames.finish().toByteArray());
+            schemaFrame = known;
+        }
+        return known.bytes;
+    }
+}

@@ -1,0 +1,119 @@
+package io.twinlog.server.transport;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.WriteBufferWaterMark;
+import io.twinlog.core.port.Authenticator;
+import io.twinlog.core.port.Outlet;
+import io.twinlog.core.worker.Session;
+import io.twinlog.protocol.MalformedException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Joins a client's socket to its {@link Session}. The socket moves to the worker's thread, and stays there. */
+final class ClientChannel extends ChannelInboundHandlerAdapter implements Outlet {
+    /** Netty counts a buffer as unsent until all of it has gone, so a large reply is cut up to show its progress. */
+    private static final int CHUNK_BYTES = 128 << 10;
+
+    private static final long LAST_WORDS_SECONDS = 2;
+
+    private final Channel channel;
+    private final WorkerThreads.Post post;
+
+    /** What was read before the move. */
+    private final List<ByteBuf> early = new ArrayList<>(1);
+
+    private @Nullable Session session;
+
+    ClientChannel(Channel channel, WorkerThreads.Post post) {
+        this.channel = channel;
+        this.post = post;
+    }
+
+    /** Once it is in the pipeline. */
+    void moveToWorker(Authenticator authenticator, ReadSizes sizes) {
+        channel.config().setAutoRead(false);
+        // The session decides when too much is unsent, and learns how much that is from the distance to this mark.
+        channel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(0, Integer.MAX_VALUE));
+        Sockets.move(channel, post.thread().events(), () -> post.thread().guard(() -> open(authenticator, sizes)));
+    }
+
+    private void open(Authenticator authenticator, ReadSizes sizes) {
+        Session opened = post.worker().open(this, authenticator);
+        session = opened;
+        sizes.follow(opened::readLimit);
+        // As a task, since a write may close the channel in the middle of the worker's pass.
+        channel.closeFuture().addListener(_ -> post.thread().execute(opened::onClosed));
+        channel.config().setAutoRead(true);
+        List<ByteBuf> before = List.copyOf(early);
+        early.clear();
+        before.forEach(bytes -> deliver(opened, bytes));
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        if (session == null) {
+            early.add((ByteBuf) message);
+        } else {
+            deliver(session, (ByteBuf) message);
+        }
+    }
+
+    private void deliver(Session to, ByteBuf bytes) {
+        post.thread().guard(() -> to.receive(bytes.nioBuffer()));
+        bytes.release();
+    }
+
+    @Override
+    public void handlerRemoved(ChannelHandlerContext context) {
+        early.forEach(ByteBuf::release);
+        early.clear();
+    }
+
+    @Override
+    public void write(byte[] bytes, int offset, int length) {
+        for (int done = 0; done < length; done += CHUNK_BYTES) {
+            int part = Math.min(CHUNK_BYTES, length - done);
+            var _ = channel.write(
+                    channel.alloc().ioBuffer(part).writeBytes(bytes, offset + done, part), channel.voidPromise());
+        }
+    }
+
+    @Override
+    public void flush() {
+        channel.flush();
+    }
+
+    @Override
+    public long unsentBytes() {
+        return channel.isActive() ? Math.max(0, Integer.MAX_VALUE - channel.bytesBeforeUnwritable()) : 0;
+    }
+
+    @Override
+    public void setReading(boolean reading) {
+        channel.config().setAutoRead(reading);
+    }
+
+    @Override
+    public void onMalformed(MalformedException problem) {
+        channel.pipeline().fireExceptionCaught(problem);
+    }
+
+    @Override
+    public void close(boolean gently) {
+        channel.flush();
+        // A closed session is charged nothing, so only a little may wait for a client that is slow to read it.
+        if (gently && unsentBytes() < CHUNK_BYTES) {
+            channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+            var _ = channel.eventLoop().schedule(() -> Sockets.close(channel), LAST_WORDS_SECONDS, TimeUnit.SECONDS);
+        } else {
+            Sockets.close(channel);
+        }
+    }
+}
