@@ -24,6 +24,7 @@ final class Lane {
     private static final int SENDS_PER_PASS = 512;
     private static final int ANSWERS_PER_TRAY = 128;
     private static final int DOUBLINGS = 5;
+    private static final int LEAST_BACKLOG_WINDOW = 256;
 
     /** With so few calls open, waiting for the next pass would be most of the time that each takes. */
     private static final int EAGER_WINDOW = 8;
@@ -67,7 +68,7 @@ final class Lane {
         this.gaps = gaps;
         this.failures = failures;
         pacedWindow = options.inFlight / options.lanes();
-        backlogWindow = options.leastPeakInFlight() / options.lanes();
+        backlogWindow = Math.max(LEAST_BACKLOG_WINDOW, options.leastPeakInFlight()) / options.lanes();
         deadlineNanos = TimeUnit.MILLISECONDS.toNanos(options.deadlineMs);
         retryPauseNanos = TimeUnit.MILLISECONDS.toNanos(options.retryMs);
     }

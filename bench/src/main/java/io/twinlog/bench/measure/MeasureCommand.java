@@ -21,6 +21,7 @@ import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -67,6 +68,12 @@ public final class MeasureCommand implements Callable<Integer> {
     @Option(names = "--jvm-flag", paramLabel = "FLAG", description = "For every node's JVM: --jvm-flag=-Xmx1g.")
     List<String> jvmFlags = new ArrayList<>();
 
+    @Option(
+            names = "--cores-per-node",
+            paramLabel = "N",
+            description = "Pin each node to this many cores of its own, from core 0 up, with taskset.")
+    int coresPerNode;
+
     @Option(names = "--keep", description = "Keep the cluster's folder, as after an error.")
     boolean keep;
 
@@ -102,7 +109,12 @@ public final class MeasureCommand implements Callable<Integer> {
 
     private int measure() {
         LoadOptions.require("--nodes", nodes, 1, 64);
-        List<NodeSpec> specs = NodeSpec.onLoopback(nodes);
+        LoadOptions.require(
+                "--cores-per-node",
+                coresPerNode,
+                0,
+                Math.floorDiv(Runtime.getRuntime().availableProcessors(), nodes));
+        List<NodeSpec> specs = pinned(NodeSpec.onLoopback(nodes));
         if (options.admissions == WaveOptions.Admissions.HTTP) {
             options.httpAddresses = specs.stream().map(NodeSpec::http).toList();
         }
@@ -129,6 +141,17 @@ public final class MeasureCommand implements Callable<Integer> {
                 }
             }
         }
+    }
+
+    private List<NodeSpec> pinned(List<NodeSpec> specs) {
+        if (coresPerNode == 0) {
+            return specs;
+        }
+        return IntStream.range(0, specs.size())
+                .mapToObj(node -> specs.get(node)
+                        .withPrefix(
+                                List.of("taskset", "-c", node * coresPerNode + "-" + ((node + 1) * coresPerNode - 1))))
+                .toList();
     }
 
     private ToIntFunction<LocalCluster> series() {

@@ -16,6 +16,9 @@ enum Measurement {
     CPU("cpuSecondsPer100k", "--peak --seconds 15", Measurement::claim),
     IDLE("idlePercentOfCore", "--seconds 10", Pressures::idle),
     ONE_KEY("committedPerSecond", "--find-max --one-key", Measurement::claim),
+    ONE_CALLER(
+            "committedPerSecond", "--peak --seconds 15 --brokers 1 --threads 1 --peak-in-flight 1", Measurement::wave),
+    TWO_CORES("committedPerSecond", "--find-max --cores-per-node 2", Measurement::wave),
     DISK("diskPerSecond", "--seconds 20 --disk-rate 20000 --change-skew 0", Measurement::wave),
     SLOW_DISKS("p99Ms", "--seconds 15", Pressures::slowDisks),
     INTERACTIVE(
@@ -39,6 +42,9 @@ enum Measurement {
     LEASE("goneMs", "", Recoveries::endLease),
     OVERLOAD("shareOfPeak", "--seconds 10 --in-flight 500000 --retry-ms 0", Pressures::overload),
     GREEDY("p99Ms", "--seconds 15", Pressures::greedyClient),
+    CAPACITY("tableMebibytes", "--seconds 10 --devices 10000", Capacity::fill),
+    WATCH_PAUSE("watchGaps", "", Watchers::pauseWatch),
+    MIRROR_BURST("caughtUpMs", "", Watchers::burstUnderMirror),
     SHAPES("worstRatio", "", null);
 
     final String figure;

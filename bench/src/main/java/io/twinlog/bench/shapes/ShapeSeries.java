@@ -1,15 +1,12 @@
 package io.twinlog.bench.shapes;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import io.twinlog.bench.Report;
 import io.twinlog.bench.RunOptions;
 import io.twinlog.bench.load.Figures;
 import io.twinlog.bench.load.LoadOptions;
+import io.twinlog.bench.load.NodeMemory;
 import io.twinlog.bench.shapes.ShapeOptions.Choice;
 import io.twinlog.client.Options;
-import io.twinlog.client.Twinlog;
-import java.io.UncheckedIOException;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
@@ -18,7 +15,6 @@ import java.util.function.Supplier;
 /** Runs the chosen shapes in turn on one cluster: flat out, unless the options give another pace. */
 public final class ShapeSeries {
     private static final int USUAL_SECONDS = 20;
-    private static final ObjectMapper JSON = new ObjectMapper();
 
     private final Map<String, Choice> chosen;
     private final int rounds;
@@ -68,20 +64,12 @@ public final class ShapeSeries {
                 report.notes().put("cpuSecondsPer100k", Math.round(cpuSeconds * 1e7 / figures.committed()) / 100.0);
             }
             if (!shape.oneKey) {
-                report.notes().put("bytesPerItem", tableBytes(workload.operator()) / Math.max(1, workload.liveItems()));
+                report.notes()
+                        .put(
+                                "bytesPerItem",
+                                NodeMemory.tableBytes(workload.operator()) / Math.max(1, workload.liveItems()));
             }
             return report;
-        }
-    }
-
-    /** Of all the memory tables on one node. */
-    static long tableBytes(Twinlog db) {
-        try {
-            return JSON.readTree(db.admin("status", "{}"))
-                    .requiredAt("/memory/tableBytes")
-                    .asLong();
-        } catch (JsonProcessingException e) {
-            throw new UncheckedIOException(e);
         }
     }
 }
