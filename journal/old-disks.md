@@ -102,6 +102,10 @@ taking entries, and it is a fork once that leader has committed the position too
 At first a restarted node knew only its tables to be committed, and they can be 24 MiB behind the log. It would have let a leader overwrite the only copy
 of the other history as an uncommitted tail. The commit index now rides on each flush of the log.
 
+Forty seeds of one scripted fork, in which seats that were declared lost come back, found two more faults. The returning seats exposed the old disk that the
+operator had let go on, which took a vote from the new history. And they elected leaders that they then refused, for ever and with no word of a fork, since
+no such leader could commit. Now a boot that went on by the operator's word is not exposed, and a conflict with an entry whose committing term is known is a fork at once.
+
 ## What is left
 
 - The rule is argued and simulated, not modelled.

@@ -89,11 +89,11 @@ final class Follower {
     }
 
     /**
-     * The entry that the leader and this member have committed differently, or zero. A conflict alone is no fork: the
+     * The committed entry that this leader has replaced, or zero. Beyond the proven index a conflict alone is no fork: the
      * leader may be a deposed one, heard after a crash that lost us the newer term.
      */
     long forkIndex() {
-        return leaderCommit >= conflictIndex ? conflictIndex : 0;
+        return Math.max(leaderCommit, log.provenIndex()) >= conflictIndex ? conflictIndex : 0;
     }
 
     /** Tells the leader that our log holds its entries up to the index, or as far as we have committed. */

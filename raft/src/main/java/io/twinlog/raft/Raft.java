@@ -270,7 +270,7 @@ public final class Raft {
             receiveCurrent(from, message, now);
             if (following != null && following.forkIndex() != 0) {
                 haltAtFork("entry " + following.forkIndex() + " is committed here, and " + from.seat()
-                        + " has committed another in its place");
+                        + " leads with another in its place");
             }
         } else if (message instanceof Append || message instanceof FetchCopy) {
             // Tells a deposed leader of the newer term.

@@ -15,6 +15,11 @@ public final class RaftLog {
     private long lastIndex;
     private long bytes;
     private long commitIndex;
+    /**
+     * Entries up to here were committed in this member's term or an earlier one, so every leader that it follows must
+     * hold them. The base may be further on: a crash can keep an applied entry and lose the term that committed it.
+     */
+    private long provenIndex;
     /** By the index of the entry that brought each one. The first is in force at the base. */
     private final TreeMap<Long, Configuration> configurations = new TreeMap<>();
 
@@ -23,10 +28,11 @@ public final class RaftLog {
         entries.forEach(this::append);
     }
 
-    /** @param commitIndex how far the entries are known to be committed */
+    /** @param commitIndex as it was stored together with the ballot */
     public RaftLog(Position base, Configuration atBase, List<Entry> entries, long commitIndex) {
         this(base, atBase, entries);
         this.commitIndex = Math.clamp(commitIndex, baseIndex, lastIndex);
+        this.provenIndex = Math.min(commitIndex, lastIndex);
     }
 
     public Position base() {
@@ -130,6 +136,11 @@ public final class RaftLog {
             throw new IllegalStateException("cannot commit " + index + " in a log that ends at " + lastIndex);
         }
         commitIndex = Math.max(commitIndex, index);
+        provenIndex = Math.max(provenIndex, index);
+    }
+
+    long provenIndex() {
+        return provenIndex;
     }
 
     void append(Entry entry) {

@@ -41,18 +41,24 @@ class ForgettingTest implements Host {
     void anotherEntryCommittedInThePlaceOfOursIsAFork(long index, long term) {
         commitAll();
         receive(C, new Append(5, 0, new Position(index, term), List.of(), index));
-        assertThat(raft.fork()).contains("entry " + Math.min(index, 12), "c has");
+        assertThat(raft.fork()).contains("entry " + Math.min(index, 12), "c leads");
         receive(C, new Append(5, 0, LAST, List.of(entry(13, 5)), 13));
         assertThat(raft.log().last()).isEqualTo(LAST);
         assertThat(sent).isEmpty();
     }
 
     @Test
-    void aConflictIsRefusedAtOnceAndIsAForkWhenTheLeaderCommitsIt() {
+    void aLeaderThatLacksWhatWeSawCommittedIsAForkEvenIfItCanCommitNothing() {
         commitAll();
-        receive(C, new Append(5, 0, new Position(11, 4), List.of(entry(12, 5), entry(13, 5)), 11));
+        receive(C, new Append(5, 0, new Position(11, 4), List.of(entry(12, 5)), 0));
+        assertThat(raft.fork()).isNotNull();
+    }
+
+    @Test
+    void aConflictWithTheBaseIsRefusedAtOnceAndIsAForkWhenTheLeaderCommitsIt() {
+        receive(C, new Append(5, 0, new Position(9, 3), List.of(entry(10, 5), entry(11, 5)), 9));
         assertThat(raft.fork()).isNull();
-        receive(C, new Commit(5, 12));
+        receive(C, new Commit(5, 10));
         assertThat(raft.fork()).isNotNull();
         assertThat(raft.log().last()).isEqualTo(LAST);
         assertThat(sent).isEmpty();

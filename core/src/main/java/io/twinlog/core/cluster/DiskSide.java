@@ -229,7 +229,7 @@ final class DiskSide {
         String exposure = bootCheck.exposure(log.lastIndex());
         if (trust.barred()) {
             reviewBarred(own, bootCheck, log);
-        } else if (exposure != null) {
+        } else if (exposure != null && !trust.pardoned()) {
             trust.barAsOld(own, "it is an old copy: " + exposure);
             context.requestReview();
             if (member != null) {

@@ -38,6 +38,7 @@ final class DiskTrust {
     private @Nullable Doubt doubt;
     private List<String> awaited = List.of();
     private boolean outnumbered;
+    private boolean pardoned;
 
     DiskTrust(Context context, Peers peers, Supplier<List<String>> declaredLost) {
         this.context = context;
@@ -57,6 +58,11 @@ final class DiskTrust {
 
     boolean forked() {
         return trust == Trust.FORKED;
+    }
+
+    /** Whether this boot went on by the operator's word. A lost seat that returns to contradict it is then the fork. */
+    boolean pardoned() {
+        return pardoned;
     }
 
     boolean inDoubt() {
@@ -103,6 +109,7 @@ final class DiskTrust {
     void onBoot(Identity booted, DiskImage image) {
         doubt = null;
         awaited = List.of();
+        pardoned = false;
         Tally.Verdict verdict = tally.judge(booted, image.flushCount());
         if (barred()) {
             return;
@@ -175,6 +182,7 @@ final class DiskTrust {
         if (doubt != null) {
             doubt.review(hear(boot, raft.log()), raft);
             awaited = doubt.awaited();
+            pardoned = doubt.restsOnOperatorsWord();
             if (doubt.isOver(raft)) {
                 LOG.info("This node's disk holds all that it may have forgotten");
                 startAfresh();

@@ -23,6 +23,7 @@ final class Doubt {
     /** The last term in which the disk may have voted. */
     private long spentTerm;
 
+    private boolean restsOnOperatorsWord;
     private long fence;
     private long stuckSince = Long.MAX_VALUE;
     private List<String> awaited = List.of();
@@ -34,6 +35,11 @@ final class Doubt {
 
     boolean mayTakePart() {
         return !floor.equals(NO_FLOOR);
+    }
+
+    /** Whether the floor leaves out seats that were declared lost. */
+    boolean restsOnOperatorsWord() {
+        return restsOnOperatorsWord;
     }
 
     long fence() {
@@ -50,6 +56,7 @@ final class Doubt {
             if (!mayTakePart()) {
                 spentTerm = Math.max(spentTerm, hearing.highestTerm());
             }
+            restsOnOperatorsWord |= hearing.anyoneDeclaredLost();
             lowerFloor(found);
         });
         boolean stuck = context.now() - stuckSince > (mayTakePart() ? context.pace.patience() : context.pace.silence());

@@ -22,6 +22,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class OldDiskTest {
     private static final int COMMITS = 50;
 
+    private long seed = 1;
     private SimulatedCluster cluster;
     private Twinlog db;
     private List<SimulatedNode> all;
@@ -54,17 +55,27 @@ class OldDiskTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void oneCommandEndsTheWaitAndTheOtherHistoryIsKeptWhenItReturns(boolean reboot) {
-        bringBackAnOldDiskAmongTheStale(5, reboot, true);
+    @CsvSource({"24,3,true,false", "1,5,true,true", "1,5,false,true", "1,5,false,false", "26,9,true,true"})
+    void oneCommandEndsTheWaitAndTheOtherHistoryIsKeptWhenItReturns(
+            long chosenSeed, int seats, boolean reboot, boolean restartTheStale) {
+        seed = chosenSeed;
+        bringBackAnOldDiskAmongTheStale(seats, reboot, restartTheStale);
 
         assertThat(cluster.await(cluster.declareLost(stale.getFirst(), knowing)).done())
                 .isTrue();
         db = cluster.connect();
-        cluster.await(increment(db, "a", DISK));
+        // A message that was still on its way may have saved the first few commits.
+        long saved = cluster.await(count(db, "a", DISK));
+        assertThat(saved).isLessThan(COMMITS);
         cluster.heal();
+        for (int i = 0; i < COMMITS; i++) {
+            cluster.await(increment(db, "a", DISK, MEMORY));
+            assertThat(status(old).disk().term())
+                    .as("the old disk still takes part")
+                    .isPositive();
+        }
 
-        expectCount(1);
+        expectCount(saved + COMMITS);
         cluster.runFor(2 * SECOND);
         assertThat(knowing)
                 .allMatch(node ->
@@ -256,7 +267,7 @@ class OldDiskTest {
     }
 
     private void start(int seats) {
-        cluster = SimulatedCluster.start(1, seats);
+        cluster = SimulatedCluster.start(seed, seats);
         db = connectAndCreateTables(cluster);
         all = cluster.nodes();
         stale = all.subList(0, seats / 2);
