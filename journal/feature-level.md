@@ -11,7 +11,7 @@ The second is the harder, because 0.2.0 cannot be changed. It has three checks t
 | check in 0.2.0 | what a real process does |
 | --- | --- |
 | The first byte of each peer message must be 1 | It logs `it is of version 2, and this node speaks 1` every ten seconds, joins nothing and is never ready |
-| The first byte of the disk's identity must be 1 | It logs `the disk log has format 2, and this version reads 1`, and exits before it writes anything |
+| The first byte of the disk's identity must be 1 | It logs `the disk log has format 2, and this version reads 1`, and exits with 70. The new release opens the folder again afterwards |
 | Bytes after a message's last field are ignored | It works as before, so new nodes can say what they can follow |
 
 `scripts/test-upgrade` keeps all three under test, against a build of the release.
