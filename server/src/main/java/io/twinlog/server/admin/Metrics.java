@@ -59,12 +59,13 @@ public final class Metrics {
                 "could_restart",
                 "Whether the certificates and root hashes would let a restarted node rejoin",
                 status.restartObstacle() == null);
-        if (status.certificateExpiresAt() != null) {
-            gauge(
-                    "certificate_expiry_timestamp_seconds",
-                    "When this node's certificate, or its authority, expires",
-                    Instant.parse(status.certificateExpiresAt()).getEpochSecond());
-        }
+        String expiry = status.certificateExpiresAt();
+        gauge(
+                "certificate_expiry_timestamp_seconds",
+                "When this node's certificate, or its authority, expires; infinite without TLS",
+                expiry == null
+                        ? Double.POSITIVE_INFINITY
+                        : (double) Instant.parse(expiry).getEpochSecond());
         gauge("epoch", "Rises with each reset of the memory tables", status.epoch());
         gauge(
                 "registration",
@@ -180,12 +181,16 @@ public final class Metrics {
         gauges(name, help, Map.of(Labels.EMPTY, value));
     }
 
-    private void gauges(String name, String help, Map<Labels, Long> values) {
+    private void gauge(String name, String help, double value) {
+        gauges(name, help, Map.of(Labels.EMPTY, value));
+    }
+
+    private void gauges(String name, String help, Map<Labels, ? extends Number> values) {
         GaugeSnapshot.Builder gauge =
                 GaugeSnapshot.builder().name(PREFIX + name).help(help);
         values.forEach((labels, value) -> gauge.dataPoint(GaugeDataPointSnapshot.builder()
                 .labels(labels)
-                .value((double) value)
+                .value(value.doubleValue())
                 .build()));
         all.add(gauge.build());
     }
