@@ -3,12 +3,14 @@ package io.twinlog.command;
 import io.twinlog.core.cluster.ClusterSettings;
 import io.twinlog.core.cluster.Seat;
 import io.twinlog.core.port.FeatureLevel;
+import io.twinlog.core.port.Threads;
 import io.twinlog.server.runtime.MemoryBudget;
 import io.twinlog.server.runtime.ServerSettings;
 import io.twinlog.server.security.RootHashes;
 import io.twinlog.server.security.Tls;
 import io.twinlog.server.transport.Address;
 import io.twinlog.server.transport.ListenAddress;
+import io.twinlog.server.transport.WorkerThreads;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
@@ -72,6 +74,13 @@ final class ServerOptions {
             description = "Client connections that it accepts. Default: ${DEFAULT-VALUE}.")
     private int maxClients = 10_000;
 
+    @Option(
+            names = "--workers",
+            paramLabel = "N",
+            description =
+                    "Threads that run calls; with 0 the node's loop does. Default: one for every four cores, at most 8.")
+    private int workers = WorkerThreads.countForThisMachine();
+
     @Option(names = "--tls-cert", paramLabel = "FILE", description = "This node's certificate, from 'twinlog certs'.")
     private @Nullable Path certificate;
 
@@ -132,6 +141,7 @@ final class ServerOptions {
         require(data == null || !data.toString().isBlank(), "--data is empty; name a folder");
         require(data == null || replica == null, "--replica contradicts --data: a replica keeps nothing on disk");
         require(!diskRestored || replica == null, "--replica contradicts --disk-restored");
+        require(workers >= 0 && workers <= Threads.MOST_WORKERS, "--workers must be from 0 to " + Threads.MOST_WORKERS);
         require(maxClients > 0, "--max-clients must be at least 1");
         InetSocketAddress seatAddress =
                 listen == null ? resolve("--seats", cluster.self().address()) : resolve("--listen", listen);
@@ -152,6 +162,7 @@ final class ServerOptions {
                 httpAddress,
                 budget,
                 maxClients,
+                workers,
                 tls,
                 rootHash == null ? null : new RootHashes(rootHash));
     }

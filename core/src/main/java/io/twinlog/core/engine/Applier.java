@@ -77,7 +77,13 @@ final class Applier implements AutoCloseable {
     void clear(long epoch, long hashSeed) {
         context.gate().shut();
         retired.add(memory().tables().store());
-        context = context.with(new MemoryState(context.gate(), epoch, hashSeed, context.diskRows()));
+        context = context.with(new MemoryState(
+                context.gate(),
+                context.threads(),
+                context.settings().sharedApplyBytes(),
+                epoch,
+                hashSeed,
+                context.diskRows()));
         appliedIndex = 0;
         copying = false;
 

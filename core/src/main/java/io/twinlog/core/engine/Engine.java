@@ -76,7 +76,7 @@ public final class Engine implements MemoryMachine, Desk, AutoCloseable {
         fetcher = new Fetcher(clock, diskSource, diskRows);
         Counters counters = new Counters();
         workplace = new Workplace(clock, threads, gate, budget, diskRows, counters);
-        MemoryState memory = new MemoryState(gate, 0, 0, diskRows);
+        MemoryState memory = new MemoryState(gate, threads, settings.sharedApplyBytes(), 0, 0, diskRows);
         EngineContext context = new EngineContext(
                 settings, clock, threads, gate, logs, memory, disk, diskRows, diskRows.newReader(), fetcher, counters);
         applier = new Applier(context, this::announce, watches);
@@ -169,6 +169,8 @@ public final class Engine implements MemoryMachine, Desk, AutoCloseable {
         boolean hasWoken = false;
         if (roles.current() instanceof Role.Leading(Registrar _, LockManager manager)) {
             wait = Math.min(wait, manager.poll(now));
+            letWorkersIn();
+            manager.propose(now);
             hasWoken = manager.hasWoken();
         }
         // Rows are fetched no faster than they are used, or they would pile up on the heap.
@@ -195,9 +197,9 @@ public final class Engine implements MemoryMachine, Desk, AutoCloseable {
         return barrier.canRelease(memory().position()) ? 0 : Long.MAX_VALUE;
     }
 
-    /** Whatever decides what the workers may do has changed only while the gate was shut. */
+    /** Opens the gate. Whatever decides what the workers may do has changed only while the gate was shut. */
     @SuppressWarnings("ReferenceEquality") // A schema is never changed in place, and comparing two is slow.
-    private void letWorkersIn() {
+    public void letWorkersIn() {
         workplace.note(logs.following(), epoch(), disk.applied());
         if (!gate.isShut()) {
             return;

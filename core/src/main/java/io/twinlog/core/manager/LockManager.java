@@ -189,7 +189,7 @@ public final class LockManager {
         sequencer.onCommitted(index, listener);
     }
 
-    /** Does what has become possible, and proposes it. Returns the nanoseconds until a timer wants the next pass. */
+    /** Does what has become possible. Returns the nanoseconds until a timer wants the next pass. */
     public long poll(long nowNanos) {
         diskCommits.publish();
         if (scheduler.waiters().count() > 0 && nowNanos >= nextExpiryNanos) {
@@ -208,8 +208,12 @@ public final class LockManager {
             sequencer.propose();
         }
 
-        sequencer.poll(nowNanos);
         return Math.min(wait, scheduler.waiters().count() > 0 ? EXPIRY_PERIOD_NANOS : Long.MAX_VALUE);
+    }
+
+    /** Follows {@link #poll}, and does not need the gate. */
+    public void propose(long nowNanos) {
+        sequencer.poll(nowNanos);
     }
 
     /** The nanoseconds until work that commits have made possible since the last {@link #poll} can be done. */

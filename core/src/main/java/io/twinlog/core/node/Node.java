@@ -81,6 +81,7 @@ public final class Node implements AutoCloseable {
 
     /** Ends a pass. Returns the nanoseconds until the next is due; zero means at once. */
     public long poll() {
+        engine.letWorkersIn();
         cluster.poll();
         long wait = engine.poll();
         wait = Math.min(wait, cluster.poll());

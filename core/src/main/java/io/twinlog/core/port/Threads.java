@@ -5,7 +5,9 @@ package io.twinlog.core.port;
  * before the call that hands it over has returned, tasks for one thread run in order, and a poll follows them.
  */
 public interface Threads {
-    /** From 1 to 16. */
+    int MOST_WORKERS = 16;
+
+    /** From 1 to {@link #MOST_WORKERS}. */
     int workers();
 
     void onLoop(Runnable task);

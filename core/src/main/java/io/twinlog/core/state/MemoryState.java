@@ -1,6 +1,7 @@
 package io.twinlog.core.state;
 
 import io.twinlog.core.commit.Gate;
+import io.twinlog.core.port.Threads;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.Schema;
@@ -29,11 +30,13 @@ public final class MemoryState {
     private Schema schema = Schema.EMPTY;
     private byte @Nullable [] mark;
 
-    public MemoryState(Gate gate, long epoch, long hashSeed, PublishedRows diskRows) {
+    /** @param sharedFromBytes workers help to apply row images that span this many bytes */
+    public MemoryState(
+            Gate gate, Threads threads, int sharedFromBytes, long epoch, long hashSeed, PublishedRows diskRows) {
         this.gate = gate;
         this.epoch = epoch;
         this.tables = new MemoryTables(gate, hashSeed);
-        this.images = new RowImages(tables);
+        this.images = new RowImages(tables, threads, sharedFromBytes);
         this.diskRows = diskRows;
         diskRows.restartAt(0);
     }

@@ -40,16 +40,13 @@ final class Bench {
     static @Nullable Bench of(View view, @Nullable Bench last, DiskRows.Reader diskRows) {
         if (last != null && last.view.equals(view)) {
             return last;
+        } else if (last != null) {
+            last.tables.close();
         }
-        Bench next = switch (view) {
+        return switch (view) {
             case View.Unfit _ -> null;
             case View.Following following -> new Bench(view, following.memory(), diskRows);
             case View.Leading leading -> new Bench(view, leading.memory(), diskRows);
         };
-        // The accesses to tables that were cleared have gone with them.
-        if (last != null && next != null && last.memory.equals(next.memory)) {
-            last.tables.close();
-        }
-        return next;
     }
 }

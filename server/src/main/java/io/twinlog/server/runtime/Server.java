@@ -84,7 +84,7 @@ public final class Server implements NodeHandle, AutoCloseable {
             own(DataFolder.lock(settings.data())).claimFor(name(), seats);
         }
         loop = new Loop("loop", onBug);
-        workers = new WorkerThreads(loop, WorkerThreads.countForThisMachine(), onBug);
+        workers = new WorkerThreads(loop, settings.workers(), onBug);
         Store logStore = openStore(StoreKind.LOG, settings.memory().logStoreBytes());
         Store tableStore = openStore(StoreKind.TABLES, settings.memory().tableStoreBytes());
 

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * The settings of one process, checked.
  *
  * @param data null on a read replica
+ * @param workers zero to run calls on the loop's thread
  * @param rootHashes null if clients need no credentials
  */
 public record ServerSettings(
@@ -20,5 +21,6 @@ public record ServerSettings(
         InetSocketAddress http,
         MemoryBudget memory,
         int maxClients,
+        int workers,
         @Nullable Tls tls,
         @Nullable RootHashes rootHashes) {}
