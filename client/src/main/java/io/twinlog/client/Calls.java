@@ -12,6 +12,7 @@ import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.wire.RequestEncoder;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +21,8 @@ record Calls(
         Client client,
         long timeoutNanos,
         long epoch,
-        @Nullable String node) {
+        @Nullable String node,
+        BooleanSupplier wanted) {
     private static final long BACKLOG_BYTES = 256 << 20;
     private static final int CALL_OVERHEAD_BYTES = 256;
 
@@ -35,15 +37,19 @@ record Calls(
     }
 
     Calls withTimeout(Duration timeout) {
-        return new Calls(client, checkTimeout(timeout).toNanos(), epoch, node);
+        return new Calls(client, checkTimeout(timeout).toNanos(), epoch, node, wanted);
     }
 
     Calls inEpoch(long tiedTo) {
-        return new Calls(client, timeoutNanos, tiedTo, node);
+        return new Calls(client, timeoutNanos, tiedTo, node, wanted);
     }
 
     Calls onNode(String address) {
-        return new Calls(client, timeoutNanos, epoch, address);
+        return new Calls(client, timeoutNanos, epoch, address, wanted);
+    }
+
+    Calls onlyWhile(BooleanSupplier condition) {
+        return new Calls(client, timeoutNanos, epoch, node, condition);
     }
 
     Driver driver() {
@@ -60,7 +66,7 @@ record Calls(
 
     /** The terms of a call that starts now. */
     Call.Terms terms() {
-        return new Call.Terms(timing().now() + timeoutNanos, epoch, node);
+        return new Call.Terms(timing().now() + timeoutNanos, epoch, node, wanted);
     }
 
     void submit(

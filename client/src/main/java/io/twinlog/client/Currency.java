@@ -27,7 +27,7 @@ final class Currency {
 
     Currency(Calls calls, Mailbox mailbox) {
         this.timing = calls.timing();
-        this.reads = new Reads(new Calls(calls.client(), READ_TIMEOUT_NANOS, 0, calls.node()), false);
+        this.reads = new Reads(new Calls(calls.client(), READ_TIMEOUT_NANOS, 0, calls.node(), calls.wanted()), false);
         this.mailbox = mailbox;
     }
 

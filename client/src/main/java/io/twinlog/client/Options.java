@@ -1,5 +1,7 @@
 package io.twinlog.client;
 
+import io.twinlog.client.core.Call;
+import io.twinlog.client.core.Holdings;
 import io.twinlog.client.core.Settings;
 import io.twinlog.client.port.Driver;
 import io.twinlog.client.socket.Addresses;
@@ -78,7 +80,12 @@ public final class Options {
 
     /** Runs the client on another clock and network, such as a simulator's. */
     public Twinlog connect(Driver driver) {
-        Client client = new Client(driver, new Settings(addresses, readFrom, token, retryRefusals));
-        return new Twinlog(new Calls(client, timeout.toNanos(), 0, null));
+        return connect(driver, Holdings.ofOneClient());
+    }
+
+    /** For a node's own clients. */
+    public Twinlog connect(Driver driver, Holdings holdings) {
+        Client client = new Client(driver, new Settings(addresses, readFrom, token, retryRefusals, holdings));
+        return new Twinlog(new Calls(client, timeout.toNanos(), 0, null, Call.Terms.ALWAYS));
     }
 }

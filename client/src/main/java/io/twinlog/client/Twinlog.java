@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
@@ -59,6 +60,14 @@ public final class Twinlog implements AutoCloseable {
     public Twinlog onNode(String address) {
         Addresses.parse(address);
         return new Twinlog(calls.onNode(address));
+    }
+
+    /**
+     * A view whose writes are not sent, nor sent again after a failover, once the condition is false. It is asked on the
+     * event thread. A call that was never sent fails as not applied, and any other with an unknown outcome.
+     */
+    public Twinlog onlyWhile(BooleanSupplier wanted) {
+        return new Twinlog(calls.onlyWhile(wanted));
     }
 
     public Tables tables() {

@@ -10,6 +10,7 @@ import io.twinlog.protocol.Storage;
 import io.twinlog.protocol.Table;
 import io.twinlog.protocol.program.Footprint;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One command, from its submission to its one answer, through any number of sends. */
@@ -29,8 +30,11 @@ public final class Call {
      * @param deadline on the clock of {@link Timing}
      * @param epoch zero for any
      * @param node the one node that may answer a local command, or null
+     * @param wanted asked before each send to a lock manager
      */
-    public record Terms(long deadline, long epoch, @Nullable String node) {}
+    public record Terms(long deadline, long epoch, @Nullable String node, BooleanSupplier wanted) {
+        public static final BooleanSupplier ALWAYS = () -> true;
+    }
 
     final Terms terms;
     final Answer answer;

@@ -26,7 +26,7 @@ public final class ClientCore {
     private final Driver driver;
     private final Timing timing;
     private final boolean retryRefusals;
-    private final Catalog catalog = new Catalog();
+    private final Catalog catalog;
     private final Nodes nodes;
     private final Locator locator;
     private final Session session;
@@ -48,12 +48,14 @@ public final class ClientCore {
     public ClientCore(Driver driver, Settings settings) {
         this.driver = driver;
         this.retryRefusals = settings.retryRefusals();
+        catalog = settings.holdings().catalog();
         timing = new Timing(driver);
         nodes = new Nodes(driver, timing, settings, new Replies());
         locator = new Locator(nodes, driver.randomLong() | 1);
         session = new Session(timing, locator, catalog, this::nextSequence, this::onRefused);
         localCalls = new LocalCalls(timing, nodes, this::nextSequence, session::submit, this::onRefused);
-        watches = new Watches(timing, nodes, this::nextSequence);
+        watches = new Watches(
+                timing, nodes, this::nextSequence, settings.holdings().changes());
         ticker = new Alarm(driver, timing, this::tick);
         retryAlarm = new Alarm(driver, timing, this::retryDue);
         driver.execute(this::tick);

@@ -26,6 +26,8 @@ final class Session {
 
     private static final int CONFIRM_EXCEPTIONS = 4096;
 
+    private static final String UNWANTED = "its caller no longer wants it";
+
     private final Timing timing;
     private final Locator locator;
     private final Catalog catalog;
@@ -83,6 +85,10 @@ final class Session {
                 call.abandon(false, "its deadline passed before it could be sent");
                 continue;
             }
+            if (!call.terms.wanted().getAsBoolean()) {
+                call.abandon(false, UNWANTED);
+                continue;
+            }
             long sequence = sequences.getAsLong();
             call.sendOn(manager, sequence, now, Timing.NEVER);
             call.firstSent = known;
@@ -101,6 +107,7 @@ final class Session {
     /** Asks again about each call that may have taken effect. The others simply start over. */
     void onAttached(Connection manager, Reply.Attached attached) {
         known = new Request.FirstSent(attached.session(), attached.diskPosition());
+        takeInFlight(call -> !call.terms.wanted().getAsBoolean()).forEach(call -> call.abandon(true, UNWANTED));
         List<Call> harmless = takeInFlight(call -> !call.hasEffect);
         long now = timing.now();
         inFlight.forEach((sequence, call) -> call.sendOn(manager, sequence, now, Timing.NEVER));

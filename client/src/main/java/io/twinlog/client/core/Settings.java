@@ -8,7 +8,12 @@ import java.util.function.Supplier;
  *
  * @param readFrom the nodes for reads and watches, best first; empty for one of the addresses at random
  */
-public record Settings(List<String> addresses, List<String> readFrom, Supplier<String> token, boolean retryRefusals) {
+public record Settings(
+        List<String> addresses,
+        List<String> readFrom,
+        Supplier<String> token,
+        boolean retryRefusals,
+        Holdings holdings) {
     @Override
     public String toString() {
         return "Settings" + addresses;

@@ -5,7 +5,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** Bounds the changes that a client's listeners have yet to finish with. One batch fits when there is no other. */
-final class UnreadChanges {
+final class UnreadChanges implements ChangeRoom {
     private static final long WATCH_BYTES = 16 << 20;
     private static final long CLIENT_BYTES = 64 << 20;
     /** Past this nothing queues behind a busy listener, so that a few stalled ones cannot take the whole of the room. */
@@ -17,25 +17,24 @@ final class UnreadChanges {
 
     private final AtomicLong total = new AtomicLong();
 
-    boolean hasRoom(Subscription watch, long bytes) {
-        long own = watch.unreadBytes.get();
+    @Override
+    public boolean hasRoom(long held, long bytes) {
         long all = total.get();
-        return own == 0
+        return held == 0
                 ? bytes <= SMALL_BYTES || all == 0 || all + bytes <= CLIENT_BYTES
-                : own + bytes <= WATCH_BYTES && all + bytes <= QUEUEING_BYTES;
+                : held + bytes <= WATCH_BYTES && all + bytes <= QUEUEING_BYTES;
     }
 
     /** Watches that resume together must fit together, or most would be sent their batch only to decline it again. */
-    boolean mayResume(Subscription watch, long promisedToOthers) {
-        return watch.unreadBytes.get() == 0
-                && hasRoom(watch, watch.declinedBytes)
-                && (promisedToOthers == 0 || total.get() + promisedToOthers + watch.declinedBytes <= CLIENT_BYTES);
+    @Override
+    public boolean mayResume(long declinedBytes, long promisedToOthers) {
+        return hasRoom(0, declinedBytes)
+                && (promisedToOthers == 0 || total.get() + promisedToOthers + declinedBytes <= CLIENT_BYTES);
     }
 
-    /** Any thread may call it. The amount is negative when a listener has finished. */
-    void add(Subscription watch, long bytes) {
+    @Override
+    public void add(long bytes) {
         total.addAndGet(bytes);
-        watch.unreadBytes.addAndGet(bytes);
     }
 
     static long weigh(Reply.Changes batch) {

@@ -20,11 +20,12 @@ public final class Watches {
     private final Timing timing;
     private final Nodes nodes;
     private final LongSupplier sequences;
-    private final UnreadChanges unread = new UnreadChanges();
+    private final ChangeRoom unread;
     private final List<Subscription> all = new ArrayList<>();
     private final Map<Long, Subscription> bySequence = new HashMap<>();
 
-    Watches(Timing timing, Nodes nodes, LongSupplier sequences) {
+    Watches(Timing timing, Nodes nodes, LongSupplier sequences, ChangeRoom unread) {
+        this.unread = unread;
         this.timing = timing;
         this.nodes = nodes;
         this.sequences = sequences;
@@ -54,7 +55,7 @@ public final class Watches {
                         ErrorCode.UNAVAILABLE,
                         "the watch did not start in time: " + watch.trouble + nodes.problems());
             } else if (watch.declinedBytes > 0) {
-                if (unread.mayResume(watch, promisedBytes)) {
+                if (watch.unreadBytes.get() == 0 && unread.mayResume(watch.declinedBytes, promisedBytes)) {
                     promisedBytes += watch.declinedBytes;
                     watch.declinedBytes = 0;
                     start(watch, now);
@@ -168,14 +169,19 @@ public final class Watches {
         }
         watch.gapsInARow = 0;
         long bytes = UnreadChanges.weigh(changes);
-        if (unread.hasRoom(watch, bytes)) {
+        if (unread.hasRoom(watch.unreadBytes.get(), bytes)) {
             watch.after = changes.through();
-            unread.add(watch, bytes);
-            watch.listener.onChanges(changes, () -> unread.add(watch, -bytes));
+            addUnread(watch, bytes);
+            watch.listener.onChanges(changes, () -> addUnread(watch, -bytes));
         } else {
             watch.declinedBytes = bytes;
             stop(watch);
         }
+    }
+
+    private void addUnread(Subscription watch, long bytes) {
+        unread.add(bytes);
+        watch.unreadBytes.addAndGet(bytes);
     }
 
     void onEnded(Reply.WatchEnded ended) {

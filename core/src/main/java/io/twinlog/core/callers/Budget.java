@@ -1,6 +1,7 @@
 package io.twinlog.core.callers;
 
 import io.twinlog.protocol.Limits;
+import java.util.stream.Stream;
 
 /**
  * Every byte that callers can make a node hold, by the stage that their calls have reached. The stages are kept apart
@@ -12,8 +13,26 @@ import io.twinlog.protocol.Limits;
  * @param programs prepared programs, as they were sent
  * @param largeFrame lets one frame at a time in when {@code requests} has no room for it
  * @param largeRun lets one call at a time use more working memory than a worker always has
+ * @param http the stages before and after a session, for callers that speak JSON
  */
-public record Budget(Pool requests, Pool waiting, Pool answers, Pool programs, Permit largeFrame, Permit largeRun) {
+public record Budget(
+        Pool requests, Pool waiting, Pool answers, Pool programs, Permit largeFrame, Permit largeRun, Http http) {
+    /**
+     * @param bodies requests from their first byte until they are answered, with what they have been parsed to
+     * @param results answers and watched changes that have yet to be written out
+     * @param largeBody lets one request at a time in when {@code bodies} has no room for it
+     * @param largeReply lets one reply at a time in from another node when {@code results} has no room for it
+     */
+    public record Http(Pool bodies, Pool results, Permit largeBody, Permit largeReply) {
+        private static final long BODY_BYTES = 16 << 20;
+        /** Twice the largest result, so that one always fits while half is free. */
+        private static final long RESULT_BYTES = 2L * Limits.RESULT_BYTES;
+
+        public Http() {
+            this(new Pool(BODY_BYTES), new Pool(RESULT_BYTES), new Permit(), new Permit());
+        }
+    }
+
     public Budget(long stageBytes) {
         this(
                 new Pool(stageBytes),
@@ -21,10 +40,13 @@ public record Budget(Pool requests, Pool waiting, Pool answers, Pool programs, P
                 new Pool(stageBytes),
                 new Pool(Limits.PREPARED_BYTES_PER_NODE),
                 new Permit(),
-                new Permit());
+                new Permit(),
+                new Http());
     }
 
     public long usedBytes() {
-        return requests.usedBytes() + waiting.usedBytes() + answers.usedBytes() + programs.usedBytes();
+        return Stream.of(requests, waiting, answers, programs, http.bodies, http.results)
+                .mapToLong(Pool::usedBytes)
+                .sum();
     }
 }

@@ -62,6 +62,10 @@ public final class Worker {
         this.runner = new Runner(this);
     }
 
+    public Workplace place() {
+        return place;
+    }
+
     /** On its thread. */
     public Session open(Outlet outlet, Authenticator authenticator) {
         Session session = new Session(this, outlet, authenticator);

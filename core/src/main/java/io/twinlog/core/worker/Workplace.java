@@ -40,6 +40,14 @@ public final class Workplace {
         this.counters = counters;
     }
 
+    public Budget budget() {
+        return budget;
+    }
+
+    public Counters counters() {
+        return counters;
+    }
+
     public Programs programs() {
         return programs;
     }
