@@ -49,3 +49,15 @@ A commit whose settle never happened has no known position: the memory log that 
 2^62 plus its disk index, after all else in its epoch. If it had in fact been published, and only the answer was lost,
 that is an upper bound rather than the version that watchers saw. Assigning the position before the disk commit would
 make it exact, and would make every memory transaction wait for the flush.
+
+That upper bound was a wrong answer in 0.2.0. Commits were settled every 20 ms. If the answer to one write was lost, a second write to the row was answered within
+that time, and a reset followed, the first came back as 1.4611686018427387911 and the second had 1.7. The checker had let such versions stand anywhere in
+their epoch, so no seed objected. It now requires the writes to a disk row to rise, and `FencingTest` holds the case.
+
+| option | why not, or why |
+| --- | --- |
+| Reserve a position when the commit is submitted, and report that | It ranks rightly against all writes, memory rows too. But a read with a higher version may not have seen the commit, and nothing in the version would warn of that. |
+| Hold the locks until the commit is settled | A second flush while the rows are locked. |
+| **Settle what is published ahead of each batch of commits** | Chosen. A later writer of the row already waits for the earlier publish to commit, so its entry follows the settlement in the disk log. The two share a flush, and the format is unchanged. |
+
+The first two were compared on paper. A memory write still needs no disk, so it can rank below an earlier mixed commit that a reset overtook; both rows are gone by then.

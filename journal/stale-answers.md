@@ -51,7 +51,7 @@ Each warning in the pages on clients, transactions, recipes, HTTP and the protoc
 | A stale read needs a leader (two pages), or does not (a third) | It does not. It may therefore be of an epoch that has ended, which its version shows |
 | Stalled HTTP watchers can delay others | Kept, but a delayed stream no longer reports progress |
 | A watch may miss changes at a gap or a reset | Kept. It says so each time, and the history is bounded |
-| A disk commit that a reset overtook has a version at the end of its epoch | **Open.** If its answer was lost, and another write to its row was acknowledged in the 20 ms before it was settled, the earlier write has the higher fencing token. Proposing the pending settlement ahead of each batch of disk commits would order them. This is from reading the code |
+| A disk commit that a reset overtook has a version at the end of its epoch | It could outrank a later write to its row. That is [fixed](mixed-commits.md#the-version-of-a-commit-that-a-reset-overtakes) |
 | `unknown` at a deadline, or after two minutes of silence | Kept. No answer can be had from a cluster out of reach, and records cannot be kept for ever |
 | An HTTP request with no response may apply twice if it is repeated | Kept. It needs a key from the caller |
 | A lease's rows go in batches, and can be read until then | Kept. Nothing commits under the lease, and a row that lingers errs on the safe side |

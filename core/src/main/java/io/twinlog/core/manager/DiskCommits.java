@@ -137,7 +137,10 @@ final class DiskCommits {
         return pending != null;
     }
 
-    void propose() {
+    void propose(Settler settler) {
+        if (!toPropose.isEmpty()) {
+            settler.settlePublished();
+        }
         while (!toPropose.isEmpty()) {
             Pending pending = toPropose.removeFirst();
             byIndex.put(context.logs().proposeDisk(pending.commit.encode()), pending);

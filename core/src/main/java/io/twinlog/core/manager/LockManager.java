@@ -199,7 +199,7 @@ public final class LockManager {
         long wait = Math.min(sessions.poll(nowNanos), leases.poll(nowNanos));
         indexes.poll(nowNanos);
         scheduler.turns().runSome();
-        diskCommits.propose();
+        diskCommits.propose(settler);
         wait = Math.min(wait, settler.poll(nowNanos));
         if (!tailReaders.isEmpty()) {
             context.gate().shut();

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.concurrent.TimeUnit;
 import org.agrona.collections.LongHashSet;
 
@@ -28,6 +29,9 @@ final class Settler {
     /** Clients that have said goodbye, and so have confirmed everything. */
     private final LongHashSet departed = new LongHashSet();
 
+    /** The last commit whose settlement has been proposed. */
+    private long settlingThrough;
+
     private long lastIndex;
     private long lastNanos;
 
@@ -42,10 +46,31 @@ final class Settler {
         }
     }
 
+    /**
+     * Goes ahead of each batch of disk commits. A reset puts an unsettled commit at the end of its epoch, where it would
+     * outrank a later write to the same row that was answered with its true position.
+     */
+    void settlePublished() {
+        List<Long> positions = takePositions();
+        if (!positions.isEmpty()) {
+            context.logs().proposeDisk(new DiskCommand.Settle(registration, positions, List.of(), List.of()).encode());
+        }
+    }
+
+    /** Those of the committed publishes that no entry of the disk log settles yet. */
+    private List<Long> takePositions() {
+        NavigableMap<Long, Long> unsettled = context.memory()
+                .outcomes()
+                .publishedPositions()
+                .tailMap(Math.max(settlingThrough, context.disk().settledThrough()), false);
+        settlingThrough = unsettled.isEmpty() ? settlingThrough : unsettled.lastKey();
+        return new ArrayList<>(unsettled.values());
+    }
+
     /** Returns the nanoseconds until it has more to do. */
     long poll(long nowNanos) {
         DiskState disk = context.disk();
-        // One at a time, since each counts from the start of the outbox.
+        // One at a time, or the next would name the same outcomes.
         if (disk.applied() < lastIndex
                 || (disk.outbox().isEmpty() && disk.outcomes().isEmpty())) {
             return Long.MAX_VALUE;
@@ -58,9 +83,7 @@ final class Settler {
         }
         lastNanos = nowNanos;
         Outcomes outcomes = context.memory().outcomes();
-        List<Long> positions = List.copyOf(outcomes.publishedPositions()
-                .tailMap(disk.settledThrough(), false)
-                .values());
+        List<Long> positions = takePositions();
         List<CallId> confirmed = new ArrayList<>();
         List<CallId> abandoned = new ArrayList<>();
         Map<CallId, Long> stillOrphans = new HashMap<>();

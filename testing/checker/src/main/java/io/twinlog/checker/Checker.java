@@ -19,6 +19,7 @@ public final class Checker {
         Orders.addVersions(transactions, writes, graph, findings);
         Cycles.report(graph, transactions, findings);
 
+        Fences.check(transactions, findings);
         new Watches(transactions, writes, findings).check(history.watches());
         new Leases(history.leaseEvents(), findings).check();
         Resets.check(transactions, history.seatings(), history.downtimes(), findings);

@@ -3,9 +3,11 @@ package io.twinlog.checker;
 import io.twinlog.checker.Anomaly.Kind;
 import io.twinlog.checker.history.Downtime;
 import io.twinlog.checker.history.Elements;
+import io.twinlog.checker.history.Key;
 import io.twinlog.checker.history.Operation;
 import io.twinlog.checker.history.Seating;
 import io.twinlog.checker.history.Space;
+import io.twinlog.checker.history.Stamp;
 import io.twinlog.checker.history.Transaction;
 import io.twinlog.checker.history.Verdict;
 import java.util.List;
@@ -242,6 +244,18 @@ class TransactionAnomalyTest extends Script {
         history.add(new Downtime("n2", now + 8, now + 9));
         commit("2.0", read(X));
         shows(Kind.RESET_WITHOUT_CAUSE, 2);
+    }
+
+    @Test
+    void aDiskWriteAtTheEndOfItsEpochMayOutrankOnlyEarlierWritesToItsRow() {
+        commit("1.1", append(D, 1));
+        commit("1." + (Stamp.END_OF_EPOCH + 7), append(D, 2, 1));
+        commit("1." + (Stamp.END_OF_EPOCH + 8), append(D, 3, 1, 2));
+        commit("1.5", append(X, 4));
+        passes();
+        commit("1." + (Stamp.END_OF_EPOCH + 9), append(new Key(Space.DISK, 0, 1), 5));
+        commit("1.6", append(new Key(Space.DISK, 0, 1), 6, 5));
+        shows(Kind.VERSION_ORDER, 2);
     }
 
     @Test

@@ -17,6 +17,11 @@ public record Stamp(long epoch, long position) implements Comparable<Stamp> {
         return position < END_OF_EPOCH;
     }
 
+    /** Whether the answer had a position, exact or not. */
+    public boolean hasPosition() {
+        return position != END_OF_EPOCH;
+    }
+
     @Override
     public int compareTo(Stamp other) {
         return epoch != other.epoch ? Long.compare(epoch, other.epoch) : Long.compare(position, other.position);
