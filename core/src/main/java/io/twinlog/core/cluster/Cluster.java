@@ -204,6 +204,12 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
         return Objects.requireNonNull(leading().memoryGroup()).propose(entry);
     }
 
+    @Override
+    public long committedMemoryIndex() {
+        Group group = participant instanceof SeatedNode node ? node.memoryGroup() : null;
+        return group == null ? tables.applied() : group.raft.log().commitIndex();
+    }
+
     /** The index of the last memory entry appended here, Raft's own included. */
     public long lastMemoryIndex() {
         Group group = participant instanceof SeatedNode node ? node.memoryGroup() : null;

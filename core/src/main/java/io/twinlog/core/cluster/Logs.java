@@ -32,6 +32,9 @@ public interface Logs {
     /** Appends to the memory log and returns the entry's index. Only under {@link #leadership}. Never calls back. */
     long proposeMemory(byte[] entry);
 
+    /** The last entry of the memory log that is known to be committed and is here, whether or not it has been applied. */
+    long committedMemoryIndex();
+
     /** An applied entry of the memory log, if the window still has it. */
     byte @Nullable [] memoryEntry(long index);
 

@@ -67,6 +67,10 @@ final class MemoryMember {
         }
         RaftLog log = raft.log();
         int batchBytes = context.settings.sizes().appendBytes();
+        if (tables.applied() < log.commitIndex()) {
+            // The leader's next commit waits for our acknowledgement, which need not wait for the entries before.
+            context.ports.network().flush();
+        }
         // A long backlog is applied a batch at a time, so that heartbeats are answered in between.
         for (long bytes = 0; tables.applied() < log.commitIndex() && bytes < batchBytes; ) {
             Entry entry = log.entry(tables.applied() + 1);

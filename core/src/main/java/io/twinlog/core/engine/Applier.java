@@ -16,6 +16,8 @@ import java.util.function.Supplier;
 
 /** Builds the memory state from committed entries and copies, and tells watches and clients what has changed. */
 final class Applier implements AutoCloseable {
+    private static final int BEHIND_ENTRIES = 3;
+
     private final Consumer<Schema> onSchema;
     private final Watches watches;
     private final ByteSink undo = new ByteSink();
@@ -70,6 +72,12 @@ final class Applier implements AutoCloseable {
                 index, entry, oldRows, oldRowsLength, memory().committed().position());
     }
 
+    /** One thread is cheapest for as long as it keeps up. */
+    private boolean isWorthSharing(int bytes) {
+        return bytes >= context.settings().batchBytes() / 4
+                && (copying || context.logs().committedMemoryIndex() - appliedIndex >= BEHIND_ENTRIES);
+    }
+
     private void announceSchema() {
         onSchema.accept(memory().committed().schema());
     }
@@ -78,12 +86,7 @@ final class Applier implements AutoCloseable {
         context.gate().shut();
         retired.add(memory().tables().store());
         context = context.with(new MemoryState(
-                context.gate(),
-                context.threads(),
-                context.settings().sharedApplyBytes(),
-                epoch,
-                hashSeed,
-                context.diskRows()));
+                context.gate(), context.threads(), this::isWorthSharing, epoch, hashSeed, context.diskRows()));
         appliedIndex = 0;
         copying = false;
 

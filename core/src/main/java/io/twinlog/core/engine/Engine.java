@@ -76,7 +76,7 @@ public final class Engine implements MemoryMachine, Desk, AutoCloseable {
         fetcher = new Fetcher(clock, diskSource, diskRows);
         Counters counters = new Counters();
         workplace = new Workplace(clock, threads, gate, budget, diskRows, counters);
-        MemoryState memory = new MemoryState(gate, threads, settings.sharedApplyBytes(), 0, 0, diskRows);
+        MemoryState memory = new MemoryState(gate, threads, _ -> false, 0, 0, diskRows);
         EngineContext context = new EngineContext(
                 settings, clock, threads, gate, logs, memory, disk, diskRows, diskRows.newReader(), fetcher, counters);
         applier = new Applier(context, this::announce, watches);

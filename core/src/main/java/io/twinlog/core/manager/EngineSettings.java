@@ -38,9 +38,4 @@ public record EngineSettings(
                 256 << 10,
                 Duration.ofMinutes(2));
     }
-
-    /** Entries grow this large only under a load that one thread could soon not apply. */
-    public int sharedApplyBytes() {
-        return batchBytes / 2;
-    }
 }

@@ -10,6 +10,9 @@ public interface PeerNetwork {
      */
     void send(String address, Lane lane, byte[]... parts);
 
+    /** Sends what is queued now, for a node that is about to be busy for a while. */
+    default void flush() {}
+
     /** Closes the connections that carry messages to an address. */
     void forget(String address);
 

@@ -8,6 +8,7 @@ import io.twinlog.protocol.Schema;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,13 +31,18 @@ public final class MemoryState {
     private Schema schema = Schema.EMPTY;
     private byte @Nullable [] mark;
 
-    /** @param sharedFromBytes workers help to apply row images that span this many bytes */
+    /** @param isWorthSharing says whether workers should help to apply row images that span so many bytes */
     public MemoryState(
-            Gate gate, Threads threads, int sharedFromBytes, long epoch, long hashSeed, PublishedRows diskRows) {
+            Gate gate,
+            Threads threads,
+            IntPredicate isWorthSharing,
+            long epoch,
+            long hashSeed,
+            PublishedRows diskRows) {
         this.gate = gate;
         this.epoch = epoch;
         this.tables = new MemoryTables(gate, hashSeed);
-        this.images = new RowImages(tables, threads, sharedFromBytes);
+        this.images = new RowImages(tables, threads, isWorthSharing);
         this.diskRows = diskRows;
         diskRows.restartAt(0);
     }

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.agrona.collections.IntArrayList;
 
@@ -47,7 +48,7 @@ final class RowImages {
 
     private final MemoryTables tables;
     private final Threads threads;
-    private final int sharedFromBytes;
+    private final IntPredicate isWorthSharing;
     private final Part[] parts = Stream.generate(Part::new).limit(PARTS).toArray(Part[]::new);
     private final IntArrayList all = new IntArrayList();
     private final Writer sole;
@@ -61,11 +62,11 @@ final class RowImages {
     private int[] images = new int[PREFETCHED * FIELDS];
     private int end;
 
-    /** @param sharedFromBytes images that span fewer bytes are not worth waking a worker for */
-    RowImages(MemoryTables tables, Threads threads, int sharedFromBytes) {
+    /** @param isWorthSharing is given the bytes that some images span. Sharing them is sooner done, but costs more in all. */
+    RowImages(MemoryTables tables, Threads threads, IntPredicate isWorthSharing) {
         this.tables = tables;
         this.threads = threads;
-        this.sharedFromBytes = sharedFromBytes;
+        this.isWorthSharing = isWorthSharing;
         this.sole = new Writer(tables.store().access());
     }
 
@@ -100,7 +101,7 @@ final class RowImages {
             return;
         }
         var _ = tables.ownAccess();
-        if (threads.workers() > 1 && images[end - FIELDS + KEY] - images[KEY] >= sharedFromBytes) {
+        if (threads.workers() > 1 && isWorthSharing.test(images[end - FIELDS + KEY] - images[KEY])) {
             writeTogether(undo);
         } else {
             for (int image = 0; image < end; image += FIELDS) {
@@ -192,6 +193,7 @@ final class RowImages {
         void write(IntArrayList some, ByteSink undo) {
             for (int from = 0; from < some.size(); from += PREFETCHED) {
                 int count = Math.min(PREFETCHED, some.size() - from);
+                touch(some, from, count);
                 for (int i = 0; i < count; i++) {
                     int image = some.getInt(from + i);
                     MemoryTable table = tables.table(images[image + TABLE]);
@@ -205,6 +207,21 @@ final class RowImages {
                     keys[i].set(NOTHING, 0, 0, RowKey.UNHASHED);
                 }
             }
+        }
+
+        /** The images themselves have left the cache by now, or are in another core's. */
+        private void touch(IntArrayList some, int from, int count) {
+            int sum = 0;
+            for (int i = 0; i < count; i++) {
+                int image = some.getInt(from + i);
+                int first = images[image + KEY];
+                int last = images[image + VALUE] + images[image + VALUE_LENGTH] - 1;
+                sum += source[first]
+                        + source[Math.min(first + 64, last)]
+                        + source[Math.min(first + 128, last)]
+                        + source[last];
+            }
+            Touches.keep(sum);
         }
 
         /** Every latch is held for one write alone, so one that is met is soon free. */

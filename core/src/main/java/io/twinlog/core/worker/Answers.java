@@ -56,7 +56,7 @@ final class Answers implements Batch.Holder {
         unplacedCommits += wrote ? 1 : 0;
         unchanged += wrote ? 0 : 1;
         results.writeRaw(result.array(), 0, result.size());
-        call.session.answers.add(result.size());
+
         add(call, null);
     }
 
@@ -92,6 +92,7 @@ final class Answers implements Batch.Holder {
     /** Passes the batch on to the loop. */
     void handTo(Tail tail) {
         worker.place.counters.countReads(unchanged);
+        chargeResults(1);
         tail.hand(batch);
     }
 
@@ -151,9 +152,21 @@ final class Answers implements Batch.Holder {
         return resultEnds[answer] - resultAt(answer);
     }
 
+    /** Once for each run of answers to one session. */
+    private void chargeResults(int sign) {
+        for (int from = 0, last = 0; last < count; last++) {
+            Session session = Objects.requireNonNull(sessions[last]);
+            if (last + 1 == count || !session.equals(sessions[last + 1])) {
+                session.answers.add((long) sign * (resultEnds[last] - resultAt(from)));
+                from = last + 1;
+            }
+        }
+    }
+
     private void end() {
+        chargeResults(-1);
         for (int i = 0; i < count; i++) {
-            Objects.requireNonNull(sessions[i]).answers.add(-resultLength(i));
+
             Call stale = staleReads[i];
             if (stale != null) {
                 worker.recycle(stale);

@@ -120,7 +120,9 @@ final class Intake {
     Call next(boolean first, long nowNanos) {
         awaitsPermit = false;
         for (int passed = 0; passed < MOST_PASSED && !stalled && !session.isClosed(); passed++) {
-            if (!session.outbox.hasRoom() || session.link().isFull()) {
+            // Room is shared with other cores, so it is looked at only once for a turn of calls that all run here.
+            if ((first || passed > 0)
+                    && (!session.outbox.hasRoom() || session.link().isFull())) {
                 stall();
                 break;
             }
@@ -139,7 +141,7 @@ final class Intake {
                 if (!first && (call.large || !runsHere(call))) {
                     returned.addFirst(call);
                     break;
-                } else if (admit(call)) {
+                } else if (admit(call, first)) {
                     return call;
                 }
             }
@@ -220,10 +222,10 @@ final class Intake {
     }
 
     /** Returns true if the call is ready to run here. Otherwise it has been dealt with, or the session is stalled. */
-    private boolean admit(Call call) {
+    private boolean admit(Call call, boolean first) {
         boolean here = runsHere(call);
 
-        if ((here && !worker.runner.hasRoom()) || (call.large && !hasPermit())) {
+        if ((here && first && !worker.runner.hasRoom()) || (call.large && !hasPermit())) {
             returned.addFirst(call);
             stall();
             return false;

@@ -114,7 +114,8 @@ public final class TcpPeerNetwork implements PeerNetwork, AutoCloseable {
         Objects.requireNonNull(lifelines).watch(address, process);
     }
 
-    /** Ends a pass of the loop. */
+    /** Also ends each pass of the loop. */
+    @Override
     public void flush() {
         unflushed.forEach(PeerLink::flush);
         unflushed.clear();
