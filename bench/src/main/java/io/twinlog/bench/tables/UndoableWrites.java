@@ -21,11 +21,13 @@ final class UndoableWrites {
     }
 
     private final TableAccess access;
+    private final boolean mayMeetLatches;
     private final ByteSink old;
     private final List<Write> writes = new ArrayList<>();
     private int count;
 
-    UndoableWrites(TableAccess access, ByteSink old) {
+    UndoableWrites(TableAccess access, boolean mayMeetLatches, ByteSink old) {
+        this.mayMeetLatches = mayMeetLatches;
         this.access = access;
         this.old = old;
     }
@@ -56,7 +58,7 @@ final class UndoableWrites {
     }
 
     private int note(MemoryTable table, RowKey key, int oldOffset, int outcome) {
-        if (outcome != TableAccess.BUSY) {
+        if (outcome != TableAccess.BUSY && mayMeetLatches) {
             if (count == writes.size()) {
                 writes.add(new Write(table));
             }

@@ -23,6 +23,7 @@ final class WaveTables {
         SIMILAR
     }
 
+    final MemoryStore store;
     final MemoryTable users;
     final MemoryTable permissions;
     final MemoryTable clients;
@@ -34,6 +35,7 @@ final class WaveTables {
 
     /** The rows of users and permissions are hashed either way: they stand for the cache of disk rows. */
     WaveTables(MemoryStore store, boolean hashed, Keys keys, int devices) {
+        this.store = store;
         this.keys = keys;
         users = store.createHashed();
         permissions = store.createHashed();

@@ -61,7 +61,7 @@ final class WaveWorker {
         this.tables = tables;
         this.access = access;
         this.random = new SplittableRandom(seed);
-        this.writes = new UndoableWrites(access, results);
+        this.writes = new UndoableWrites(access, access != tables.store.access(), results);
         rangeEnd[ID_BYTES] = (byte) 0xFF;
         Arrays.setAll(batch, _ -> new Call());
     }

@@ -20,19 +20,8 @@ final class Bucket {
 
     /** The cell that holds the hash, or 0. It is safe while the bucket changes, though then it may be wrong. */
     static long find(long bucket, int hash) {
-        long line = bucket;
-        while (true) {
-            int linked = linked(line);
-            int matches = matches(line, hash) & ~(linked << (CELLS - 1));
-            if (matches != 0) {
-                long cell = cell(line, Integer.numberOfTrailingZeros(matches));
-                return Memory.getLong(cell) == 0 ? 0 : cell;
-            }
-            line = linked == 0 ? 0 : next(line);
-            if (line == 0) {
-                return 0;
-            }
-        }
+        long cell = findInLine(bucket, hash);
+        return cell != 0 || linked(bucket) == 0 ? cell : findInOverflow(bucket, hash);
     }
 
     /** The hash's block if it is in this line, else the overflow line or 0. It has no branch to mispredict. */
@@ -130,13 +119,34 @@ final class Bucket {
         TaggedAddress.repoint(line + LAST_CELL, copy);
     }
 
+    private static long findInOverflow(long bucket, int hash) {
+        for (long line = next(bucket); line != 0; line = next(line)) {
+            long cell = findInLine(line, hash);
+            if (cell != 0) {
+                return cell;
+            }
+        }
+        return 0;
+    }
+
+    private static long findInLine(long line, int hash) {
+        int matches = matches(line, hash);
+        // Empty cells and links have the tag 0.
+        if (hash == 0) {
+            matches &= (1 << countIn(line)) - 1;
+        }
+        return matches == 0 ? 0 : cell(line, Integer.numberOfTrailingZeros(matches));
+    }
+
     /** One bit for each cell whose tag is the hash. */
     private static int matches(long line, int hash) {
-        int matches = 0;
-        for (int i = 0; i < CELLS; i++) {
-            matches |= ((TaggedAddress.tag(Memory.getLong(cell(line, i))) ^ hash) - 1) >>> 31 << i;
-        }
-        return matches;
+        return (match(line, 0, hash) | match(line, 1, hash))
+                | (match(line, 2, hash) | match(line, 3, hash))
+                | (match(line, 4, hash) | match(line, 5, hash) | match(line, 6, hash));
+    }
+
+    private static int match(long line, int index, int hash) {
+        return ((TaggedAddress.tag(Memory.getLong(cell(line, index))) ^ hash) - 1) >>> 31 << index;
     }
 
     private static int linked(long line) {

@@ -59,8 +59,9 @@ final class Compactor {
 
     /** Does a short step. Latching writers cannot compact, so when they have outrun it, it also does their share. */
     void step() {
-        work(Long.MAX_VALUE);
         keepUp(MAX_URGENT_STEPS);
+        work(Long.MAX_VALUE);
+        freshBytesPaidFor = heap.freshBytesTaken();
     }
 
     /** Called after the sole owner's write. It keeps the waste bounded when steps are too rare. */

@@ -39,6 +39,7 @@ final class Cursor {
     private final HeldLatches latches;
     private final LeafHints hints;
     private long seen;
+    private boolean hinted;
 
     Cursor(HeldLatches latches, LeafHints hints) {
         this.latches = latches;
@@ -47,17 +48,13 @@ final class Cursor {
 
     /** Returns false if another access's latch is in the way. */
     boolean open(MemoryTable table, int hash, byte[] key, int offset, int length, int use) {
-        HashIndex index = table.index;
-        for (int turns = 0; ; turns++) {
-            byKey = false;
-            int outcome = index == null
-                    ? tryTree(table, key, offset, length, use)
-                    : tryBucket(index, hash, key, offset, length, use);
-            if (outcome != STALE) {
-                return outcome == TAKEN;
-            }
+        int outcome = tryOpen(table, hash, key, offset, length, use);
+        // The first try is outside the loop, so that the compiler makes straight code of it.
+        for (int turns = 0; outcome == STALE; turns++) {
             Spin.pause(turns);
+            outcome = tryOpen(table, hash, key, offset, length, use);
         }
+        return outcome == TAKEN;
     }
 
     /** Latches the whole bucket of a hash, whatever is in it, and returns it. Returns 0 if that is refused. */
@@ -81,8 +78,13 @@ final class Cursor {
             found = order > 0 ? ~1 : ~0;
             return order == 0 ? place : 0;
         }
-        found = TreeNode.search(place, key, offset, length);
+        found = searchLeaf(key, offset, length);
         return found >= 0 ? TreeNode.row(place, found) : 0;
+    }
+
+    /** Does a {@link TreeNode#search} of the open leaf, for the key that it was opened with. */
+    int searchLeaf(byte[] key, int offset, int length) {
+        return root != 0 && hinted ? hints.search(key, offset, length) : TreeNode.search(place, key, offset, length);
     }
 
     /** Ends an operation that changed nothing. */
@@ -93,7 +95,7 @@ final class Cursor {
     }
 
     boolean isUnchanged() {
-        return Latch.isUnchanged(latch, seen);
+        return latches.mine == 0 || Latch.isUnchanged(latch, seen);
     }
 
     /**
@@ -134,9 +136,21 @@ final class Cursor {
         return Latch.isChanging(nodeSeen) ? STALE : TAKEN;
     }
 
+    private int tryOpen(MemoryTable table, int hash, byte[] key, int offset, int length, int use) {
+        HashIndex index = table.index;
+        byKey = false;
+        return index == null
+                ? tryTree(table, key, offset, length, use)
+                : tryBucket(index, hash, key, offset, length, use);
+    }
+
     private boolean readBucket(HashIndex index, int hash) {
         long entry = index.entryOf(hash);
         latch = HashIndex.bucketIn(entry, hash);
+        if (latches.mine == 0) {
+            // Nobody else writes, so what is read stays true.
+            return true;
+        }
         seen = Latch.read(latch);
         return !Latch.isChanging(seen) && index.entryOf(hash) == entry;
     }
@@ -149,7 +163,7 @@ final class Cursor {
         place = cell == 0 ? 0 : TaggedAddress.blockAt(cell);
         if (place != 0 && TreeNode.isInner(place)) {
             root = place;
-            return descend(latch, key, offset, length, use);
+            return descend(latches.mine == 0 ? 0 : latch, key, offset, length, use);
         }
         root = 0;
         return use == PEEK ? TAKEN : latches.take(latch, seen, (use & WRITE) != 0);
@@ -162,6 +176,7 @@ final class Cursor {
             latch = TreeNode.latch(place);
             seen = Latch.read(latch);
             if (Latch.isSameVersion(seen, hints.seen())) {
+                hinted = true;
                 return takeLeaf(key, offset, length, use);
             }
         }
@@ -170,6 +185,7 @@ final class Cursor {
 
     /** Each node's word is read before its parent's is checked, so the node was the right one at that version. */
     private int descend(long bucket, byte[] key, int offset, int length, int use) {
+        hinted = false;
         long above = bucket;
         long aboveSeen = seen;
         long node = root;

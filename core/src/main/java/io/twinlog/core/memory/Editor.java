@@ -40,25 +40,24 @@ final class Editor {
             return ABSENT;
         }
         int oldLength = Rows.appendValue(oldRow, old);
-        allocator.tallies.addRows(table.owner, 0, rowHash - hashOfOld(keyHash, old, oldLength));
         Latch.beginChange(cursor.latch);
         if (!Rows.overwrite(oldRow, value, offset, length)) {
             TaggedAddress.repoint(cellOf(oldRow), Rows.create(allocator, table.owner, key, value, offset, length));
             Rows.free(allocator, oldRow);
         }
         Latch.endChange(cursor.latch);
+        allocator.tallies.addRows(table.owner, 0, rowHash - hashOfOld(keyHash, old, oldLength));
         return oldLength;
     }
 
     int remove(MemoryTable table, int hash, RowKey key, ByteSink old) {
+        long keyHash = RowHash.ofKey(key.array(), key.offset(), key.length());
         long row = cursor.findRow(key.array(), key.offset(), key.length());
         if (row == 0) {
             cursor.close();
             return ABSENT;
         }
         int length = Rows.appendValue(row, old);
-        long keyHash = RowHash.ofKey(key.array(), key.offset(), key.length());
-        allocator.tallies.addRows(table.owner, -1, -hashOfOld(keyHash, old, length));
         Latch.beginChange(cursor.latch);
         Rows.free(allocator, row);
         if (cursor.root != 0) {
@@ -69,6 +68,7 @@ final class Editor {
             NodeEdits.removeEntry(cursor.place, cursor.found);
             replaceGroup(table, hash, cursor.latch, cursor.cell, shrink(cursor.place));
         }
+        allocator.tallies.addRows(table.owner, -1, -hashOfOld(keyHash, old, length));
         return length;
     }
 

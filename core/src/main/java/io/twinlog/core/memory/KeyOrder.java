@@ -4,6 +4,7 @@ import io.twinlog.core.offheap.Memory;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 
 /** Compares keys as unsigned bytes, a word at a time. */
 final class KeyOrder {
@@ -16,6 +17,13 @@ final class KeyOrder {
         int storedLength = Block.keyLength(block);
         int order = compareBytes(key, offset, Block.keyAddress(block), Math.min(length, storedLength));
         return order != 0 ? order : length - storedLength;
+    }
+
+    /** The number of equal bytes at the start of a key, which starts its array, and of a bound. */
+    static int commonLength(byte[] key, int length, byte[] bound) {
+        int shorter = Math.min(length, bound.length);
+        int mismatch = Arrays.mismatch(key, 0, shorter, bound, 0, shorter);
+        return mismatch < 0 ? shorter : mismatch;
     }
 
     /** The number of equal bytes at the start of the keys of two rows or separators. */

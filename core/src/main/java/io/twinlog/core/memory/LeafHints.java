@@ -17,7 +17,8 @@ final class LeafHints {
     private static final int LEAF = 0;
     private static final int SEEN = LEAF + Long.BYTES;
     private static final int OWNER_AND_LENGTH = SEEN + Long.BYTES;
-    private static final int KEY = OWNER_AND_LENGTH + Long.BYTES;
+    private static final int LOWER = OWNER_AND_LENGTH + Long.BYTES;
+    private static final int KEY = LOWER + 1;
 
     private final TableSet set;
     /** By a hash of the key: where its hint starts, counted over all the bytes that the ring was ever given. */
@@ -29,13 +30,17 @@ final class LeafHints {
     private long end = RING_BYTES;
     private long oldestValid = end;
     private long generation = -1;
-    private long seen;
+    private int latest;
 
     LeafHints(TableSet set) {
         this.set = set;
     }
 
-    void add(MemoryTable table, byte[] key, int offset, int length, long leaf, long leafSeen) {
+    /**
+     * @param taggedLeaf the leaf, with the tag that the key has there
+     * @param lower the number of the leaf's entries with lower tags
+     */
+    void add(MemoryTable table, byte[] key, int offset, int length, long taggedLeaf, int lower, long leafSeen) {
         if (length > MAX_KEY_BYTES) {
             return;
         }
@@ -43,9 +48,10 @@ final class LeafHints {
             startGeneration();
         }
         int at = (int) end & (RING_BYTES - 1);
-        WORD.set(ring, at + LEAF, leaf);
+        WORD.set(ring, at + LEAF, taggedLeaf);
         WORD.set(ring, at + SEEN, leafSeen);
         WORD.set(ring, at + OWNER_AND_LENGTH, ownerAndLength(table, length));
+        ring[at + LOWER] = (byte) lower;
         System.arraycopy(key, offset, ring, at + KEY, length);
         starts[slotOf(table, key, offset, length)] = end;
         end += KEY + length;
@@ -64,12 +70,19 @@ final class LeafHints {
                 || !Arrays.equals(ring, at + KEY, at + KEY + length, key, offset, offset + length)) {
             return 0;
         }
-        seen = (long) WORD.get(ring, at + SEEN);
-        return (long) WORD.get(ring, at + LEAF);
+        latest = at;
+        return TaggedAddress.block((long) WORD.get(ring, at + LEAF));
     }
 
     long seen() {
-        return seen;
+        return (long) WORD.get(ring, latest + SEEN);
+    }
+
+    /** Does a {@link TreeNode#search} of the leaf that was given last, which must not have changed. */
+    int search(byte[] key, int offset, int length) {
+        long taggedLeaf = (long) WORD.get(ring, latest + LEAF);
+        return TreeNode.settleRow(
+                TaggedAddress.block(taggedLeaf), ring[latest + LOWER], TaggedAddress.tag(taggedLeaf), key, offset, length);
     }
 
     private void startGeneration() {

@@ -215,7 +215,8 @@ final class Prefetcher {
             return;
         }
         if (latches[search] != UNCHECKED) {
-            hints.add(tables[search], key.array(), key.offset(), key.length(), node, seen[search]);
+            long taggedLeaf = TaggedAddress.of(TaggedAddress.tag(probe), node);
+            hints.add(tables[search], key.array(), key.offset(), key.length(), taggedLeaf, lower, seen[search]);
         }
         // An insert or delete moves the later entries.
         warmer.addRange(cell, Math.max(1, TreeNode.count(node) + 1 - lower) * Long.BYTES);

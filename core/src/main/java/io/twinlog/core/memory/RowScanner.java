@@ -63,11 +63,6 @@ final class RowScanner {
         int length = from.length;
         boolean excluded = fromExcluded;
         while (true) {
-            // Also the number of bytes that the bounds share.
-            int mismatch = to == null ? 0 : Arrays.mismatch(start, 0, length, to, 0, to.length);
-            if (to != null && !isBelow(start, length, to, mismatch)) {
-                return ENDED;
-            }
             if (!cursor.open(table, hash, start, 0, length, use)) {
                 return BUSY;
             }
@@ -81,10 +76,14 @@ final class RowScanner {
                 boolean above = to != null && KeyOrder.compare(to, 0, to.length, place) <= 0;
                 return below || above || visit(place, visitor) ? ENDED : STOPPED;
             }
-            int found = TreeNode.search(place, start, 0, length);
+            int shared = to == null ? 0 : KeyOrder.commonLength(start, length, to);
+            if (to != null && !isBelow(start, length, to, shared)) {
+                return ENDED;
+            }
+            int found = cursor.searchLeaf(start, 0, length);
             int count = TreeNode.count(place);
             // A bound that lacks the leaf's fenced bytes lies beyond the leaf.
-            int end = to == null || mismatch < TreeNode.fencedLength(place)
+            int end = to == null || shared < TreeNode.fencedLength(place)
                     ? count
                     : TreeNode.countBelow(TreeNode.search(place, to, 0, to.length));
             if (!visitRows(place, excluded ? TreeNode.countUpTo(found) : TreeNode.countBelow(found), end, visitor)) {
@@ -99,13 +98,15 @@ final class RowScanner {
             start = reached.array();
             length = reached.size();
             excluded = false;
+            if (to != null && !isBelow(start, length, to, KeyOrder.commonLength(start, length, to))) {
+                return ENDED;
+            }
         }
     }
 
-    private static boolean isBelow(byte[] key, int length, byte[] bound, int mismatch) {
-        return mismatch >= 0
-                && mismatch < bound.length
-                && (mismatch == length || Byte.compareUnsigned(key[mismatch], bound[mismatch]) < 0);
+    private static boolean isBelow(byte[] key, int length, byte[] bound, int shared) {
+        return shared < bound.length
+                && (shared == length || Byte.compareUnsigned(key[shared], bound[shared]) < 0);
     }
 
     private int scanAllHashes(MemoryTable table, byte @Nullable [] after, RowVisitor visitor) {

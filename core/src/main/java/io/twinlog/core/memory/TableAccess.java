@@ -131,7 +131,7 @@ public final class TableAccess implements AutoCloseable {
             return place == 0 ? ABSENT : 1;
         }
         byte[] key = firstColumns.array();
-        int next = TreeNode.countBelow(TreeNode.search(place, key, firstColumns.offset(), firstColumns.length()));
+        int next = TreeNode.countBelow(cursor.searchLeaf(key, firstColumns.offset(), firstColumns.length()));
         int highestTag = TreeNode.highestTag(place, key, firstColumns.offset(), firstColumns.length());
         return next < TreeNode.count(place) && TreeNode.tag(place, next) > highestTag ? ABSENT : 1;
     }

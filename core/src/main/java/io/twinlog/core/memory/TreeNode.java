@@ -140,17 +140,18 @@ final class TreeNode {
 
     /** Returns the index of the key's row, or the complement ({@code ~}) of the index that it would get. */
     static int search(long leaf, byte[] key, int offset, int length) {
-        int count = count(leaf);
-        int order = compareWithPrefix(leaf, key, offset, length);
-        if (order != 0) {
-            return order > 0 ? ~count : ~0;
-        }
-        long probe = wordAfterPrefix(leaf, key, offset, length) & TAG_MASK;
-        int low = Block.sizeClass(leaf) == SizeClass.LEAF ? countLower(leaf, probe) : countLower(leaf, probe, count);
-        int high = endOfTags(leaf, low, count, TaggedAddress.tag(probe));
+        long probe = probe(leaf, key, offset, length) & TAG_MASK;
+        int lower = Block.sizeClass(leaf) == SizeClass.LEAF ? countLower(leaf, probe) : countLower(leaf, probe, count(leaf));
+        return settleRow(leaf, lower, TaggedAddress.tag(probe), key, offset, length);
+    }
+
+    /** Finishes the search of a leaf, given the key's tag and the number of entries with lower ones. */
+    static int settleRow(long leaf, int lower, int tag, byte[] key, int offset, int length) {
+        int low = lower;
+        int high = endOfTags(leaf, low, count(leaf), tag);
         while (low < high) {
             int middle = (low + high) >>> 1;
-            order = KeyOrder.compare(key, offset, length, row(leaf, middle));
+            int order = KeyOrder.compare(key, offset, length, row(leaf, middle));
             if (order == 0) {
                 return middle;
             } else if (order < 0) {

@@ -120,28 +120,34 @@ class TableAccessTest {
         assertThat(store.usedBytes()).isEqualTo(emptyBytes);
     }
 
-    /** A hint names a leaf by its address, which may by now belong to other keys or to nobody. */
     @Test
-    void aPrefetchThatIsOutOfDateMisleadsNobody() {
+    void aPrefetchFromBeforeASplitMisleadsNobody() {
+        MemoryTable table = store.createOrdered();
+        checkPrefetchThen(table, () -> IntStream.range(0, 10_000).forEach(i -> put(store.access(), table, i)));
+    }
+
+    @Test
+    void aPrefetchFromBeforeCompactionMisleadsNobody() {
         MemoryTable table = store.createOrdered();
         MemoryTable ballast = store.createOrdered();
-        List<RowKey> keys = IntStream.range(0, 200).mapToObj(i -> key(50 * i)).toList();
-        for (Runnable change : List.<Runnable>of(
-                () -> IntStream.range(0, 10_000).forEach(i -> {
-                    put(store.access(), table, i);
-                    ballast.put(key(i), VALUE, 0, VALUE.length, sink);
-                }),
-                () -> {
-                    store.drop(ballast);
-                    MemoryStoreTest.settle(store);
-                })) {
-            keys.forEach(key -> first.willNeed(table, key));
-            first.prefetch();
-            change.run();
-            assertThat(keys).allMatch(key -> first.get(table, key, false, sink) == 8);
-            assertThat(keys).allMatch(key -> second.remove(table, key, sink) == BUSY);
-            first.releaseLatches();
+        for (int i = 0; i < 10_000; i++) {
+            put(store.access(), table, i);
+            ballast.put(key(i), VALUE, 0, VALUE.length, sink);
         }
+        store.drop(ballast);
+        checkPrefetchThen(table, () -> MemoryStoreTest.settle(store));
+    }
+
+    @Test
+    void segmentsThatAnotherHoldsAreNotMerged() {
+        MemoryTable table = store.createHashed();
+        IntStream.range(0, 5000).forEach(i -> put(store.access(), table, i));
+        second.get(table, key(-1), false, sink);
+        IntStream.range(0, 5000).forEach(i -> first.remove(table, key(i), sink));
+        first.releaseLatches();
+        assertThat(put(first, table, -1)).isEqualTo(BUSY);
+        second.releaseLatches();
+        assertThat(put(first, table, -1)).isEqualTo(ABSENT);
     }
 
     @Test
@@ -223,6 +229,16 @@ class TableAccessTest {
         assertThat(reader.get(table, key(1), false, sink)).isEqualTo(8);
         assertThatIllegalStateException().isThrownBy(() -> put(reader, table, 1));
         assertThat(put(first, table, 1)).isEqualTo(8);
+    }
+
+    /** A hint names a leaf by its address, which after the change belongs to other keys or to nobody. */
+    private void checkPrefetchThen(MemoryTable table, Runnable change) {
+        List<RowKey> keys = IntStream.range(0, 200).mapToObj(i -> key(50 * i)).toList();
+        keys.forEach(key -> first.willNeed(table, key));
+        first.prefetch();
+        change.run();
+        assertThat(keys).allMatch(key -> first.get(table, key, false, sink) == 8);
+        assertThat(keys).allMatch(key -> second.remove(table, key, sink) == BUSY);
     }
 
     private MemoryTable create(Kind kind) {
