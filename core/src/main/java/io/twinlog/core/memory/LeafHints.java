@@ -82,7 +82,12 @@ final class LeafHints {
     int search(byte[] key, int offset, int length) {
         long taggedLeaf = (long) WORD.get(ring, latest + LEAF);
         return TreeNode.settleRow(
-                TaggedAddress.block(taggedLeaf), ring[latest + LOWER], TaggedAddress.tag(taggedLeaf), key, offset, length);
+                TaggedAddress.block(taggedLeaf),
+                ring[latest + LOWER],
+                TaggedAddress.tag(taggedLeaf),
+                key,
+                offset,
+                length);
     }
 
     private void startGeneration() {

@@ -105,8 +105,7 @@ final class RowScanner {
     }
 
     private static boolean isBelow(byte[] key, int length, byte[] bound, int shared) {
-        return shared < bound.length
-                && (shared == length || Byte.compareUnsigned(key[shared], bound[shared]) < 0);
+        return shared < bound.length && (shared == length || Byte.compareUnsigned(key[shared], bound[shared]) < 0);
     }
 
     private int scanAllHashes(MemoryTable table, byte @Nullable [] after, RowVisitor visitor) {

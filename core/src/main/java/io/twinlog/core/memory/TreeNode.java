@@ -141,7 +141,9 @@ final class TreeNode {
     /** Returns the index of the key's row, or the complement ({@code ~}) of the index that it would get. */
     static int search(long leaf, byte[] key, int offset, int length) {
         long probe = probe(leaf, key, offset, length) & TAG_MASK;
-        int lower = Block.sizeClass(leaf) == SizeClass.LEAF ? countLower(leaf, probe) : countLower(leaf, probe, count(leaf));
+        int lower = Block.sizeClass(leaf) == SizeClass.LEAF
+                ? countLower(leaf, probe)
+                : countLower(leaf, probe, count(leaf));
         return settleRow(leaf, lower, TaggedAddress.tag(probe), key, offset, length);
     }
 

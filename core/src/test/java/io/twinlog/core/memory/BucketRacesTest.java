@@ -51,7 +51,8 @@ class BucketRacesTest {
             // A tree, so that its readers do not latch the bucket and prevent the splits.
             IntStream.range(0, 200).forEach(i -> put(store.access(), tables.getFirst(), key(steady.hash(), i), sink));
             TableAccess reshaper = store.newAccess(Mode.LATCHING);
-            List<RowKey> bunch = IntStream.range(0, 30).mapToObj(i -> key(i << 15, 0)).toList();
+            List<RowKey> bunch =
+                    IntStream.range(0, 30).mapToObj(i -> key(i << 15, 0)).toList();
             List<IntConsumer> readers = IntStream.range(0, 6)
                     .mapToObj(_ -> reader(store.newAccess(Mode.LATCHING), tables.getFirst(), steady))
                     .toList();
