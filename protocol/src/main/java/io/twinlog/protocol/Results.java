@@ -22,8 +22,30 @@ public final class Results {
     }
 
     public static void writeRows(ByteSink out, int step, int tableId, List<StoredRow> rows, boolean more) {
-        out.writeVarLong(step).writeByte(ROWS).writeVarLong(tableId);
-        out.writeList(rows, (row, to) -> to.writeBytes(row.key()).writeBytes(row.value()));
+        int rowsAt = beginRows(out, step, tableId);
+        rows.forEach(row -> out.writeBytes(row.key()).writeBytes(row.value()));
+        endRows(out, rowsAt, rows.size(), more);
+    }
+
+    /** Returns where the rows start. Each key and value must follow with its length, and then {@link #endRows}. */
+    public static int beginRows(ByteSink out, int step, int tableId) {
+        return out.writeVarLong(step)
+                .writeByte(ROWS)
+                .writeVarLong(tableId)
+                .writeByte(0)
+                .size();
+    }
+
+    /** Puts the count before the rows, which must make way if it needs more than one byte. */
+    public static void endRows(ByteSink out, int rowsAt, int count, boolean more) {
+        if (count <= Byte.MAX_VALUE) {
+            out.array()[rowsAt - 1] = (byte) count;
+        } else {
+            ByteSink encoded = new ByteSink(16).writeVarLong(count);
+            int rowsEnd = out.reserve(encoded.size() - 1);
+            System.arraycopy(out.array(), rowsAt, out.array(), rowsAt - 1 + encoded.size(), rowsEnd - rowsAt);
+            System.arraycopy(encoded.array(), 0, out.array(), rowsAt - 1, encoded.size());
+        }
         out.writeBoolean(more);
     }
 

@@ -1,7 +1,6 @@
 package io.twinlog.core.transactions;
 
 import io.twinlog.protocol.Table;
-import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Values;
 
 /** An operand that must give a value fit for one column. */
@@ -34,7 +33,9 @@ final class ColumnValue {
             return offset;
         }
         checkType(found);
-        return found == Values.NULL ? offset : frame.add(Value.of(Operand.Sum.toDouble(frame, offset)));
+        return found == Values.NULL
+                ? offset
+                : frame.addNumber(tag, Double.doubleToLongBits(Operand.Sum.toDouble(frame, offset)));
     }
 
     private void checkType(int found) {

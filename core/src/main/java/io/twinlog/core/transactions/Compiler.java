@@ -1,6 +1,7 @@
 package io.twinlog.core.transactions;
 
 import io.twinlog.core.memory.KeyedHash;
+import io.twinlog.core.state.IndexedColumns;
 import io.twinlog.core.state.TableRef;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
@@ -33,6 +34,7 @@ final class Compiler {
 
     private final List<KeyHints.Hint> hints = new ArrayList<>();
     private final List<Key> memoized = new ArrayList<>();
+    private final Map<Integer, Indexes> indexes = new HashMap<>();
 
     /** Steps from this number on cannot be referred to by what is being compiled. */
     private int visibleSteps;
@@ -126,7 +128,36 @@ final class Compiler {
             }
         });
         NewRow newRow = setsColumns ? new NewRow(number, columns, lease) : null;
-        return new RowAction(number, operation, table, rows, key, newRow, expect, step.quiet());
+        if (setsColumns && !rows.onDisk()) {
+            hintNewEntries(table, keyColumns, columns);
+        }
+        return new RowAction(number, operation, table, rows, indexesOf(table), key, newRow, expect, step.quiet());
+    }
+
+    private Indexes indexesOf(Table table) {
+        return indexes.computeIfAbsent(table.id(), _ -> new Indexes(table));
+    }
+
+    /** An entry can be foreseen if the step gives all of its columns. */
+    private void hintNewEntries(Table table, ColumnValue[] keyColumns, @Nullable ColumnValue[] others) {
+        for (Index index : table.indexes()) {
+            List<String> names = index.definition().columns();
+            List<ColumnValue> entry = new ArrayList<>();
+            for (String name : names) {
+                int slot = table.slotOf(name);
+                ColumnValue given = slot < keyColumns.length ? keyColumns[slot] : others[slot - keyColumns.length];
+                if (given != null) {
+                    entry.add(given);
+                }
+            }
+            if (entry.size() == names.size() && index.state() != Index.State.FAILED) {
+                entry.addAll(List.of(keyColumns));
+                hints.add(new KeyHints.Hint(
+                        KeyHints.NO_STEP,
+                        TableRef.of(table, index),
+                        key(entry.toArray(ColumnValue[]::new), null, false)));
+            }
+        }
     }
 
     private Action scan(int number, Step.Scan step) {
@@ -156,7 +187,15 @@ final class Compiler {
         if (start.length() > 0 && !scanned.onDisk()) {
             hints.add(new KeyHints.Hint(number, scanned, start));
         }
-        return new ScanAction(number, table, index, bounds, Math.min(step.limit(), Limits.SCAN_ROWS), step.quiet());
+        IndexedColumns indexed = index == null ? null : new IndexedColumns(table, index);
+        return new ScanAction(
+                number,
+                TableRef.of(table),
+                scanned,
+                indexed,
+                bounds,
+                Math.min(step.limit(), Limits.SCAN_ROWS),
+                step.quiet());
     }
 
     private static void checkReady(Table table, Index index) {
@@ -175,7 +214,7 @@ final class Compiler {
             hints.add(new KeyHints.Hint(number, TableRef.of(table), prefix));
         }
         Bounds bounds = new Bounds(table, table.definition().ordered(), prefix, NO_COLUMNS, NO_COLUMNS, NO_COLUMNS);
-        return new DeletePrefixAction(number, table, TableRef.of(table), bounds, step.quiet());
+        return new DeletePrefixAction(number, TableRef.of(table), indexesOf(table), bounds, step.quiet());
     }
 
     /** The given columns, which with those of the prefix must be the first of this order. */
@@ -204,6 +243,10 @@ final class Compiler {
     private Key key(Table table, ColumnValue[] columns) {
         boolean onDisk = TableRef.of(table).onDisk();
         KeyedHash hasher = onDisk ? diskHasher : table.definition().ordered() ? null : memoryHasher;
+        return key(columns, hasher, onDisk);
+    }
+
+    private Key key(ColumnValue[] columns, @Nullable KeyedHash hasher, boolean onDisk) {
         boolean memoize = memoized.size() < Frame.MEMOS;
         Key key = new Key(columns, hasher, onDisk, memoize ? memoized.size() : Frame.NO_MEMO);
         for (Key earlier : memoized) {

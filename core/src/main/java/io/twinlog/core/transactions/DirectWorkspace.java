@@ -25,6 +25,9 @@ public final class DirectWorkspace extends WritingWorkspace {
     private static final int REMEMBERED_LEASES = 4096;
 
     private final LockTable.Probe probe;
+    private final ByteSink replacedEntry = new ByteSink();
+    private final RowKey entryKey = new RowKey();
+    private final ByteSink entryValue = new ByteSink().writeRaw(Indexes.ENTRY_VALUE);
     private ByteSink records = new ByteSink(0);
     private ByteSink undo = records;
     private int recordStart;
@@ -91,6 +94,16 @@ public final class DirectWorkspace extends WritingWorkspace {
         Writes.appendMemory(records, table.id(), key, bytes, valueLength);
         countWrite(table, key.length(), valueLength, oldLength);
         return oldLength;
+    }
+
+    @Override
+    void followRow(TableRef index, ByteSink entry, boolean added) {
+        replacedEntry.clear();
+        write(
+                index,
+                entryKey.set(entry.array(), 0, entry.size(), RowKey.UNHASHED),
+                added ? entryValue : null,
+                replacedEntry);
     }
 
     /** Leases change only at the gate, so a worker needs no latch to rely on what it has seen. */

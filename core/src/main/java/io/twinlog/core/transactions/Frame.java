@@ -250,10 +250,10 @@ public final class Frame implements Operation {
         return Values.read(source(offset));
     }
 
-    /** Puts a computed value in memory and returns its offset. */
-    int add(Value computed) {
+    /** Puts a computed number in memory and returns its offset. */
+    int addNumber(int tag, long bits) {
         int offset = memory.size();
-        Values.write(computed, memory);
+        memory.writeByte(tag).writeLong(bits);
         return checked(offset);
     }
 

@@ -45,6 +45,7 @@ public final class IndexBackfill implements Operation {
             next = page.size() == PAGE_ROWS || bytes >= PAGE_BYTES ? row.key() : null;
             return next == null;
         });
-        page.forEach(row -> Indexes.addExisting(workspace, table, index, row));
+        Indexes indexes = new Indexes(table);
+        page.forEach(row -> indexes.addExisting(workspace, index.id(), row));
     }
 }

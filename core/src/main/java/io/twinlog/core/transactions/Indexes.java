@@ -1,5 +1,8 @@
 package io.twinlog.core.transactions;
 
+import io.twinlog.core.memory.RowKey;
+import io.twinlog.core.memory.RowVisitor;
+import io.twinlog.core.state.IndexedColumns;
 import io.twinlog.core.state.TableRef;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ErrorCode;
@@ -9,88 +12,88 @@ import io.twinlog.protocol.Keys;
 import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.StoredRow;
 import io.twinlog.protocol.Table;
-import io.twinlog.protocol.Value;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a table's indexes in step with its rows. An entry's key is the indexed columns and then the row's key, and it
- * is written and locked like any row.
+ * Keeps one table's indexes in step with its rows. An entry's key is the indexed columns and then the row's key, and it
+ * is locked like any row.
  */
 final class Indexes {
+    /** The offset of the value of a row that does not exist. */
+    static final int NO_ROW = -1;
+
     /** No lease and no columns. */
-    private static final byte[] ENTRY_VALUE = {0};
+    static final byte[] ENTRY_VALUE = {0};
 
-    private Indexes() {}
+    private record Kept(Index index, TableRef entries, IndexedColumns columns) {}
 
-    /** Follows a write of the row with this key. Null stands for no row. */
-    static void update(Workspace workspace, Table table, byte[] key, byte @Nullable [] old, byte @Nullable [] value) {
-        for (Index index : table.indexes()) {
-            if (index.state() == Index.State.FAILED) {
+    private final Table table;
+    private final Kept[] kept;
+
+    Indexes(Table table) {
+        this.table = table;
+        this.kept = table.indexes().stream()
+                .filter(index -> index.state() != Index.State.FAILED)
+                .map(index -> new Kept(index, TableRef.of(table, index), new IndexedColumns(table, index)))
+                .toArray(Kept[]::new);
+    }
+
+    boolean isEmpty() {
+        return kept.length == 0;
+    }
+
+    /** Follows a write of the row with this key. The new value starts its sink, and is null for a delete. */
+    void update(Workspace workspace, RowKey key, byte[] old, int oldAt, @Nullable ByteSink value) {
+        for (Kept index : kept) {
+            ByteSink before = entry(index, key, old, oldAt, workspace.oldEntry);
+            ByteSink after = entry(
+                    index, key, value == null ? old : value.array(), value == null ? NO_ROW : 0, workspace.newEntry);
+            if (Arrays.equals(before.array(), 0, before.size(), after.array(), 0, after.size())) {
                 continue;
             }
-            byte[] before = old == null ? null : indexed(table, index, key, old);
-            byte[] after = value == null ? null : indexed(table, index, key, value);
-            if (Arrays.equals(before, after)) {
-                continue;
+            if (before.size() > 0) {
+                workspace.followRow(index.entries, before, false);
             }
-            if (before != null) {
-                workspace.overwrite(TableRef.of(table, index), entryKey(before, key), null);
-            }
-            if (after != null) {
-                add(workspace, table, index, after, key);
+            if (after.size() > 0) {
+                check(workspace, index, after, key.length());
+                workspace.followRow(index.entries, after, true);
             }
         }
     }
 
     /** For a row that is older than the index. It may have its entry already. */
-    static void addExisting(Workspace workspace, Table table, Index index, StoredRow row) {
-        add(workspace, table, index, indexed(table, index, row.key(), row.value()), row.key());
-    }
-
-    /** The key of the row that an entry points to. */
-    static byte[] rowKey(Index index, byte[] entryKey) {
-        int at = Keys.columnStart(entryKey, index.definition().columns().size());
-        return Arrays.copyOfRange(entryKey, at, entryKey.length);
-    }
-
-    private static void add(Workspace workspace, Table table, Index index, byte[] prefix, byte[] key) {
-        TableRef entries = TableRef.of(table, index);
-        byte[] entry = entryKey(prefix, key);
-        Failure.checkLimit(entry.length, Limits.KEY_BYTES, "bytes in an index entry (its columns and the row's key)");
-        if (index.definition().unique() && !Keys.decode(prefix).contains(Value.NULL)) {
-            List<StoredRow> same = new ArrayList<>();
-            workspace.scan(entries, KeyRange.prefix(prefix), 2, true, row -> same.add(row) && same.size() < 2);
-            if (same.stream().anyMatch(row -> !Arrays.equals(row.key(), entry))) {
-                throw ErrorCode.UNIQUE_VIOLATION.failure(
-                        "index " + index.definition().name() + " of table " + table.name()
-                                + " is unique, and another row has " + ValueText.of(Keys.decode(prefix)));
+    void addExisting(Workspace workspace, int indexId, StoredRow row) {
+        for (Kept index : kept) {
+            if (index.entries.id() == indexId) {
+                ByteSink entry = entry(index, new RowKey(row.key()), row.value(), 0, workspace.newEntry);
+                check(workspace, index, entry, row.key().length);
+                workspace.overwrite(index.entries, entry.toByteArray(), ENTRY_VALUE);
             }
         }
-        workspace.overwrite(entries, entry, ENTRY_VALUE);
     }
 
-    /** The row's indexed columns, encoded as a key. */
-    private static byte[] indexed(Table table, Index index, byte[] key, byte[] value) {
-        ByteSink columns = new ByteSink();
-        for (String name : index.definition().columns()) {
-            int slot = table.slotOf(name);
-            if (slot < table.keyColumns()) {
-                int at = Keys.columnStart(key, slot);
-                columns.writeRaw(key, at, Keys.columnEnd(key, at) - at);
-            } else {
-                Keys.append(value, StoredRow.columnStart(value, 0, slot - table.keyColumns()), columns);
-            }
+    /** Leaves the sink empty if there is no row. */
+    private static ByteSink entry(Kept index, RowKey key, byte[] value, int valueAt, ByteSink out) {
+        out.clear();
+        if (valueAt != NO_ROW) {
+            index.columns.append(key.array(), key.offset(), value, valueAt, out);
+            out.writeRaw(key.array(), key.offset(), key.length());
         }
-        return columns.toByteArray();
+        return out;
     }
 
-    private static byte[] entryKey(byte[] prefix, byte[] key) {
-        return new ByteSink(prefix.length + key.length)
-                .writeRaw(prefix)
-                .writeRaw(key)
-                .array();
+    private void check(Workspace workspace, Kept index, ByteSink entry, int rowKeyLength) {
+        Failure.checkLimit(entry.size(), Limits.KEY_BYTES, "bytes in an index entry (its columns and the row's key)");
+        if (!index.index.definition().unique() || index.columns.hasNull(entry.array())) {
+            return;
+        }
+        byte[] columns = entry.copy(0, entry.size() - rowKeyLength);
+        RowVisitor isOwnEntry = (row, keyLength, _) -> Arrays.equals(row, 0, keyLength, entry.array(), 0, entry.size());
+        if (!workspace.visit(index.entries, KeyRange.prefix(columns), 2, true, isOwnEntry)) {
+            throw ErrorCode.UNIQUE_VIOLATION.failure(
+                    "index " + index.index.definition().name() + " of table " + table.name()
+                            + " is unique, and another row has " + ValueText.of(Keys.decode(columns)));
+        }
     }
 }

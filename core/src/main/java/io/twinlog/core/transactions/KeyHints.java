@@ -17,6 +17,9 @@ import java.util.Set;
  * @param dependent those further keys
  */
 record KeyHints(Hint[] early, Hint[] sources, Hint[] dependent) {
+    /** For a key that no step reads. */
+    static final int NO_STEP = -1;
+
     /** A long program overlaps no misses with its neighbours anyway. */
     private static final int MAX_HINTS = 16;
 

@@ -1,5 +1,6 @@
 package io.twinlog.core.transactions;
 
+import io.twinlog.core.memory.RowKey;
 import io.twinlog.core.state.TableRef;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
@@ -54,11 +55,12 @@ public final class LeaseOperations {
                 return;
             }
             TableRef rows = TableRef.of(table);
+            Indexes indexes = new Indexes(table);
             for (byte[] key : keys) {
                 byte[] value = workspace.get(rows, key, true);
                 if (value != null && isClosed.test(new StoredRow(key, value).leaseNumber())) {
                     workspace.overwrite(rows, key, null, value);
-                    Indexes.update(workspace, table, key, value, null);
+                    indexes.update(workspace, new RowKey(key), value, 0, null);
                 }
             }
         };

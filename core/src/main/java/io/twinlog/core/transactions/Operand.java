@@ -3,7 +3,6 @@ package io.twinlog.core.transactions;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Limits;
-import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Values;
 
 /** A compiled {@link io.twinlog.protocol.program.Expression}. */
@@ -49,10 +48,10 @@ sealed interface Operand {
                 if (!Double.isFinite(sum)) {
                     throw ErrorCode.BAD_REQUEST.failure("a sum is not a finite double");
                 }
-                return frame.add(Value.of(sum));
+                return frame.addNumber(Values.DOUBLE, Double.doubleToLongBits(sum));
             }
             try {
-                return frame.add(Value.of(Math.addExact(toLong(frame, a), toLong(frame, b))));
+                return frame.addNumber(Values.INT64, Math.addExact(toLong(frame, a), toLong(frame, b)));
             } catch (ArithmeticException _) {
                 throw ErrorCode.BAD_REQUEST.failure("a sum does not fit an int64");
             }

@@ -23,6 +23,7 @@ record RowAction(
         Step.RowOperation operation,
         Table table,
         TableRef rows,
+        Indexes indexes,
         Key key,
         @Nullable NewRow newRow,
         ColumnValue @Nullable [] expect,
@@ -61,13 +62,8 @@ record RowAction(
             value = newRow.build(frame, workspace);
             workspace.write(rows, rowKey, value, frame.memory);
         }
-        if (written && !table.indexes().isEmpty()) {
-            Indexes.update(
-                    workspace,
-                    table,
-                    rowKey.toByteArray(),
-                    existed ? frame.memory.copy(oldAt, oldLength) : null,
-                    value == null ? null : value.toByteArray());
+        if (written && !indexes.isEmpty()) {
+            indexes.update(workspace, rowKey, frame.memory.array(), existed ? oldAt : Indexes.NO_ROW, value);
         }
         if (!quiet && existed) {
             Results.beginRow(result, step, table.id())

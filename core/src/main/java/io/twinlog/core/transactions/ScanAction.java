@@ -1,71 +1,110 @@
 package io.twinlog.core.transactions;
 
 import io.twinlog.core.memory.RowKey;
+import io.twinlog.core.memory.RowVisitor;
+import io.twinlog.core.state.IndexedColumns;
 import io.twinlog.core.state.TableRef;
+import io.twinlog.core.state.Writes;
 import io.twinlog.protocol.ByteSink;
-import io.twinlog.protocol.Index;
 import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.Results;
-import io.twinlog.protocol.StoredRow;
-import io.twinlog.protocol.Table;
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A step that returns one page of rows, in the order of the key or of an index. */
-record ScanAction(int step, Table table, @Nullable Index index, Bounds bounds, int limit, boolean quiet)
+/**
+ * A step that returns one page of rows, in the order of the key or of an index.
+ *
+ * @param scanned the table itself, or the index
+ * @param indexed null unless it scans an index
+ */
+record ScanAction(
+        int step,
+        TableRef rows,
+        TableRef scanned,
+        @Nullable IndexedColumns indexed,
+        Bounds bounds,
+        int limit,
+        boolean quiet)
         implements Action {
-    private static final int PREFETCHED_ROWS = 64;
-
     @Override
     public void run(Frame frame, Workspace workspace, ByteSink result) {
-        Page page = new Page(limit);
-        TableRef rows = TableRef.of(table);
-        workspace.scan(
-                index == null ? rows : TableRef.of(table, index), bounds.range(frame), limit + 1, false, page::add);
-        if (index != null) {
-            Page entries = page;
-            page = new Page(limit);
-            page.more = entries.more;
-            List<RowKey> keys = entries.rows.stream()
-                    .map(entry -> new RowKey(Indexes.rowKey(index, entry.key())))
-                    .toList();
-            for (int i = 0; i < keys.size(); i++) {
-                if (i % PREFETCHED_ROWS == 0) {
-                    workspace.willGet(rows, keys.subList(i, Math.min(keys.size(), i + PREFETCHED_ROWS)));
-                }
-                byte[] key = keys.get(i).array();
-                byte[] value = workspace.get(rows, key, false);
-                if (value != null && !page.add(new StoredRow(key, value))) {
-                    break;
-                }
-            }
-        }
-        if (!page.rows.isEmpty()) {
+        int start = result.size();
+        int rowsAt = Results.beginRows(result, step, rows.id());
+        Page page = new Page(result, limit);
+        boolean complete = indexed == null
+                ? workspace.visit(rows, bounds.range(frame), limit + 1, false, page)
+                : scanIndex(indexed, frame, workspace, page);
+        if (page.count > 0) {
             frame.foundSome(step);
         }
-        if (!quiet) {
-            Results.writeRows(result, step, table.id(), page.rows, page.more);
+        if (quiet) {
+            result.truncate(start);
+        } else {
+            Results.endRows(result, rowsAt, page.count, !complete);
         }
     }
 
-    private static final class Page {
-        final List<StoredRow> rows = new ArrayList<>();
-        final int limit;
-        long bytes;
-        boolean more;
+    /** Returns false if there are more rows than the page holds. */
+    private boolean scanIndex(IndexedColumns columns, Frame frame, Workspace workspace, Page page) {
+        KeyList keys = workspace.foundKeys;
+        keys.clear();
+        Quota entries = new Quota(limit);
+        boolean complete =
+                workspace.visit(scanned, bounds.range(frame), limit + 1, false, (entry, keyLength, valueLength) -> {
+                    boolean fits = entries.take(keyLength + valueLength);
+                    if (fits) {
+                        keys.add(entry, columns.rowKeyStart(entry, 0), keyLength);
+                    }
+                    return fits;
+                });
+        ByteSink row = workspace.foundRow;
+        for (int i = 0; i < keys.size(); i++) {
+            keys.prefetchFrom(i, rows, workspace);
+            RowKey key = keys.get(i);
+            row.clear();
+            int valueLength = workspace.get(rows, key, false, row.writeRaw(key.array(), 0, key.length()));
+            if (valueLength != Writes.NONE && !page.visit(row.array(), key.length(), valueLength)) {
+                return false;
+            }
+        }
+        return complete;
+    }
 
-        Page(int limit) {
+    /** Counts rows against the limits of one page. */
+    private static class Quota {
+        private final int limit;
+        private long bytes;
+        int count;
+
+        Quota(int limit) {
             this.limit = limit;
         }
 
-        boolean add(StoredRow row) {
-            if (rows.size() == limit || bytes >= Limits.SCAN_BYTES) {
-                more = true;
+        final boolean take(int rowBytes) {
+            if (count == limit || bytes >= Limits.SCAN_BYTES) {
                 return false;
             }
-            bytes += row.key().length + row.value().length;
-            return rows.add(row);
+            bytes += rowBytes;
+            count++;
+            return true;
+        }
+    }
+
+    /** Writes rows straight into the result. */
+    private static final class Page extends Quota implements RowVisitor {
+        private final ByteSink result;
+
+        Page(ByteSink result, int limit) {
+            super(limit);
+            this.result = result;
+        }
+
+        @Override
+        public boolean visit(byte[] row, int keyLength, int valueLength) {
+            boolean fits = take(keyLength + valueLength);
+            if (fits) {
+                result.writeBytes(row, 0, keyLength).writeBytes(row, keyLength, valueLength);
+            }
+            return fits;
         }
     }
 }

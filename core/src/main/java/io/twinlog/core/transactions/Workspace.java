@@ -61,6 +61,12 @@ public class Workspace {
     /** Where each row that a step writes is put together. */
     final ByteSink newRow = new ByteSink();
 
+    // What a step works with. Nothing here outlives the step.
+    final ByteSink foundRow = new ByteSink(0);
+    final ByteSink oldEntry = new ByteSink(0);
+    final ByteSink newEntry = new ByteSink(0);
+    final KeyList foundKeys = new KeyList();
+
     private final List<Wanted> missed = new ArrayList<>();
     private @Nullable Fetched fetched;
     private int rowsRead;
@@ -185,14 +191,6 @@ public class Workspace {
         return get(table, new RowKey(key), forWrite, out) == Writes.NONE ? null : out.toByteArray();
     }
 
-    /** Changes nothing, but lets the cache misses of these rows overlap. */
-    final void willGet(TableRef table, List<RowKey> keys) {
-        if (!table.onDisk() && keys.size() > 1) {
-            keys.forEach(key -> access.willNeed(tables.table(table.id()), key));
-            access.prefetch();
-        }
-    }
-
     /**
      * Gives rows to the consumer, which must not use the workspace, until it refuses one.
      *
@@ -202,6 +200,43 @@ public class Workspace {
         if (!range.isEmpty()) {
             source(table, range, rows, forWrite).scan(consumer);
         }
+    }
+
+    /** A {@link #scan} that copies no memory row unless it must. Returns false if the visitor refused a row. */
+    final boolean visit(TableRef table, KeyRange range, int rows, boolean forWrite, RowVisitor visitor) {
+        if (table.onDisk() || keepsWritesPrivate()) {
+            CopyingVisit copying = new CopyingVisit(visitor);
+            scan(table, range, rows, forWrite, copying);
+            return !copying.refused;
+        }
+        RowVisitor counting = (row, keyLength, valueLength) -> {
+            countRead(keyLength + valueLength);
+            return visitor.visit(row, keyLength, valueLength);
+        };
+        return range.isEmpty() || visitMemory(table, range, forWrite, counting);
+    }
+
+    private static final class CopyingVisit implements Predicate<StoredRow> {
+        private final RowVisitor visitor;
+        private final ByteSink joined = new ByteSink(0);
+        private boolean refused;
+
+        CopyingVisit(RowVisitor visitor) {
+            this.visitor = visitor;
+        }
+
+        @Override
+        public boolean test(StoredRow row) {
+            joined.truncate(0);
+            joined.writeRaw(row.key()).writeRaw(row.value());
+            refused = !visitor.visit(joined.array(), row.key().length, row.value().length);
+            return !refused;
+        }
+    }
+
+    /** Whether it must lock what it reads, and may see rows that are not in the tables. */
+    boolean keepsWritesPrivate() {
+        return false;
     }
 
     /** True only if a scan of the keys with this first column would find nothing, and leave no trace. */
@@ -222,6 +257,10 @@ public class Workspace {
     private boolean scanMemory(TableRef table, KeyRange range, boolean forWrite, Predicate<StoredRow> consumer) {
         RowVisitor visitor = (row, key, value) ->
                 consumer.test(new StoredRow(Arrays.copyOf(row, key), Arrays.copyOfRange(row, key, key + value)));
+        return visitMemory(table, range, forWrite, visitor);
+    }
+
+    private boolean visitMemory(TableRef table, KeyRange range, boolean forWrite, RowVisitor visitor) {
         int end = access.scan(tables.table(table.id()), range.from(), range.to(), range.after(), forWrite, visitor);
         return unlatched(end) == TableAccess.ENDED;
     }
@@ -252,6 +291,11 @@ public class Workspace {
     /** The same, for a row that no watcher sees, so that any stand-in serves as its old value. */
     final void overwrite(TableRef table, byte[] key, byte @Nullable [] value) {
         overwrite(table, key, value, UNREAD);
+    }
+
+    /** Adds or deletes the index entry with this key, since its row has just been written. */
+    void followRow(TableRef index, ByteSink entry, boolean added) {
+        overwrite(index, entry.toByteArray(), added ? Indexes.ENTRY_VALUE : null);
     }
 
     /** A run that happens in one step needs no lock to keep a table still. */

@@ -57,6 +57,11 @@ public abstract sealed class WritingWorkspace extends Workspace permits DirectWo
         }
     }
 
+    @Override
+    final boolean keepsWritesPrivate() {
+        return this instanceof LockingWorkspace;
+    }
+
     /** Old and new rows together. */
     public final long writtenBytes() {
         return writeBytes;

@@ -1,0 +1,71 @@
+package io.twinlog.core.transactions;
+
+import io.twinlog.core.memory.MemoryTable;
+import io.twinlog.core.memory.RowKey;
+import io.twinlog.core.state.TableRef;
+import io.twinlog.protocol.ByteSink;
+import java.util.Arrays;
+
+/** The keys that a step has found and has yet to read or delete. They lie in one array, which serves step after step. */
+final class KeyList {
+    private static final int PREFETCHED = 64;
+    private static final int KEPT_BYTES = 64 << 10;
+
+    private final RowKey current = new RowKey();
+    private final ByteSink currentBytes = new ByteSink(0);
+    private RowKey[] ahead = {};
+    private ByteSink bytes = new ByteSink(0);
+
+    /** Key {@code i} lies from element {@code i} to the next. */
+    private int[] bounds = new int[1];
+
+    private int size;
+
+    int size() {
+        return size;
+    }
+
+    void clear() {
+        if (bytes.array().length > KEPT_BYTES) {
+            bytes = new ByteSink(0);
+            bounds = new int[1];
+            ahead = new RowKey[0];
+        }
+        bytes.truncate(0);
+        size = 0;
+    }
+
+    void add(byte[] array, int from, int to) {
+        if (++size == bounds.length) {
+            bounds = Arrays.copyOf(bounds, 4 * size);
+        }
+        bounds[size] = bytes.writeRaw(array, from, to - from).size();
+    }
+
+    /** The key starts its array, and is good until the next call. */
+    RowKey get(int index) {
+        int length = bounds[index + 1] - bounds[index];
+        currentBytes.truncate(0);
+        return current.set(
+                currentBytes.writeRaw(bytes.array(), bounds[index], length).array(), 0, length, RowKey.UNHASHED);
+    }
+
+    /** To be called before each key is used, in order. Now and then it brings the next rows into the cache together. */
+    void prefetchFrom(int index, TableRef table, Workspace workspace) {
+        int count = Math.min(PREFETCHED, size - index);
+        if (index % PREFETCHED != 0 || count < 2 || table.onDisk()) {
+            return;
+        }
+        if (ahead.length < count) {
+            ahead = new RowKey[count];
+            Arrays.setAll(ahead, _ -> new RowKey());
+        }
+        MemoryTable rows = workspace.tables.table(table.id());
+        for (int i = 0; i < count; i++) {
+            int from = bounds[index + i];
+            workspace.access.willNeed(
+                    rows, ahead[i].set(bytes.array(), from, bounds[index + i + 1] - from, RowKey.UNHASHED));
+        }
+        workspace.access.prefetch();
+    }
+}
