@@ -12,10 +12,6 @@ final class Compactor {
     private static final int FREE_UNITS = 4;
     private static final int MOVE_UNITS = 40;
     private static final int BYTES_PER_UNIT = 64;
-    /** When more than this share of the used bytes is wasted, those who take fresh space must wait for compaction. */
-    private static final int URGENT_WASTE_DIVISOR = 4;
-    /** A chunk with a fifth wasted yields one byte for five that are walked; a write pays for more than that. */
-    private static final int BYTES_WALKED_PER_FRESH_BYTE = 8;
     /** The most steps that one round of maintenance adds on behalf of latching writers. */
     private static final int MAX_URGENT_STEPS = 16;
 
@@ -70,8 +66,7 @@ final class Compactor {
         if (taken == 0 && bytesOwed <= 0) {
             return;
         }
-        // Emptying a chunk takes two walks.
-        bytesOwed = isUrgent() ? bytesOwed + 2 * BYTES_WALKED_PER_FRESH_BYTE * taken : 0;
+        bytesOwed = isUrgent() ? bytesOwed + bytesWalkedPerFreshByte() * taken : 0;
         for (int steps = 0; steps < maxSteps && bytesOwed > 0 && isUrgent(); steps++) {
             bytesOwed -= work(bytesOwed);
         }
@@ -79,9 +74,13 @@ final class Compactor {
         freshBytesPaidFor = heap.freshBytesTaken();
     }
 
+    /** Twice what it takes to get a byte back from a chunk with the limit's share of waste, which is walked twice. */
+    private long bytesWalkedPerFreshByte() {
+        return 4 * (heap.handedOutBytes() + 1) / (heap.wasteLimit() + 1);
+    }
+
     private boolean isUrgent() {
-        return droppedBytes + heap.wastedBytes()
-                > 2 * Heap.TOLERATED_WASTE_BYTES + heap.handedOutBytes() / URGENT_WASTE_DIVISOR;
+        return droppedBytes + heap.wastedBytes() > 2 * Heap.TOLERATED_WASTE_BYTES + heap.wasteLimit();
     }
 
     private long work(long byteLimit) {

@@ -18,8 +18,10 @@ final class Heap {
     static final int NO_CHUNK = 0;
     static final long TOLERATED_WASTE_BYTES = 2L * AddressSpace.CHUNK_BYTES;
 
-    /** Compaction is due when more than this share of the bytes that are handed out is wasted. */
-    private static final int WASTE_DIVISOR = 8;
+    /** Waste is limited to this share of the bytes that are handed out, and compaction is due at half the limit. */
+    private static final int WASTE_DIVISOR = 4;
+    /** Near the ceiling the limit falls, but not below this share: compaction would cost too much. */
+    private static final int TIGHTEST_WASTE_DIVISOR = 16;
     /** Bytes at the end of each chunk that stay zero, and end a walk. */
     private static final int GUARD_BYTES = 128;
     /** In a large store, the large blocks of indexes are cut in runs, so that searches cross fewer pages. */
@@ -39,6 +41,8 @@ final class Heap {
     private long freshLimit;
     private long freshBytesTaken;
     private int retiringChunk = NO_CHUNK;
+    private long ceilingBytes = Long.MAX_VALUE;
+    private volatile long reservedBytes;
     private volatile boolean wasteful;
 
     /** The first chunk is untouched, so that a small store costs only the pages that it fills. */
@@ -118,6 +122,7 @@ final class Heap {
         }
         int index = chunks.indexOf(retiringChunk);
         chunks.removeAt(index);
+        countChunks();
         ChunkSupply.SHARED.giveBack(retiringChunk);
         retiringChunk = NO_CHUNK;
         judgeWaste();
@@ -130,6 +135,7 @@ final class Heap {
         for (int i = 0; i < abandoned.length; i++) {
             abandoned[i] = chunks.removeAt(chunks.size() - 1);
         }
+        countChunks();
         ChunkSupply.SHARED.giveBack(abandoned);
     }
 
@@ -146,13 +152,25 @@ final class Heap {
         return handedOutBytes;
     }
 
-    synchronized long reservedBytes() {
-        return (long) chunks.size() * AddressSpace.CHUNK_BYTES;
+    /** From any thread. */
+    long reservedBytes() {
+        return reservedBytes;
+    }
+
+    synchronized void setCeiling(long bytes) {
+        ceilingBytes = bytes;
+        judgeWaste();
+    }
+
+    /** The waste, beyond a few chunks, at which compaction must keep pace with writes. */
+    long wasteLimit() {
+        long room = ceilingBytes - handedOutBytes;
+        return Math.clamp(room, handedOutBytes / TIGHTEST_WASTE_DIVISOR, handedOutBytes / WASTE_DIVISOR);
     }
 
     /** Reserved bytes that are neither handed out nor fresh. */
     long wastedBytes() {
-        return (long) chunks.size() * AddressSpace.CHUNK_BYTES - handedOutBytes - (freshLimit - fresh);
+        return reservedBytes - handedOutBytes - (freshLimit - fresh);
     }
 
     /** From any thread. */
@@ -166,7 +184,7 @@ final class Heap {
     }
 
     private void judgeWaste() {
-        if (wasteful != (wastedBytes() > TOLERATED_WASTE_BYTES + handedOutBytes / WASTE_DIVISOR)) {
+        if (wasteful != (wastedBytes() > TOLERATED_WASTE_BYTES + wasteLimit() / 2)) {
             wasteful = !wasteful;
         }
     }
@@ -212,11 +230,16 @@ final class Heap {
 
     private void addChunk(int chunk) {
         chunks.addInt(chunk);
+        countChunks();
         if (chunk >= handedOutByChunk.length) {
             handedOutByChunk = Arrays.copyOf(handedOutByChunk, 2 * chunk);
         }
         fresh = AddressSpace.startOf(chunk);
         freshLimit = fresh + AddressSpace.CHUNK_BYTES - GUARD_BYTES;
+    }
+
+    private void countChunks() {
+        reservedBytes = (long) chunks.size() * AddressSpace.CHUNK_BYTES;
     }
 
     private void count(long block, int bytes) {

@@ -95,7 +95,15 @@ public final class MemoryStore implements AutoCloseable {
         return tables.usedBytes();
     }
 
-    /** The bytes taken from the operating system. The first 2 MiB cost memory only as they fill. */
+    /**
+     * Makes compaction aim to keep {@link #reservedBytes} within about 12 MiB of this, instead of within a quarter more
+     * than is used. It never aims closer than a sixteenth more than is used, and it refuses no write.
+     */
+    public void setCeiling(long reservedBytes) {
+        tables.heap.setCeiling(reservedBytes);
+    }
+
+    /** The bytes taken from the operating system, for any thread. The first 2 MiB cost memory only as they fill. */
     public long reservedBytes() {
         return tables.heap.reservedBytes();
     }

@@ -51,6 +51,20 @@ class MemoryStoreTest {
         }
     }
 
+    /** About 120 MiB are used throughout, and only the writer compacts. */
+    @Test
+    void aCeilingLeavesLessRoomForWaste() {
+        long ceiling = 130 * MIB;
+        store.setCeiling(ceiling);
+        MemoryTable table = store.createHashed();
+        Random random = new Random(SEED);
+        for (int step = 0; step < 200_000; step++) {
+            int key = step < 40_000 ? step : random.nextInt(40_000);
+            put(table, KeyShape.noise(key, 12), step < 40_000 ? 3000 : 3000 + (key % 2 * 2 - 1) * (step / 80));
+            assertThat(store.reservedBytes()).isLessThan(ceiling + 14 * MIB);
+        }
+    }
+
     @Test
     void steadyChurnReusesHolesAndNeedsNoCompaction() {
         MemoryTable table = store.createOrdered();
