@@ -66,7 +66,7 @@ record Calls(
 
     /** The terms of a call that starts now. */
     Call.Terms terms() {
-        return new Call.Terms(timing().now() + timeoutNanos, epoch, node, wanted);
+        return new Call.Terms(timing().now() + timeoutNanos, timeoutNanos, epoch, node, wanted);
     }
 
     void submit(
@@ -128,10 +128,8 @@ record Calls(
         thread.getUncaughtExceptionHandler().uncaughtException(thread, error);
     }
 
-    private final class Submission implements Runnable, Call.Answer {
-        private final Call call;
+    private final class Submission extends Call implements Runnable {
         private final Callback callback;
-        private final boolean countsAsBacklog;
 
         Submission(
                 Command command,
@@ -139,20 +137,19 @@ record Calls(
                 boolean hasEffect,
                 Call.Terms terms,
                 Callback callback) {
-            this.call = new Call(command, statement, hasEffect, terms, this);
+            super(command, statement, hasEffect, terms);
             this.callback = callback;
-            this.countsAsBacklog = !(command instanceof Command.RenewLease);
         }
 
         private long weight() {
-            return (long) call.bytes() + CALL_OVERHEAD_BYTES;
+            return (long) bytes() + CALL_OVERHEAD_BYTES;
         }
 
         void start() {
             long total = client.backlogBytes.addAndGet(weight());
-            if (call.bytes() > Limits.REQUEST_BYTES) {
-                refuse(ErrorCode.TOO_LARGE, call.bytes() + " bytes in a request; the limit is " + Limits.REQUEST_BYTES);
-            } else if (total > BACKLOG_BYTES && countsAsBacklog) {
+            if (bytes() > Limits.REQUEST_BYTES) {
+                refuse(ErrorCode.TOO_LARGE, bytes() + " bytes in a request; the limit is " + Limits.REQUEST_BYTES);
+            } else if (total > BACKLOG_BYTES && !isRenewal()) {
                 refuse(
                         ErrorCode.OVERLOADED,
                         "this client's unanswered calls hold " + BACKLOG_BYTES + " bytes, the limit");
@@ -167,16 +164,16 @@ record Calls(
 
         @Override
         public void run() {
-            core().submit(call);
+            core().submit(this);
         }
 
         @Override
-        public void done(Reply.Done done) {
+        protected void done(Reply.Done done) {
             answer(new Result(done, core().catalog()), null);
         }
 
         @Override
-        public void failed(Reply.Failed failed) {
+        protected void failed(Reply.Failed failed) {
             answer(null, TwinlogException.of(failed));
         }
 

@@ -28,7 +28,8 @@ final class ScriptedCluster implements Driver {
 
     private record Event(long at, long order, Runnable task) {}
 
-    record Received(FakeLink link, Request.Call call) {
+    /** @param runBy on the client's clock, when the node would find the call out of time */
+    record Received(FakeLink link, Request.Call call, long runBy) {
         String node() {
             return link.address;
         }
@@ -62,6 +63,13 @@ final class ScriptedCluster implements Driver {
     Schema schema = Schema.EMPTY;
     String token = "";
     long epoch = 1;
+    int version = 2;
+    /** What the nodes' steady clocks show, less the client's. */
+    long nodeClockAhead = 77_000 * MS;
+    /** How long a reply is on its way. */
+    long replyNanos = MS / 10;
+    /** While set, links say that they have no room. */
+    boolean congested;
 
     private final PriorityQueue<Event> events =
             new PriorityQueue<>(Comparator.comparingLong(Event::at).thenComparingLong(Event::order));
@@ -130,7 +138,8 @@ final class ScriptedCluster implements Driver {
 
     final class FakeLink implements Link {
         final String address;
-        private final Listener listener;
+        final Listener listener;
+        private long sentAtNanos = Long.MAX_VALUE;
 
         FakeLink(String address, Listener listener) {
             this.address = address;
@@ -145,7 +154,7 @@ final class ScriptedCluster implements Driver {
 
         /** Even from a frozen node, like bytes that were already on their way. */
         void deliver(Reply reply) {
-            schedule(MS / 10, () -> {
+            schedule(replyNanos, () -> {
                 if (links.contains(this)) {
                     listener.onReply(reply);
                 }
@@ -174,16 +183,32 @@ final class ScriptedCluster implements Driver {
                                 : new Reply.Detached(epoch, leader, "an election is going on"));
             } else if (request instanceof Request.Ping) {
                 reply(new Reply.Pong(epoch, 40));
+                tellTime();
+            } else if (request instanceof Request.SentAt sent && version >= 2) {
+                sentAtNanos = sent.nodeMicros() * 1000;
             } else if (request instanceof Request.Call call) {
-                calls.add(new Received(this, call));
+                long start = Math.min(sentAtNanos, now + nodeClockAhead) - nodeClockAhead;
+                calls.add(new Received(this, call, start + call.timeoutMs() * MS));
             } else {
                 otherRequests.add(request);
             }
         }
 
+        @Override
+        public boolean hasRoom() {
+            return !congested;
+        }
+
+        private void tellTime() {
+            if (version >= 2) {
+                reply(new Reply.Clock((now + nodeClockAhead) / 1000));
+            }
+        }
+
         private void welcome(Request.Hello hello) {
             if (hello.token().equals(token)) {
-                reply(new Reply.Welcome(1, ofAnotherCluster.contains(address) ? 8 : 7, address, List.of(A, B, C)));
+                reply(new Reply.Welcome(version, ofAnotherCluster.contains(address) ? 8 : 7, address, List.of(A, B, C)));
+                tellTime();
                 reply(new Reply.SchemaChanged(schema));
             } else {
                 reply(new Reply.Rejected(ErrorCode.UNAUTHENTICATED, "the token is not valid"));

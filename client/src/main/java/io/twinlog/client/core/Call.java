@@ -2,7 +2,6 @@ package io.twinlog.client.core;
 
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;
-import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Request;
 import io.twinlog.protocol.Schema;
@@ -14,30 +13,27 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One command, from its submission to its one answer, through any number of sends. */
-public final class Call {
+public abstract class Call {
     private static final long LONGEST_MARGIN = 100 * Timing.MS;
-
-    /** Gets exactly one of the two, on the event thread, and must not throw. */
-    public interface Answer {
-        void done(Reply.Done done);
-
-        void failed(Reply.Failed failed);
-    }
 
     /**
      * What a caller may choose for each call.
      *
      * @param deadline on the clock of {@link Timing}
+     * @param timeout how long before the deadline the caller began
      * @param epoch zero for any
      * @param node the one node that may answer a local command, or null
      * @param wanted asked before each send to a lock manager
      */
-    public record Terms(long deadline, long epoch, @Nullable String node, BooleanSupplier wanted) {
+    public record Terms(long deadline, long timeout, long epoch, @Nullable String node, BooleanSupplier wanted) {
         public static final BooleanSupplier ALWAYS = () -> true;
     }
 
-    final Terms terms;
-    final Answer answer;
+    final long deadline;
+    final long timeout;
+    final long epoch;
+    final @Nullable String node;
+    final BooleanSupplier wanted;
     final int bytes;
     /** False if running it twice, or not knowing whether it ran, does no harm. */
     final boolean hasEffect;
@@ -57,17 +53,45 @@ public final class Call {
     int retries;
     long retryAt;
 
+    long sequence;
+    /** Where a local command was last sent. */
+    @Nullable
+    Connection connection;
+
+    // What the window noted when it was last sent.
+    long ordinal;
+    long sentAt;
+    long ranBefore;
+    boolean sentAlone;
+
     /** The statement is that of the command's program, if it has one. */
-    public Call(Command command, @Nullable Statement statement, boolean hasEffect, Terms terms, Answer answer) {
+    protected Call(Command command, @Nullable Statement statement, boolean hasEffect, Terms terms) {
         this.command = command;
         this.statement = statement;
         this.hasEffect = hasEffect;
-        this.terms = terms;
-        this.answer = answer;
+        this.deadline = terms.deadline();
+        this.timeout = terms.timeout();
+        this.epoch = terms.epoch();
+        this.node = terms.node();
+        this.wanted = terms.wanted();
         this.bytes = (statement == null ? 0 : statement.bytes()) + argumentBytes(command);
     }
 
-    public int bytes() {
+    /** Exactly one of this and {@link #failed} is called, on the event thread. Neither may throw. */
+    protected abstract void done(Reply.Done done);
+
+    protected abstract void failed(Reply.Failed failed);
+
+    protected final boolean isRenewal() {
+        return command instanceof Command.RenewLease;
+    }
+
+    /** Whether it is a later part of an interactive transaction, which other calls may be waiting for. */
+    final boolean holdsLocks() {
+        return command instanceof Command.Part part && !part.first();
+    }
+
+    protected final int bytes() {
         return bytes;
     }
 
@@ -80,19 +104,25 @@ public final class Call {
         return command instanceof Command.Read read ? read.arguments().length : 0;
     }
 
-    /** The node's timeout is a little short, so that its clean refusal arrives before the client gives up. */
-    void sendOn(Connection connection, long sequence, long now, long patience) {
-        long left = terms.deadline() - now;
-        long allowed = Math.min(patience, left - Math.min(left / 10, LONGEST_MARGIN));
-        int timeoutMs = (int) Math.max(1, Math.min(allowed / Timing.MS, Limits.CALL_TIMEOUT_MS));
-        connection.send(new Request.Call(sequence, timeoutMs, terms.epoch(), firstSent, commandFor(connection)));
+    /** The end of its time is kept for the answer, or for the node's clean refusal, to arrive. */
+    final long margin() {
+        return Math.min(timeout / 10, LONGEST_MARGIN);
     }
 
-    private Command commandFor(Connection connection) {
+    /** It must not begin to run from this moment on. */
+    final long runBy() {
+        return deadline - margin();
+    }
+
+    final void sendOn(Connection to, long runBy) {
+        to.call(sequence, runBy, epoch, firstSent, commandFor(to));
+    }
+
+    private Command commandFor(Connection to) {
         if (statement == null || !statement.reused()) {
             return command;
         }
-        Command.ProgramRef program = connection.prepare(statement);
+        Command.ProgramRef program = to.prepare(statement);
         if (command instanceof Command.Run run) {
             return new Command.Run(program, run.arguments());
         } else if (command instanceof Command.Read read) {
@@ -121,7 +151,17 @@ public final class Call {
     }
 
     void fail(ErrorCode code, String message) {
-        answer.failed(new Reply.Failed(0, 0, code, message));
+        failed(new Reply.Failed(0, 0, code, message));
+    }
+
+    /** Ends a call that no node has, and that it is too late to send. */
+    void drop() {
+        failed(lastRefusal != null ? lastRefusal : tooLate(0));
+    }
+
+    static Reply.Failed tooLate(long sequence) {
+        return new Reply.Failed(
+                sequence, 0, ErrorCode.TIMED_OUT, "it was not sent, since it could not have been answered in time");
     }
 
     /** Ends a call that no node has answered, saying no more of its outcome than is known. */
@@ -129,7 +169,7 @@ public final class Call {
         if (sent && hasEffect) {
             fail(ErrorCode.UNKNOWN_OUTCOME, "it was sent and may have taken effect, but " + why);
         } else if (lastRefusal != null) {
-            answer.failed(lastRefusal);
+            failed(lastRefusal);
         } else {
             fail(ErrorCode.UNAVAILABLE, why);
         }

@@ -94,7 +94,7 @@ public final class ClientCore {
             call.abandon(false, CLOSED);
             return;
         }
-        earliestDeadline = Math.min(earliestDeadline, call.terms.deadline());
+        earliestDeadline = Math.min(earliestDeadline, call.deadline);
         wake();
         if (call.command instanceof Command.Local) {
             localCalls.submit(call);
@@ -133,17 +133,19 @@ public final class ClientCore {
     private void onRefused(Call call, Reply.Failed failed) {
         ErrorCode code = failed.code();
         boolean passing = code == ErrorCode.OVERLOADED || code == ErrorCode.UNAVAILABLE || code == ErrorCode.CONFLICT;
+        // A node finds a call out of time this early only if the client had a poor reading of its clock.
+        passing |= code == ErrorCode.TIMED_OUT && call.runBy() - timing.recent() > call.margin() + Timing.MS;
         // A failed part has ended its transaction, which must start again from the top.
         if (passing && retryRefusals && !closed && !(call.command instanceof Command.Part)) {
             call.retryAt = timing.now() + timing.backoff(call.retries++);
-            if (call.retryAt < call.terms.deadline()) {
+            if (call.retryAt < call.runBy()) {
                 call.lastRefusal = failed;
                 backingOff.add(call);
                 retryAlarm.ringBy(call.retryAt);
                 return;
             }
         }
-        call.answer.failed(failed);
+        call.failed(failed);
     }
 
     private void retryDue() {
@@ -171,7 +173,7 @@ public final class ClientCore {
             expire(now);
         }
         refuseIfRejected();
-        session.confirmIfDue(now);
+        session.tick(now);
         idle = !(busy || session.waiting() || localCalls.waiting() || locator.searching());
         long period =
                 locator.searchingEagerly(now) ? Timing.TICK_SEARCHING : idle ? Timing.TICK_IDLE : Timing.TICK_BUSY;
@@ -202,7 +204,7 @@ public final class ClientCore {
     private void expire(long now) {
         earliestDeadline = Timing.NEVER;
         Predicate<Call> late = call -> {
-            long deadline = call.terms.deadline();
+            long deadline = call.deadline;
             if (deadline > now) {
                 earliestDeadline = Math.min(earliestDeadline, deadline);
             }
@@ -251,6 +253,7 @@ public final class ClientCore {
         session.abandon(call -> true, CLOSED);
         session.confirm();
         for (Connection connection : nodes.connections()) {
+            connection.sayGoodbye();
             disconnect(connection, null, null);
         }
         List.copyOf(observers).forEach(Observer::onClientClosed);
@@ -271,6 +274,9 @@ public final class ClientCore {
             } else if (reply instanceof Reply.Failed failed) {
                 sawEpoch(failed.epoch());
                 if (!localCalls.onFailed(failed) && !watches.onFailed(failed) && connection == locator.manager()) {
+                    if (failed.code() == ErrorCode.TIMED_OUT) {
+                        connection.doubtClock();
+                    }
                     session.onFailed(failed);
                 }
             } else if (reply instanceof Reply.Changes changes) {
@@ -312,6 +318,11 @@ public final class ClientCore {
                 locator.onDetached(connection, detached, now);
                 ticker.ringBy(now + Timing.TICK_SEARCHING);
             }
+        }
+
+        @Override
+        public void onRoom(Connection connection) {
+            session.sendWhatFits();
         }
 
         @Override

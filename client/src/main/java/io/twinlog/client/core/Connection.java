@@ -2,6 +2,7 @@ package io.twinlog.client.core;
 
 import io.twinlog.client.port.Driver;
 import io.twinlog.client.port.Link;
+import io.twinlog.protocol.Command;
 import io.twinlog.protocol.Command.ProgramRef;
 import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.Reply;
@@ -10,13 +11,19 @@ import io.twinlog.protocol.wire.Wire;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One connection: its hello, its prepared programs, and whether the node at its end is still answering. */
 final class Connection implements Link.Listener {
     static final String NO_WELCOME =
             "it does not answer a hello, so it is frozen, out of reach, or an HTTP address and not a seat's";
 
+    /** With less time left than this, a call gets a stamp of its own, so that it loses nothing to rounding. */
+    private static final long LITTLE_TIME = 20 * Timing.MS;
+
     interface Listener {
+        void onRoom(Connection connection);
+
         void onReply(Connection connection, Reply reply);
 
         void onBroken(Connection connection, String reason);
@@ -37,8 +44,14 @@ final class Connection implements Link.Listener {
     private final Link link;
     private final IdentityHashMap<Statement, ProgramRef> prepared = new IdentityHashMap<>();
     /** Nothing follows the hello until the node is known to be of the right cluster. */
-    private final List<Request> held = new ArrayList<>();
+    private final List<Runnable> held = new ArrayList<>();
 
+    private final NodeClock clock = new NodeClock();
+    /** The moment from which the node counts the timeouts of the next calls. */
+    private long stampedAt = -Timing.MS;
+
+    private int version;
+    private boolean wantsClock;
     private int preparedBytes;
     private int preparedSteps;
     private boolean welcomed;
@@ -58,10 +71,12 @@ final class Connection implements Link.Listener {
         link.send(hello);
     }
 
-    void welcome(boolean inCluster) {
+    void welcome(int agreedVersion, boolean inCluster) {
+        wantsClock |= !welcomed;
+        version = agreedVersion;
         welcomed = true;
         founded = inCluster;
-        held.forEach(link::send);
+        held.forEach(Runnable::run);
         held.clear();
     }
 
@@ -78,7 +93,59 @@ final class Connection implements Link.Listener {
         if (welcomed) {
             link.send(request);
         } else {
-            held.add(request);
+            held.add(() -> link.send(request));
+        }
+    }
+
+    /** Sends a call that must not begin to run once {@code runBy} has come. One that is held until then is not sent. */
+    void call(long sequence, long runBy, long epoch, Request.@Nullable FirstSent firstSent, Command command) {
+        if (welcomed) {
+            link.send(new Request.Call(sequence, stampAndTimeoutMs(runBy), epoch, firstSent, command));
+        } else {
+            held.add(() -> {
+                if (timing.now() < runBy) {
+                    call(sequence, runBy, epoch, firstSent, command);
+                } else {
+                    listener.onReply(this, Call.tooLate(sequence));
+                }
+            });
+        }
+    }
+
+    /** A node that has not told its time, such as one of 0.2.0, counts from when it takes the call. */
+    private int stampAndTimeoutMs(long runBy) {
+        long now = timing.recent();
+        long left = runBy - now;
+        if (left <= 0) {
+            return 0;
+        } else if (!clock.isKnown()) {
+            return (int) Math.max(1, left / Timing.MS);
+        } else if (left < LITTLE_TIME) {
+            stamp(runBy - (left / Timing.MS + 1) * Timing.MS);
+        } else if (now - stampedAt >= Timing.MS) {
+            stamp(now);
+        }
+        return (int) ((runBy - stampedAt) / Timing.MS);
+    }
+
+    private void stamp(long time) {
+        stampedAt = time;
+        link.send(new Request.SentAt(clock.microsAt(time)));
+    }
+
+    /** The last reading of the node's clock may have been delayed, which makes calls seem older than they are. */
+    void doubtClock() {
+        wantsClock = true;
+    }
+
+    boolean hasRoom() {
+        return link.hasRoom();
+    }
+
+    /** Any node that was asked to attach this client may be keeping a record of it. */
+    void sayGoodbye() {
+        if (attachAttempt != 0 && version >= Wire.DEADLINES_VERSION) {
+            send(new Request.Goodbye());
         }
     }
 
@@ -105,7 +172,10 @@ final class Connection implements Link.Listener {
     /** Even a busy connection pings now and then, because the answer brings the disk log's position. */
     void pingIfDue(long now, boolean waiting) {
         long quiet = waiting ? Timing.PING_WHEN_WAITING : watches > 0 ? Timing.PING_WHEN_WATCHING : Timing.PING_ALWAYS;
-        if (!pingUnanswered && (now - lastHeard >= quiet || now - lastPinged >= Timing.PING_ALWAYS)) {
+        boolean due = now - lastHeard >= quiet || now - lastPinged >= Timing.PING_ALWAYS;
+        if (!pingUnanswered && (due || (wantsClock && clock.isKnown()))) {
+            wantsClock = false;
+            clock.onAsked(now);
             pingUnanswered = true;
             lastPinged = now;
             send(new Request.Ping());
@@ -135,12 +205,21 @@ final class Connection implements Link.Listener {
 
     @Override
     public void onReply(Reply reply) {
-        lastHeard = timing.now();
+        lastHeard = timing.recent();
         if (pingUnanswered) {
             pingUnanswered = false;
-            leastRoundTrip = Math.min(leastRoundTrip, lastHeard - lastPinged);
+            leastRoundTrip = Math.min(leastRoundTrip, timing.now() - lastPinged);
         }
-        listener.onReply(this, reply);
+        if (reply instanceof Reply.Clock reading) {
+            clock.onReading(reading.nodeMicros(), timing.now());
+        } else {
+            listener.onReply(this, reply);
+        }
+    }
+
+    @Override
+    public void onRoom() {
+        listener.onRoom(this);
     }
 
     @Override

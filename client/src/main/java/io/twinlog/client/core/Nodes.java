@@ -125,7 +125,7 @@ final class Nodes {
             seats = welcome.seatAddresses();
             seats.forEach(this::at);
         }
-        connection.welcome(founded);
+        connection.welcome(welcome.version(), founded);
         return null;
     }
 

@@ -6,9 +6,7 @@ import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Request;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -16,7 +14,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The calls for the lock manager: their order, their window, and running each at most once across failovers. */
 final class Session {
-    static final int WINDOW_CALLS = 16_384;
     private static final int WINDOW_BYTES = 16 << 20;
     private static final int CONFIRM_EVERY = 256;
     /** Half of what a lock manager keeps for a client however short of room it is. */
@@ -34,8 +31,8 @@ final class Session {
     private final LongSupplier sequences;
     private final BiConsumer<Call, Reply.Failed> onRefused;
     private final UnsentCalls unsent = new UnsentCalls();
-    /** By sequence number, lowest first. */
-    private final Map<Long, Call> inFlight = new LinkedHashMap<>();
+    private final SentCalls inFlight = new SentCalls();
+    private final Window window = new Window();
 
     private long bytesInFlight;
     private Request.@Nullable FirstSent known;
@@ -63,63 +60,89 @@ final class Session {
     }
 
     void submit(Call call) {
-        unsent.add(call, isUrgent(call));
+        unsent.add(call);
         sendWhatFits();
     }
 
-    /** A backlog of the application's own calls must not cost it its lease. */
-    static boolean isUrgent(Call call) {
-        return call.command instanceof Command.RenewLease;
-    }
-
-    private void sendWhatFits() {
+    void sendWhatFits() {
         Connection manager = locator.manager();
-        for (Call call = unsent.first(); manager != null && call != null && fits(call); call = unsent.first()) {
-            long now = timing.now();
+        for (Call call = unsent.first(); manager != null && call != null; call = unsent.first()) {
+            long now = timing.recent();
             // What is kept back from a silent lock manager can still be refused cleanly, or sent to the next.
-            if (manager.suspect(now) && !isUrgent(call)) {
+            if (manager.suspect(now) && !call.isRenewal()) {
                 return;
-            }
-            unsent.removeFirst();
-            if (now >= call.terms.deadline()) {
-                call.abandon(false, "its deadline passed before it could be sent");
-                continue;
-            }
-            if (!call.terms.wanted().getAsBoolean()) {
+            } else if (isTooLate(call, now)) {
+                unsent.removeFirst();
+                call.drop();
+            } else if (!fits(call, manager, now)) {
+                return;
+            } else if (call.wanted.getAsBoolean()) {
+                unsent.removeFirst();
+                send(call, manager, now);
+            } else {
+                unsent.removeFirst();
                 call.abandon(false, UNWANTED);
-                continue;
             }
-            long sequence = sequences.getAsLong();
-            call.sendOn(manager, sequence, now, Timing.NEVER);
-            call.firstSent = known;
-            call.sentUnder = catalog.newest();
-            inFlight.put(sequence, call);
-            bytesInFlight += call.bytes;
         }
     }
 
-    private boolean fits(Call call) {
-        return isUrgent(call)
-                ? inFlight.size() < 2 * WINDOW_CALLS
-                : inFlight.size() < WINDOW_CALLS && bytesInFlight < WINDOW_BYTES;
+    /** A part that holds locks is sent even if it can only be refused, since that ends its transaction. */
+    private boolean isTooLate(Call call, long now) {
+        if (call.holdsLocks()) {
+            return now >= call.deadline;
+        }
+        return now >= call.runBy() || (!call.isRenewal() && window.isHopeless(call, now));
+    }
+
+    private boolean fits(Call call, Connection manager, long now) {
+        int calls = inFlight.size();
+        if (call.isRenewal()) {
+            return calls < 2 * Window.MOST_CALLS;
+        }
+        return calls < Window.MOST_CALLS
+                && bytesInFlight < WINDOW_BYTES
+                && manager.hasRoom()
+                && (window.hasRoom(calls, now) || call.holdsLocks());
+    }
+
+    private void send(Call call, Connection manager, long now) {
+        call.sequence = sequences.getAsLong();
+        call.sendOn(manager, call.runBy());
+        call.firstSent = known;
+        call.sentUnder = catalog.newest();
+        // A renewal overtakes the queue, so it has no place in the window.
+        if (!call.isRenewal()) {
+            window.onSent(call, inFlight.size(), now);
+        }
+        inFlight.add(call);
+        bytesInFlight += call.bytes;
     }
 
     /** Asks again about each call that may have taken effect. The others simply start over. */
     void onAttached(Connection manager, Reply.Attached attached) {
         known = new Request.FirstSent(attached.session(), attached.diskPosition());
-        takeInFlight(call -> !call.terms.wanted().getAsBoolean()).forEach(call -> call.abandon(true, UNWANTED));
+        window.onInterruption();
+        takeInFlight(call -> !call.wanted.getAsBoolean()).forEach(call -> call.abandon(true, UNWANTED));
         List<Call> harmless = takeInFlight(call -> !call.hasEffect);
-        long now = timing.now();
-        inFlight.forEach((sequence, call) -> call.sendOn(manager, sequence, now, Timing.NEVER));
+        inFlight.matching(call -> true).forEach(call -> call.sendOn(manager, call.runBy()));
         for (Call call : harmless) {
             call.firstSent = null;
             if (call.command instanceof Command.Part) {
                 call.fail(ErrorCode.CONFLICT, "the transaction's connection to the lock manager ended");
             } else {
-                unsent.add(call, isUrgent(call));
+                unsent.add(call);
             }
         }
         sendWhatFits();
+    }
+
+    void tick(long now) {
+        Connection manager = locator.manager();
+        if (manager != null && manager.suspect(now)) {
+            window.onInterruption();
+        }
+        sendWhatFits();
+        confirmIfDue(now);
     }
 
     void onPong(Reply.Pong pong) {
@@ -132,9 +155,10 @@ final class Session {
     /** Only for the current attachment: an earlier one's refusal says nothing of the copy sent since. */
     void onDone(Reply.Done done) {
         Call call = settle(done.sequence());
+        noteRan(call);
         if (call != null) {
             unconfirmedResultBytes += done.result().length;
-            call.answer.done(done);
+            call.done(done);
             afterAnswer();
         }
     }
@@ -143,14 +167,27 @@ final class Session {
         // A shed call leaves no record, and overtakes all that wait. Confirming it would list each of those as an
         // exception.
         Call call = failed.code() == ErrorCode.OVERLOADED ? remove(failed.sequence()) : settle(failed.sequence());
+        if (!failed.code().retryable()) {
+            noteRan(call);
+        } else if (call != null) {
+            window.onLost(call, timing.recent());
+        }
         if (call != null) {
             call.firstSent = null;
             if (failed.code() == ErrorCode.ERASED && call.commitsOnlyOnDisk(catalog.newest())) {
-                unsent.add(call, false);
+                unsent.add(call);
             } else {
                 onRefused.accept(call, failed);
             }
             afterAnswer();
+        }
+    }
+
+    private void noteRan(@Nullable Call call) {
+        long now = timing.recent();
+        window.onProgress(now);
+        if (call != null) {
+            window.onRan(call, now);
         }
     }
 
@@ -177,7 +214,7 @@ final class Session {
     }
 
     /** A confirmation costs the cluster about as much as a call, so a few small outcomes wait for more. */
-    void confirmIfDue(long now) {
+    private void confirmIfDue(long now) {
         if ((long) unconfirmed * OUTCOME_BYTES + unconfirmedResultBytes >= CONFIRM_SOON_BYTES
                 || now - lastConfirmed >= Timing.CONFIRM) {
             confirm();
@@ -190,22 +227,23 @@ final class Session {
         if (unconfirmed == 0 || manager == null) {
             return;
         }
-        long[] open = inFlight.keySet().stream()
-                .mapToLong(Long::longValue)
-                .takeWhile(sequence -> sequence < highestSettled)
-                .limit(CONFIRM_EXCEPTIONS)
+        long[] open = inFlight.below(highestSettled, CONFIRM_EXCEPTIONS).stream()
+                .mapToLong(call -> call.sequence)
                 .toArray();
         long below = open.length == CONFIRM_EXCEPTIONS ? open[open.length - 1] + 1 : highestSettled + 1;
         manager.send(new Request.Confirm(below, open));
         unconfirmed = 0;
         unconfirmedResultBytes = 0;
-        lastConfirmed = timing.now();
+        lastConfirmed = timing.recent();
         confirmAfter = Math.max(CONFIRM_EVERY, open.length);
     }
 
     /** Gives up on the calls that match. */
     void abandon(Predicate<Call> which, String why) {
-        takeInFlight(which).forEach(call -> call.abandon(true, why));
+        for (Call call : takeInFlight(which)) {
+            window.onLost(call, timing.recent());
+            call.abandon(true, why);
+        }
         unsent.take(which).forEach(call -> call.abandon(false, why));
         sendWhatFits();
     }
@@ -215,14 +253,8 @@ final class Session {
     }
 
     private List<Call> takeInFlight(Predicate<Call> which) {
-        List<Call> taken = new ArrayList<>();
-        for (Long sequence : List.copyOf(inFlight.keySet())) {
-            Call call = inFlight.get(sequence);
-            if (call != null && which.test(call)) {
-                settle(sequence);
-                taken.add(call);
-            }
-        }
+        List<Call> taken = inFlight.matching(which);
+        taken.forEach(call -> settle(call.sequence));
         return taken;
     }
 

@@ -50,6 +50,11 @@ public final class Timing {
         return driver.nanoTime() - origin;
     }
 
+    /** A cheaper reading for the event thread, which may be a little behind. */
+    long recent() {
+        return driver.recentNanoTime() - origin;
+    }
+
     public long longestBackoff() {
         return backoff(BACKOFF_DOUBLINGS);
     }

@@ -13,18 +13,19 @@ import org.jspecify.annotations.Nullable;
  * backlog would make it wait its turn each time.
  */
 final class UnsentCalls {
-    /** Those that are urgent or have been here before. Only they need sorting, which is slow for a long backlog. */
+    /** Those that go first or have been here before. Only they need sorting, which is slow for a long backlog. */
     private final Queue<Call> ahead = new PriorityQueue<>(Comparator.comparingLong(call -> call.place));
 
     private final Queue<Call> fresh = new ArrayDeque<>();
     private long lastPlace;
 
-    void add(Call call, boolean urgent) {
+    /** A backlog of the application's own calls must not cost it its lease, nor keep a transaction's locks held. */
+    void add(Call call) {
         boolean isNew = call.place == 0;
         if (isNew) {
-            call.place = urgent ? - ++lastPlace : ++lastPlace;
+            call.place = ++lastPlace + (call.isRenewal() ? Long.MIN_VALUE : call.holdsLocks() ? Long.MIN_VALUE / 2 : 0);
         }
-        (isNew && !urgent ? fresh : ahead).add(call);
+        (isNew && call.place > 0 ? fresh : ahead).add(call);
     }
 
     boolean isEmpty() {

@@ -85,7 +85,7 @@ public final class Watches {
             connection.watches++;
             Command command = new Command.Watch(watch.table, watch.prefix, watch.after);
             long epoch = watch.started ? 0 : watch.terms.epoch();
-            connection.send(new Request.Call(watch.sequence, START_TIMEOUT_MS, epoch, null, command));
+            connection.call(watch.sequence, now + START_TIMEOUT_MS * Timing.MS, epoch, null, command);
         }
     }
 

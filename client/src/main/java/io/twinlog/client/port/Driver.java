@@ -5,6 +5,11 @@ public interface Driver {
     /** Monotonic. Any thread may call it. */
     long nanoTime();
 
+    /** A reading of {@link #nanoTime} that may be a few dozen tasks old. Only the event thread may call it. */
+    default long recentNanoTime() {
+        return nanoTime();
+    }
+
     /** Microseconds since 1970, read once, to start the clock for the ages of transactions. Any thread may call it. */
     long wallMicros();
 

@@ -8,6 +8,11 @@ public interface Link {
     /** Queues a request, even while connecting. It never calls the listener, and does nothing once closed. */
     void send(Request request);
 
+    /** False while much is queued. Calls should then wait where they can be dropped, until {@link Listener#onRoom}. */
+    default boolean hasRoom() {
+        return true;
+    }
+
     /** The listener hears nothing more, not even of the close. */
     void close();
 
@@ -16,6 +21,8 @@ public interface Link {
 
         /** Part of a long message has moved, so the node is not silent. */
         void onProgress();
+
+        default void onRoom() {}
 
         /** The connection was refused, broke, or was closed by the node. */
         void onClosed(String reason);

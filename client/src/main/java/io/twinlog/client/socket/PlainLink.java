@@ -34,6 +34,16 @@ final class PlainLink implements Link, Link.Listener {
     }
 
     @Override
+    public boolean hasRoom() {
+        return link.hasRoom();
+    }
+
+    @Override
+    public void onRoom() {
+        listener.onRoom();
+    }
+
+    @Override
     public void close() {
         link.close();
     }

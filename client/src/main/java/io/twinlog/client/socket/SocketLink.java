@@ -25,6 +25,8 @@ final class SocketLink implements Link {
     /** Past this, the node has stopped reading and a new connection does better than a longer queue. */
     private static final int MOST_QUEUED_BYTES = 256 << 20;
 
+    private static final int ROOM_BYTES = 256 << 10;
+
     private final EventLoop loop;
     private final @Nullable SSLContext tls;
     private final Listener listener;
@@ -156,6 +158,11 @@ final class SocketLink implements Link {
         }
     }
 
+    @Override
+    public boolean hasRoom() {
+        return filling.size() + unwritten.remaining() < ROOM_BYTES;
+    }
+
     private void flushSoon() {
         if (!flushPending) {
             flushPending = true;
@@ -169,10 +176,14 @@ final class SocketLink implements Link {
             return;
         }
         try {
+            boolean hadRoom = hasRoom();
             boolean socketFull = write(stream);
             key.interestOps(socketFull ? SelectionKey.OP_READ | SelectionKey.OP_WRITE : SelectionKey.OP_READ);
             if (filling.size() > MOST_QUEUED_BYTES) {
                 throw new IOException("the node has stopped reading");
+            }
+            if (!hadRoom && hasRoom()) {
+                listener.onRoom();
             }
         } catch (IOException e) {
             fail(e);

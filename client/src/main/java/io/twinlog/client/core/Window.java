@@ -1,0 +1,90 @@
+package io.twinlog.client.core;
+
+/**
+ * How many calls may queue at the lock manager. A call that waits there until its time is nearly up is shed at some cost,
+ * or commits and is answered too late, while one that waits in the client can be dropped for nothing. So the window is
+ * what the lock manager has lately run for this client in a quarter of a call's timeout.
+ *
+ * <p>The lock manager takes a client's calls in order. One that a later call has overtaken therefore waits for a lock or a
+ * disk and not for its turn, so it neither fills the window nor says anything about its size.
+ */
+final class Window {
+    static final int MOST_CALLS = 16_384;
+    private static final int LEAST_CALLS = 4;
+
+    /** When nothing has run for this long, the calls that fill the window are stuck, and others may not be. */
+    private static final long STUCK = 250 * Timing.MS;
+
+    private int size = MOST_CALLS;
+    private long sent;
+    /** The ordinal of the latest call that is known to have had its turn. */
+    private long taken;
+
+    private long ran;
+    private long lastRanAt;
+
+    /** From sending to answer, when there is no queue. */
+    private long leastFlight = Timing.NEVER;
+
+    private long lastFlight;
+
+    boolean hasRoom(int inFlight, long now) {
+        return Math.min(inFlight, sent - taken) < size || now - lastRanAt >= STUCK;
+    }
+
+    /** Whether the call would probably be answered too late. One that has half of its time left is always worth trying. */
+    boolean isHopeless(Call call, long now) {
+        return call.deadline - now < Math.min(call.timeout / 2, 2 * lastFlight);
+    }
+
+    void onSent(Call call, int inFlight, long now) {
+        call.ordinal = ++sent;
+        call.sentAt = now;
+        call.ranBefore = ran;
+        call.sentAlone = inFlight < LEAST_CALLS;
+    }
+
+    /** The lock manager has run a call of this client, perhaps one that has been given up. */
+    void onProgress(long now) {
+        ran++;
+        lastRanAt = now;
+    }
+
+    void onRan(Call call, long now) {
+        if (call.ordinal > taken) {
+            taken = call.ordinal;
+            long flight = Math.max(1, now - call.sentAt);
+            // What is slow even with the least window is slow for some other reason than this client's queue.
+            leastFlight = call.sentAlone && size == LEAST_CALLS ? flight : Math.min(leastFlight, flight);
+            resize(call, flight);
+        }
+    }
+
+    /** The call was refused, or its time ran out. */
+    void onLost(Call call, long now) {
+        long flight = now - call.sentAt;
+        if (call.ordinal > taken && flight > target(call)) {
+            resize(call, flight);
+        }
+    }
+
+    /** After a silence or a failover, how long the calls now in flight take says nothing of the next ones. */
+    void onInterruption() {
+        taken = sent;
+        lastFlight = 0;
+    }
+
+    private long target(Call call) {
+        return Math.max(call.timeout / 4, leastFlight == Timing.NEVER ? 0 : 2 * leastFlight);
+    }
+
+    private void resize(Call call, long flight) {
+        lastFlight = flight;
+        long target = target(call);
+        // A quick answer cannot shrink the window, since the client may have had little to send.
+        if (flight > target || size < MOST_CALLS) {
+            double fitting = (double) (ran - call.ranBefore) * target / flight;
+            size = (int) Math.min(MOST_CALLS, Math.max(flight > target ? LEAST_CALLS : size, fitting));
+        }
+    }
+}
