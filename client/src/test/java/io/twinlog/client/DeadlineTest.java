@@ -157,6 +157,7 @@ class DeadlineTest extends ScriptedTest {
         assertThat(allowedMicros(db)).isEqualTo(270_000L);
         db.close();
         cluster.pass(1);
-        assertThat(cluster.otherRequests).noneMatch(request -> request instanceof Request.SentAt || request instanceof Request.Goodbye);
+        assertThat(cluster.otherRequests)
+                .noneMatch(request -> request instanceof Request.SentAt || request instanceof Request.Goodbye);
     }
 }

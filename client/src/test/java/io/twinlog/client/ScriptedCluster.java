@@ -207,7 +207,8 @@ final class ScriptedCluster implements Driver {
 
         private void welcome(Request.Hello hello) {
             if (hello.token().equals(token)) {
-                reply(new Reply.Welcome(version, ofAnotherCluster.contains(address) ? 8 : 7, address, List.of(A, B, C)));
+                reply(new Reply.Welcome(
+                        version, ofAnotherCluster.contains(address) ? 8 : 7, address, List.of(A, B, C)));
                 tellTime();
                 reply(new Reply.SchemaChanged(schema));
             } else {

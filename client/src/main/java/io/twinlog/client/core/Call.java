@@ -25,7 +25,12 @@ public abstract class Call {
      * @param node the one node that may answer a local command, or null
      * @param wanted asked before each send to a lock manager
      */
-    public record Terms(long deadline, long timeout, long epoch, @Nullable String node, BooleanSupplier wanted) {
+    public record Terms(
+            long deadline,
+            long timeout,
+            long epoch,
+            @Nullable String node,
+            BooleanSupplier wanted) {
         public static final BooleanSupplier ALWAYS = () -> true;
     }
 

@@ -183,12 +183,12 @@ public final class MemoryEntry {
         return kind == Kind.COMMIT && clientId == 0 ? DeleteCause.LEASE : DeleteCause.DELETE;
     }
 
-    long clientId() {
+    public long clientId() {
         return clientId;
     }
 
     /** A commit's sequence number, or the bound of a confirmation. */
-    long sequence() {
+    public long sequence() {
         return sequence;
     }
 

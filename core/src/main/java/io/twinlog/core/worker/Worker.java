@@ -88,6 +88,10 @@ public final class Worker {
         execute(parked::wakeAll);
     }
 
+    public View view() {
+        return place.view();
+    }
+
     /** Whether its last pass ended before its batch did. */
     public boolean isInBatch() {
         return !runner.isIdle();

@@ -7,6 +7,9 @@ import io.twinlog.core.worker.Worker;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.MalformedException;
+import io.twinlog.protocol.Request;
+import io.twinlog.protocol.wire.EncodedCall;
+import io.twinlog.protocol.wire.EncodedProgram;
 import io.twinlog.protocol.wire.ReplyCodec;
 import io.twinlog.protocol.wire.RequestDecoder;
 import io.twinlog.protocol.wire.Wire;
@@ -16,6 +19,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.List;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,16 +34,20 @@ final class AcceptedClient implements Outlet, Socket.Reader {
     private final Task task;
     private final Socket socket;
     private final Session session;
+    private final List<SimulatedNode.Observer> observers;
+    private final FrameReader observedRequests = new FrameReader(Integer.BYTES, Wire.REQUEST_FRAME_BYTES);
     private final FrameReader tracedRequests = new FrameReader(Integer.BYTES, Wire.REQUEST_FRAME_BYTES);
     private final FrameReader tracedReplies = new FrameReader(0, Wire.REPLY_FRAME_BYTES);
 
     /** What has arrived and the session has not been given, as the kernel would hold it. */
     private final Deque<ByteBuffer> unread = new ArrayDeque<>();
 
+    private long clientId;
     private int magicLeft = Integer.BYTES;
     private boolean reading = true;
 
-    AcceptedClient(Task task, Socket socket, Worker worker) {
+    AcceptedClient(Task task, Socket socket, Worker worker, List<SimulatedNode.Observer> observers) {
+        this.observers = observers;
         this.task = task;
         this.socket = socket;
         this.session = worker.open(this, Authenticator.OPEN);
@@ -51,10 +59,27 @@ final class AcceptedClient implements Outlet, Socket.Reader {
         if (LOG.isTraceEnabled()) {
             tracedRequests.add(bytes, frame -> trace("from", frame, RequestDecoder::read));
         }
+        if (!observers.isEmpty()) {
+            observedRequests.add(bytes, this::announceCalls);
+        }
         int skipped = Math.min(magicLeft, bytes.length);
         magicLeft -= skipped;
         unread.add(ByteBuffer.wrap(bytes, skipped, bytes.length - skipped));
         deliver();
+    }
+
+    private void announceCalls(ByteSource frame) {
+        while (frame.hasRemaining()) {
+            if (EncodedCall.comesNext(frame)) {
+                EncodedCall call = new EncodedCall();
+                call.read(frame);
+                observers.forEach(observer -> observer.callArrived(clientId, call.sequence()));
+            } else if (EncodedProgram.comesNext(frame)) {
+                var _ = EncodedProgram.read(frame);
+            } else if (RequestDecoder.read(frame) instanceof Request.Attach attach) {
+                clientId = attach.clientId();
+            }
+        }
     }
 
     private void deliver() {

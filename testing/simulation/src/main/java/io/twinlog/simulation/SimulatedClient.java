@@ -2,6 +2,7 @@ package io.twinlog.simulation;
 
 import io.twinlog.client.port.Driver;
 import io.twinlog.client.port.Link;
+import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Request;
 import io.twinlog.protocol.wire.FrameWriter;
 import io.twinlog.protocol.wire.ReplyCodec;
@@ -19,13 +20,22 @@ import org.jspecify.annotations.Nullable;
 
 /** A process on a host of its own that runs the real client library. */
 public final class SimulatedClient implements Driver {
+    /** Sees what passes on the links that a client has asked to attach. */
+    public interface Observer {
+        void sent(long clientId, Request.Call call);
+
+        void done(long clientId, long sequence);
+    }
+
+    private final List<Observer> observers;
     private final World world;
     private final Network network;
     private final Task task;
     private final Dice dice;
     private final List<Socket> sockets = new ArrayList<>();
 
-    SimulatedClient(World world, Network network, Host host) {
+    SimulatedClient(World world, Network network, Host host, List<Observer> observers) {
+        this.observers = observers;
         this.world = world;
         this.network = network;
         this.task = host.spawn();
@@ -91,6 +101,7 @@ public final class SimulatedClient implements Driver {
         private final FrameWriter writer = new FrameWriter().addMagic();
         private final FrameReader frames = new FrameReader(0, Wire.REPLY_FRAME_BYTES);
         private @Nullable Socket socket;
+        private long clientId;
         private boolean closed;
 
         SocketLink(Listener listener) {
@@ -109,6 +120,11 @@ public final class SimulatedClient implements Driver {
 
         @Override
         public void send(Request request) {
+            if (request instanceof Request.Attach attach) {
+                clientId = attach.clientId();
+            } else if (request instanceof Request.Call call) {
+                observers.forEach(observer -> observer.sent(clientId, call));
+            }
             writer.add(request);
             flush();
         }
@@ -132,7 +148,11 @@ public final class SimulatedClient implements Driver {
         public void onBytes(byte[] bytes) {
             frames.add(bytes, frame -> {
                 while (frame.hasRemaining() && !closed) {
-                    listener.onReply(ReplyCodec.read(frame));
+                    Reply reply = ReplyCodec.read(frame);
+                    if (reply instanceof Reply.Done done) {
+                        observers.forEach(observer -> observer.done(clientId, done.sequence()));
+                    }
+                    listener.onReply(reply);
                 }
             });
         }

@@ -42,6 +42,7 @@ public final class SimulatedCluster implements AutoCloseable {
     private final List<SimulatedNode> nodes = new ArrayList<>();
     private final List<SimulatedClient> clients = new ArrayList<>();
     private final List<SimulatedNode.Observer> observers = new ArrayList<>();
+    private final List<SimulatedClient.Observer> clientObservers = new ArrayList<>();
     private Consumer<Disk> prepareDisk = _ -> {};
 
     /** Makes the machines {@code n1}, {@code n2} and so on, but starts none. */
@@ -81,6 +82,10 @@ public final class SimulatedCluster implements AutoCloseable {
 
     public void observe(SimulatedNode.Observer observer) {
         observers.add(observer);
+    }
+
+    public void observeClients(SimulatedClient.Observer observer) {
+        clientObservers.add(observer);
     }
 
     /** Every machine, running or not, replicas included. */
@@ -136,7 +141,7 @@ public final class SimulatedCluster implements AutoCloseable {
     }
 
     public Twinlog connect(UnaryOperator<Options> adjust) {
-        clients.add(new SimulatedClient(world, network, network.addHost("c" + (clients.size() + 1))));
+        clients.add(new SimulatedClient(world, network, network.addHost("c" + (clients.size() + 1)), clientObservers));
         return adjust.apply(
                         Twinlog.options(firstSeats.stream().map(Seat::address).toList()))
                 .connect(clients.getLast());

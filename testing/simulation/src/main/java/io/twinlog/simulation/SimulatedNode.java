@@ -28,6 +28,9 @@ public final class SimulatedNode {
         void passEnded(Life life);
 
         void died(Life life);
+
+        /** The bytes of a call have reached a node, on a connection that this client has asked to attach. */
+        default void callArrived(long clientId, long sequence) {}
     }
 
     private final World world;
@@ -133,7 +136,7 @@ public final class SimulatedNode {
         peers.listen(node.peers());
         logStore.listen(node.stores());
         tableStore.listen(node.stores());
-        task.accept(socket -> new AcceptedClient(task, socket, workers.any()));
+        task.accept(socket -> new AcceptedClient(task, socket, workers.any(), observers));
         task.onDeath(() -> {
             life = null;
             observers.forEach(observer -> observer.died(started));

@@ -23,6 +23,7 @@ import io.twinlog.core.state.DiskState;
 import io.twinlog.core.state.MemoryState;
 import io.twinlog.protocol.IndexDefinition;
 import io.twinlog.protocol.Table;
+import io.twinlog.protocol.Version;
 import io.twinlog.simulation.checks.Agreement;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -208,8 +209,11 @@ class DivergenceTest {
         cluster.await(victim + " is found out", () -> status(victim).divergences() > 0);
         convictedAt = cluster.world().now();
         cluster.awaitReady(cluster.nodes());
-        cluster.await(increment(db, "after", MEMORY, DISK));
+        Version after = cluster.await(increment(db, "after", MEMORY, DISK)).version();
         assertThat(cluster.await(count(db, "row" + (ROWS - 1), MEMORY))).isEqualTo(ROWS - 1);
+        cluster.await(
+                "the replica has caught up",
+                () -> replica.node().engine().status().applied().compareTo(after) >= 0);
 
         assertThat(cluster.verify().outcome()).isEqualTo(Outcome.SAME);
         assertThat(cluster.nodes()).allMatch(node -> status(node).divergences() == (node == victim ? 1 : 0));

@@ -11,6 +11,7 @@ import io.twinlog.simulation.SimulatedCluster;
 import io.twinlog.simulation.SimulatedNode;
 import io.twinlog.simulation.checks.Agreement;
 import io.twinlog.simulation.checks.Epochs;
+import io.twinlog.simulation.checks.NoDeadCall;
 import io.twinlog.simulation.checks.NoFalseAlarm;
 import io.twinlog.simulation.checks.NothingNewEarly;
 import io.twinlog.simulation.faults.Bursts;
@@ -74,6 +75,9 @@ public final class SeededRun {
         cluster.observe(new Agreement());
         cluster.observe(new NothingNewEarly(cluster));
         cluster.observe(new NoFalseAlarm());
+        NoDeadCall noDeadCall = new NoDeadCall(world);
+        cluster.observe(noDeadCall);
+        cluster.observeClients(noDeadCall);
         operator = new Operator(cluster, dice.fork());
         upgrades = new Upgrades(cluster, dice.fork(), operator);
         // A burst is long enough for a few disk commits in a row.

@@ -22,6 +22,8 @@ class HungDiskTest extends EngineScenario {
         cluster.runFor(SECOND);
         hangFlushes(FOR_EVER);
         CompletableFuture<Result> mixed = increment(db, "user", DISK, MEMORY);
+        // Until then it may be waiting for its row to be read, and a later call may pass it.
+        cluster.await("it holds its locks", () -> status(manager()).locks() > 0);
         CompletableFuture<Result> conflicting = increment(db, "user", MEMORY);
 
         for (int round = 1; round <= 100; round++) {
