@@ -8,6 +8,8 @@ import io.twinlog.server.admin.NodeStatus;
 import io.twinlog.server.admin.Operator;
 import io.twinlog.server.json.Json;
 import io.twinlog.server.json.Records;
+import java.util.List;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 
 @Command(description = "Show the cluster as one node sees it. The exit code is 4 if that node is not ready.")
@@ -66,13 +68,28 @@ final class StatusCommand extends ClientCommand {
         }
         text.add(
                 "Memory, MiB",
-                "tables %d of %d, log %d, cache %d, heap %d"
+                "tables %d of %d, log %d, history %d, cache %d, heap %d"
                         .formatted(
                                 memory.tableBytes() >> 20,
                                 memory.tableLimitBytes() >> 20,
                                 memory.logBytes() >> 20,
+                                memory.historyBytes() >> 20,
                                 memory.cacheBytes() >> 20,
                                 memory.heapBytes() >> 20));
+        List<ClusterStatus.SeatStatus> told = status.seats().stream()
+                .filter(seat -> seat.tableLimitBytes() > 0)
+                .toList();
+        if (told.stream()
+                        .map(ClusterStatus.SeatStatus::tableLimitBytes)
+                        .distinct()
+                        .count()
+                > 1) {
+            text.add(
+                    "Memory differs",
+                    told.stream()
+                            .map(seat -> seat.name() + " " + (seat.tableLimitBytes() >> 20))
+                            .collect(Collectors.joining(", ", "MiB for tables: ", "; the smallest holds for all")));
+        }
         return text.take();
     }
 

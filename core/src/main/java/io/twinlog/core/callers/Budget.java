@@ -1,7 +1,8 @@
 package io.twinlog.core.callers;
 
 import io.twinlog.protocol.Limits;
-import java.util.stream.Stream;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * Every byte that callers can make a node hold, by the stage that their calls have reached. The stages are kept apart
@@ -44,9 +45,30 @@ public record Budget(
                 new Http());
     }
 
+    public record Use(long usedBytes, long limitBytes) {
+        private Use(Pool pool) {
+            this(pool.usedBytes(), pool.capacityBytes());
+        }
+    }
+
+    /** By the name of each pool. */
+    public Map<String, Use> use() {
+        return new TreeMap<>(Map.of(
+                "requests",
+                new Use(requests),
+                "waiting",
+                new Use(waiting),
+                "answers",
+                new Use(answers),
+                "programs",
+                new Use(programs),
+                "http_bodies",
+                new Use(http.bodies),
+                "http_results",
+                new Use(http.results)));
+    }
+
     public long usedBytes() {
-        return Stream.of(requests, waiting, answers, programs, http.bodies, http.results)
-                .mapToLong(Pool::usedBytes)
-                .sum();
+        return use().values().stream().mapToLong(Use::usedBytes).sum();
     }
 }

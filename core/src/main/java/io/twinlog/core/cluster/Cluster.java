@@ -70,7 +70,12 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
 
     /** Skipping the entry would give wrong answers, and a restart would only meet it again. So the node stays, to say why. */
     private void halt(UnreadableEntryException unreadable) {
-        halted = unreadable.getMessage() + ", so it takes no part. Start it with the newest release in the cluster";
+        halt(unreadable.getMessage() + ", so it takes no part. Start it with the newest release in the cluster");
+    }
+
+    @Override
+    public void halt(String reason) {
+        halted = reason;
         LOG.error("The node halts: {}", halted);
         tables.distrust();
     }
@@ -219,6 +224,28 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
     @Override
     public byte @Nullable [] memoryEntry(long index) {
         return tables.payload(index);
+    }
+
+    @Override
+    public void resizeWindow(long bytes) {
+        tables.resizeWindow(bytes);
+    }
+
+    @Override
+    public void declareTableLimit(long bytes) {
+        tables.setLimitBytes(bytes);
+    }
+
+    @Override
+    public long smallestTableLimit(long usedBytes) {
+        List<Peer> others = participant instanceof SeatedNode node ? node.peers.expected() : List.of();
+        return others.stream()
+                .filter(peer -> peer.lastBeacon() != null)
+                .map(Peer::report)
+                .filter(report -> report.tableLimitBytes() != Report.UNKNOWN_LIMIT)
+                .filter(report -> report.standing().memoryWhole() || Logs.canHold(report.tableLimitBytes(), usedBytes))
+                .mapToLong(Report::tableLimitBytes)
+                .reduce(tables.limitBytes(), Math::min);
     }
 
     @Override

@@ -36,9 +36,16 @@ public record ClusterStatus(
     /** This node's view of one log. The leader is a seat's name. */
     public record Log(@Nullable String leader, long term, long lastIndex, long commitIndex, long appliedIndex) {}
 
-    /** A lag is the number of entries that the seat has yet to apply, behind the seat that is furthest on. */
+    /** A lag is the number of entries that the seat has yet to apply, behind the seat that is furthest on. The limit of its memory tables is zero if it is not known. */
     public record SeatStatus(
-            String name, String address, Contact contact, Role disk, long diskLag, Role memory, long memoryLag) {}
+            String name,
+            String address,
+            Contact contact,
+            Role disk,
+            long diskLag,
+            Role memory,
+            long memoryLag,
+            long tableLimitBytes) {}
 
     public enum Contact {
         HEARD,

@@ -29,6 +29,7 @@ final class EpochTables {
     private long appliedTerm;
     private boolean whole;
     private int generation;
+    private long limitBytes;
 
     EpochTables(Context context, MemoryMachine machine) {
         this.context = context;
@@ -56,6 +57,19 @@ final class EpochTables {
 
     long windowBytes() {
         return window.sizeInBytes();
+    }
+
+    void resizeWindow(long bytes) {
+        window.resize(bytes);
+    }
+
+    /** How large the tables may grow on this node. */
+    long limitBytes() {
+        return limitBytes;
+    }
+
+    void setLimitBytes(long bytes) {
+        limitBytes = bytes;
     }
 
     void beginEpoch(Epoch next) {

@@ -38,6 +38,26 @@ public interface Logs {
     /** An applied entry of the memory log, if the window still has it. */
     byte @Nullable [] memoryEntry(long index);
 
+    /** Changes how much of the memory log is kept. Not from within a call of a machine. */
+    void resizeWindow(long bytes);
+
+    /** Tells the other seats how large this node's memory tables may grow. */
+    void declareTableLimit(long bytes);
+
+    /**
+     * The smallest limit that this node or another seat has declared. A seat that is joining is left out if it could never
+     * hold tables of this size.
+     */
+    long smallestTableLimit(long usedBytes);
+
+    /** The same rows take a little more room on one node than on another, so a node may pass its limit by a little. */
+    static boolean canHold(long limitBytes, long usedBytes) {
+        return usedBytes <= limitBytes + limitBytes / 32;
+    }
+
+    /** Drops the memory tables and takes no further part. The node stays, to say why. Not from within a call of a machine. */
+    void halt(String reason);
+
     /** Whether the memory tables are whole and follow a leader (or, on a replica, a source) that is heard from. */
     boolean following();
 

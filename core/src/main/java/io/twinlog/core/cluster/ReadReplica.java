@@ -98,7 +98,8 @@ final class ReadReplica implements Participant {
                         Role.UNKNOWN,
                         0,
                         Role.UNKNOWN,
-                        0))
+                        0,
+                        Report.UNKNOWN_LIMIT))
                 .toList();
         return new ClusterStatus(
                 context.name(),

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param roster before there is a cluster, just the seats that the node was started with
  * @param highestLevel the highest feature level that this node can follow
  * @param highestLevelWithPullers the same, counting the read replicas that it feeds
+ * @param tableLimitBytes how large the memory tables may grow on this node
  */
 record Report(
         @Nullable Charter charter,
@@ -21,7 +22,11 @@ record Report(
         int highestLevel,
         int highestLevelWithPullers,
         Testimony testimony,
-        DiskTestimony diskTestimony) {
+        DiskTestimony diskTestimony,
+        long tableLimitBytes) {
+    /** Release 0.2 does not tell its limit. */
+    static final long UNKNOWN_LIMIT = 0;
+
     byte[] encode() {
         ByteSink out = new ByteSink(2048);
         Optionals.write(charter, Charter::write, out);
@@ -35,6 +40,7 @@ record Report(
         out.writeByte(highestLevel).writeByte(highestLevelWithPullers);
         testimony.write(out);
         diskTestimony.write(out);
+        out.writeVarLong(tableLimitBytes);
         return out.toByteArray();
     }
 
@@ -57,6 +63,7 @@ record Report(
                 PeerCodec.readAddedLevel(in),
                 PeerCodec.readAddedLevel(in),
                 Testimony.read(in),
-                DiskTestimony.read(in));
+                DiskTestimony.read(in),
+                in.hasRemaining() ? in.readVarLong() : UNKNOWN_LIMIT);
     }
 }

@@ -297,7 +297,8 @@ final class SeatedNode implements Participant {
                 context.levels.highest(),
                 context.levels.highestWithPullers(),
                 testimony(),
-                disk.testimony());
+                disk.testimony(),
+                tables.limitBytes());
     }
 
     private Testimony testimony() {

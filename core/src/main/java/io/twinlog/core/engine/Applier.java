@@ -47,6 +47,18 @@ final class Applier implements AutoCloseable {
         return appliedIndex;
     }
 
+    boolean isCopying() {
+        return copying;
+    }
+
+    /** What the tables have taken from the system, with those of earlier epochs. */
+    long reservedBytes() {
+        long bytes = memory().tables().store().reservedBytes();
+        return retired.isEmpty()
+                ? bytes
+                : bytes + retired.stream().mapToLong(MemoryStore::reservedBytes).sum();
+    }
+
     /** Whether the tables are no half-made copy, and a lock manager has registered in them. */
     boolean isWhole() {
         return !copying && memory().registration() != 0;

@@ -58,6 +58,7 @@ public final class Engine implements MemoryMachine, Desk, AutoCloseable {
     private final WatchStarts watchStarts;
     private final Applier applier;
     private final Roles roles;
+    private final MemoryShares shares;
     private final Links links = new Links();
     private Schema plannedSchema = Schema.EMPTY;
 
@@ -82,6 +83,7 @@ public final class Engine implements MemoryMachine, Desk, AutoCloseable {
         applier = new Applier(context, this::announce, watches);
         watchStarts = new WatchStarts(applier, watches, this::whenCurrent);
         roles = new Roles(logs, disk, applier, links);
+        shares = new MemoryShares(settings, logs, applier, diskRows, watches);
     }
 
     /** Makes the next worker. Whatever the desk does not keep for itself, it passes on to this engine. */
@@ -164,10 +166,12 @@ public final class Engine implements MemoryMachine, Desk, AutoCloseable {
     /** Does what has become possible. Returns the nanoseconds until a timer wants the next pass. */
     public long poll() {
         long now = clock.nowNanos();
+        shares.poll(now);
         roles.poll();
         long wait = Math.min(fetcher.poll(now), watchStarts.poll(now));
         boolean hasWoken = false;
         if (roles.current() instanceof Role.Leading(Registrar _, LockManager manager)) {
+            manager.limitTables(shares.tableLimitBytes());
             wait = Math.min(wait, manager.poll(now));
             letWorkersIn();
             manager.propose(now);
@@ -292,7 +296,7 @@ public final class Engine implements MemoryMachine, Desk, AutoCloseable {
 
     public EngineStatus status() {
         int waiting = workers.stream().mapToInt(Worker::waitingCount).sum();
-        return inspect().status(links.count(), watches.count(), waiting, budget.usedBytes());
+        return inspect().status(links.count(), watches, waiting, budget, shares.tableLimitBytes());
     }
 
     public Inspector inspect() {

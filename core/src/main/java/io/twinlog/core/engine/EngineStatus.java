@@ -1,5 +1,6 @@
 package io.twinlog.core.engine;
 
+import io.twinlog.core.callers.Budget;
 import io.twinlog.core.commit.Counters;
 import io.twinlog.protocol.Version;
 import java.util.Map;
@@ -11,7 +12,7 @@ import java.util.Map;
  * @param applied the last committed transaction here; its position also counts the epoch's writes so far
  * @param memoryRows by the name of each memory table
  * @param waiting calls that wait for a lock, the disk, the lock manager's word or their client
- * @param callerBytes what callers hold of the node's {@link Budget}
+ * @param callers what callers hold of each part of the node's {@link Budget}
  */
 public record EngineStatus(
         boolean isLockManager,
@@ -30,8 +31,13 @@ public record EngineStatus(
         int waiting,
         long leases,
         int watches,
-        long callerBytes,
+        long historyBytes,
+        Map<String, Budget.Use> callers,
         Counters.Totals totals) {
+
+    public long callerBytes() {
+        return callers.values().stream().mapToLong(Budget.Use::usedBytes).sum();
+    }
 
     /**
      * @param transaction the same for all locks of one transaction

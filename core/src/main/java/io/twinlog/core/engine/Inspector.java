@@ -1,5 +1,6 @@
 package io.twinlog.core.engine;
 
+import io.twinlog.core.callers.Budget;
 import io.twinlog.core.locks.Lock;
 import io.twinlog.core.manager.EngineContext;
 import io.twinlog.core.manager.LockManager;
@@ -8,6 +9,7 @@ import io.twinlog.core.state.MemoryTables;
 import io.twinlog.core.state.TableRef;
 import io.twinlog.core.transactions.Lease;
 import io.twinlog.core.transactions.ValueText;
+import io.twinlog.core.watches.Watches;
 import io.twinlog.protocol.Keys;
 import io.twinlog.protocol.Table;
 import io.twinlog.protocol.Version;
@@ -29,7 +31,7 @@ public final class Inspector {
         this.manager = role instanceof Role.Leading leading ? leading.manager() : null;
     }
 
-    EngineStatus status(int connections, int watches, int waitingOnWorkers, long callerBytes) {
+    EngineStatus status(int connections, Watches watches, int waitingOnWorkers, Budget budget, long tableLimitBytes) {
         MemoryTables tables = memory.tables();
         Map<String, Long> rows = new TreeMap<>();
         for (Table table : memory.committed().schema().tables()) {
@@ -44,7 +46,7 @@ public final class Inspector {
                 new Version(memory.epoch(), memory.committed().position()),
                 tables.store().usedBytes(),
                 tables.store().reservedBytes(),
-                context.settings().tableBytes(),
+                tableLimitBytes,
                 context.diskRows().cacheBytes(),
                 context.diskRows().misses(),
                 rows,
@@ -53,8 +55,9 @@ public final class Inspector {
                 manager == null ? 0 : manager.locks().count(),
                 waitingOnWorkers + (manager == null ? 0 : manager.waitingCount()),
                 tables.table(TableRef.LEASES.id()).rowCount(),
-                watches,
-                callerBytes,
+                watches.count(),
+                watches.historyBytes(),
+                budget.use(),
                 context.counters().totals());
     }
 

@@ -1,21 +1,23 @@
 package io.twinlog.core.manager;
 
+import io.twinlog.core.callers.Budget;
 import java.time.Duration;
 
 /**
  * The budgets of the transaction engine.
  *
+ * @param sharedBytes for memory tables; the row cache, the log's window and the watches' history share what they leave
  * @param tableBytes memory tables; past it, writes that grow are refused
- * @param cacheBytes disk rows kept in memory
- * @param historyBytes replaced rows, kept for watches that resume
- * @param recentBytes published disk writes kept in memory until the table store has them
+ * @param cacheBytes the most for disk rows kept in memory
+ * @param historyBytes the most for replaced rows, kept for watches that resume
+ * @param recentBytes the most for published disk writes kept in memory until the table store has them
  * @param pendingBytes each stage of the callers' {@link Budget}; also disk commits on their way, and results not yet confirmed
  * @param batchBytes an entry of the memory log is sent at once when it is this large
  * @param copyPartBytes rows in one part of a streamed copy
  * @param sessionTimeout how long a silent client's outcomes are kept
- *
  */
 public record EngineSettings(
+        long sharedBytes,
         long tableBytes,
         long cacheBytes,
         long historyBytes,
@@ -27,13 +29,24 @@ public record EngineSettings(
 
     public static final EngineSettings DEFAULT = withBudgets(900L << 20, 96L << 20, 32L << 20);
 
+    /** Each part has its own room, whatever the tables use. */
     public static EngineSettings withBudgets(long tableBytes, long cacheBytes, long historyBytes) {
+        return of(1L << 40, tableBytes, cacheBytes, historyBytes);
+    }
+
+    /** The other parts have whatever the tables do not use. */
+    public static EngineSettings sharing(long sharedBytes, long tableBytes) {
+        return of(sharedBytes, tableBytes, 96L << 20, sharedBytes);
+    }
+
+    private static EngineSettings of(long sharedBytes, long tableBytes, long cacheBytes, long historyBytes) {
         return new EngineSettings(
+                sharedBytes,
                 tableBytes,
                 cacheBytes,
                 historyBytes,
                 96L << 20,
-                32L << 20,
+                16L << 20,
                 128 << 10,
                 256 << 10,
                 Duration.ofMinutes(2));

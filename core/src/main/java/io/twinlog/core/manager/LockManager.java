@@ -73,6 +73,10 @@ public final class LockManager {
         return registration;
     }
 
+    public void limitTables(long bytes) {
+        room.limitTables(bytes);
+    }
+
     public void attach(Link link, Request.Attach attach) {
         sessions.attach(link, attach);
     }

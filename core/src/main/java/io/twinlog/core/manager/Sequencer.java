@@ -67,7 +67,7 @@ final class Sequencer {
         this.memory = context.memory();
         this.registration = registration;
         this.tail = new Tail(
-                context.threads(), memory.position(), context.settings().pendingBytes() / 4);
+                context.threads(), memory.position(), context.settings().pendingBytes() / 2);
         this.direct = new DirectWorkspace(memory, memory.tables().ownAccess(), context.diskReader(), locks);
         beginEntry();
         context.gate().whenShut(this::gatherAll);

@@ -1,28 +1,27 @@
 package io.twinlog.core.offheap;
 
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
-
-import java.lang.foreign.MemorySegment;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The newest of a series of numbered byte strings, off the heap and within a fixed size. Memory is taken only as it
+ * The newest of a series of numbered byte strings, off the heap and within a given size. Memory is taken only as it
  * fills. Indexes rise, but may skip.
  */
 public final class ByteRing implements AutoCloseable {
 
-    /** Bounds the heap that tiny records take for their index, to about a tenth of the capacity. */
-    private static final int BYTES_PER_SLOT = 256;
+    /** Bounds the heap that the records' index takes, to 4 MiB. */
+    private static final int MOST_RECORDS = 1 << 18;
 
     private static final int FIRST_SLOTS = 16;
     private static final byte[] NOTHING = {};
 
-    private final long capacity;
+    private final long mostBytes;
     private final int chunkBytes;
-    private final long maxCount;
-    private final @Nullable MemorySegment[] chunks;
-    private final Chunks supply = new Chunks();
+    private final Chunks chunks;
+    private long capacity;
+
+    /** Where the first chunk starts, counted over all bytes ever appended. */
+    private long firstChunkAt;
+
     private long[] indexes = new long[FIRST_SLOTS];
     /** Where each record starts, counted over all bytes ever appended. */
     private long[] starts = new long[FIRST_SLOTS];
@@ -32,11 +31,23 @@ public final class ByteRing implements AutoCloseable {
     private long end;
     private long evictedUpTo;
 
-    public ByteRing(long capacityBytes) {
-        chunkBytes = Math.clamp(capacityBytes, 1, Chunks.BYTES);
-        chunks = new MemorySegment[Math.toIntExact(Math.max(1, capacityBytes / chunkBytes))];
-        capacity = (long) chunks.length * chunkBytes;
-        maxCount = Math.max(FIRST_SLOTS, capacity / BYTES_PER_SLOT);
+    public ByteRing(long mostBytes) {
+        this.mostBytes = mostBytes;
+        capacity = mostBytes;
+        chunkBytes = Math.clamp(mostBytes, 1, Chunks.BYTES);
+        chunks = new Chunks(chunkBytes == Chunks.BYTES);
+    }
+
+    /** Changes the size, up to the one that it was made with. What no longer fits is evicted, and its memory given back. */
+    public void resize(long bytes) {
+        capacity = Math.min(bytes, mostBytes);
+        evictFor(0);
+        chunks.keepFirst(Math.toIntExact(Math.ceilDiv(capacity, chunkBytes) + 1));
+    }
+
+    /** The memory that it has taken, which is less than two chunks more than its size. */
+    public long reservedBytes() {
+        return (long) chunks.count() * chunkBytes;
     }
 
     /** Adds a record and evicts the oldest to make room. One that is larger than the ring evicts all, itself too. */
@@ -50,11 +61,7 @@ public final class ByteRing implements AutoCloseable {
         if (index <= Math.max(lastIndex(), evictedUpTo)) {
             throw new IllegalArgumentException("index " + index + " is not above the last");
         }
-        while (count > 0 && (count == maxCount || sizeInBytes() + length > capacity)) {
-            evictedUpTo = indexes[head];
-            head = slot(1);
-            count--;
-        }
+        evictFor(length);
         if (length > capacity) {
             evictedUpTo = index;
             return;
@@ -113,14 +120,14 @@ public final class ByteRing implements AutoCloseable {
     public void clear() {
         count = 0;
         end = 0;
+        firstChunkAt = 0;
         evictedUpTo = 0;
     }
 
     @Override
     public void close() {
         clear();
-        Arrays.fill(chunks, null);
-        supply.close();
+        chunks.keepFirst(0);
     }
 
     private int countBelow(long index) {
@@ -139,26 +146,28 @@ public final class ByteRing implements AutoCloseable {
 
     private void transfer(byte[] bytes, int total, long start, boolean intoRing) {
         for (int done = 0; done < total; ) {
-            long at = (start + done) % capacity;
-            MemorySegment chunk = chunk((int) (at / chunkBytes));
+            long at = start + done - firstChunkAt;
             int offset = (int) (at % chunkBytes);
+            long address = chunks.addressOf((int) (at / chunkBytes)) + offset;
             int length = Math.min(total - done, chunkBytes - offset);
             if (intoRing) {
-                MemorySegment.copy(bytes, done, chunk, JAVA_BYTE, offset, length);
+                Memory.write(address, bytes, done, length);
             } else {
-                MemorySegment.copy(chunk, JAVA_BYTE, offset, bytes, done, length);
+                Memory.read(address, bytes, done, length);
             }
             done += length;
         }
     }
 
-    private MemorySegment chunk(int number) {
-        MemorySegment chunk = chunks[number];
-        if (chunk == null) {
-            chunk = supply.take();
-            chunks[number] = chunk;
+    private void evictFor(long length) {
+        while (count > 0 && (count == MOST_RECORDS || sizeInBytes() + length > capacity)) {
+            evictedUpTo = indexes[head];
+            head = slot(1);
+            count--;
         }
-        return chunk;
+        for (long oldest = end - sizeInBytes(); oldest - firstChunkAt >= chunkBytes; firstChunkAt += chunkBytes) {
+            chunks.rotate();
+        }
     }
 
     private long[] doubled(long[] slots) {

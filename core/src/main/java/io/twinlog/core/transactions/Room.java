@@ -16,7 +16,7 @@ public final class Room {
             ErrorCode.OVERLOADED.failure("too many results wait for their clients to confirm them");
 
     private final MemoryState memory;
-    private final long tableBytes;
+    private volatile long tableBytes;
     private final long outcomeBytes;
     private long reservedBytes;
 
@@ -24,6 +24,13 @@ public final class Room {
         this.memory = memory;
         this.tableBytes = tableBytes;
         this.outcomeBytes = outcomeBytes;
+    }
+
+    /** It writes only a change, since workers read this for every commit. */
+    public void limitTables(long bytes) {
+        if (tableBytes != bytes) {
+            tableBytes = bytes;
+        }
     }
 
     /** At the gate: promises room in the memory tables to a commit on its way, or with a negative number takes it back. */

@@ -62,6 +62,14 @@ final class History implements AutoCloseable {
         return low;
     }
 
+    long bytes() {
+        return ring.sizeInBytes();
+    }
+
+    void resize(long bytes) {
+        ring.resize(bytes);
+    }
+
     void clear() {
         ring.clear();
     }

@@ -52,6 +52,14 @@ public final class Watches implements AutoCloseable {
         return live.all().size() + behind.size();
     }
 
+    public long historyBytes() {
+        return history.bytes();
+    }
+
+    public void resizeHistory(long bytes) {
+        history.resize(bytes);
+    }
+
     /** Answers the call, or throws a {@link Failure}. This node must have applied all that was acknowledged before it. */
     public void start(
             ClientConnection connection, int protocolVersion, long sequence, Command.Watch command, Schema schema) {

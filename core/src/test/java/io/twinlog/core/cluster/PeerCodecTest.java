@@ -130,7 +130,8 @@ class PeerCodecTest {
                 3,
                 2,
                 new Testimony(JOINT, List.of(MEMBER), List.of()),
-                new DiskTestimony(9, DiskTestimony.Trust.OLD, 10, List.of("n1"), List.of("n3")));
+                new DiskTestimony(9, DiskTestimony.Trust.OLD, 10, List.of("n1"), List.of("n3")),
+                1 << 30);
     }
 
     private static List<PeerMessage> messages() {

@@ -38,6 +38,30 @@ class ByteRingTest {
     }
 
     @Test
+    void givesMemoryBackWhenItShrinksAndKeepsTheNewest() {
+        try (ByteRing ring = new ByteRing(40 << 20)) {
+            SplittableRandom random = new SplittableRandom(2);
+            TreeMap<Long, byte[]> kept = new TreeMap<>();
+            long capacity = 40 << 20;
+            for (long index = 1; index < 2000; index++) {
+                if (index % 200 == 0) {
+                    capacity = random.nextLong(1 << 20, 40 << 20);
+                    ring.resize(capacity);
+                }
+                byte[] record = new byte[random.nextInt(500_000)];
+                random.nextBytes(record);
+                ring.append(index, record);
+                kept.put(index, record);
+                kept.headMap(ring.evictedUpTo(), true).clear();
+
+                assertThat(ring.get(kept.firstKey()))
+                        .isEqualTo(kept.firstEntry().getValue());
+                assertThat(ring.reservedBytes()).isLessThan(capacity + 2 * Chunks.BYTES);
+            }
+        }
+    }
+
+    @Test
     void evictsNothingUntilItIsFull() {
         try (ByteRing ring = new ByteRing(100_000)) {
             IntStream.rangeClosed(1, 101).forEach(index -> ring.append(index, new byte[1000]));

@@ -1,5 +1,6 @@
 package io.twinlog.server.admin;
 
+import io.twinlog.core.callers.Budget;
 import io.twinlog.core.cluster.ClusterStatus;
 import io.twinlog.core.cluster.FeatureStatus;
 import io.twinlog.core.commit.Counters;
@@ -54,6 +55,10 @@ public record NodeStatus(
     /** How the current epoch began. The time is in ISO 8601. */
     public record Reset(String at, String cause) {}
 
+    /**
+     * @param tableLimitBytes the smallest among the seats
+     * @param callers what callers hold, by the stage of their calls; null only from a node of release 0.2
+     */
     public record Memory(
             long tableBytes,
             long tableReservedBytes,
@@ -61,6 +66,8 @@ public record NodeStatus(
             long logBytes,
             long cacheBytes,
             long heapBytes,
+            long historyBytes,
+            @Nullable Map<String, Budget.Use> callers,
             Map<String, Long> rows) {}
 
     public record Counts(int connections, int sessions, int locks, int waiting, long leases, int watches) {}
@@ -120,6 +127,8 @@ public record NodeStatus(
                         cluster.windowBytes(),
                         engine.cacheBytes(),
                         jvm.totalMemory() - jvm.freeMemory(),
+                        engine.historyBytes(),
+                        engine.callers(),
                         engine.memoryRows()),
                 new Counts(
                         engine.connections(),

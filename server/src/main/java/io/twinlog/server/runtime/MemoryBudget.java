@@ -7,9 +7,9 @@ import java.util.regex.Pattern;
 /** Divides the one memory setting among the parts of a node. What no other part needs is for memory tables. */
 public record MemoryBudget(long totalBytes) {
     /** The Java heap holds only work in flight, so it has the same size on every node. */
-    public static final long HEAP_BYTES = 512 << 20;
-    /** Compiled code, classes, thread stacks, the collector's tables and socket buffers. */
-    private static final long PROCESS_BYTES = 192 << 20;
+    public static final long HEAP_BYTES = 384 << 20;
+    /** Compiled code, classes, thread stacks, the collector's tables, socket buffers and the stock of huge pages. */
+    private static final long PROCESS_BYTES = 184 << 20;
 
     private static final long SMALLEST_BYTES = 1 << 30;
     private static final Pattern SIZE = Pattern.compile("([0-9]{1,7})([kmg])(i?b)?");
@@ -30,33 +30,25 @@ public record MemoryBudget(long totalBytes) {
     }
 
     public long logStoreBytes() {
-        return 32 << 20;
+        return 24 << 20;
     }
 
     public long tableStoreBytes() {
-        return totalBytes / 20;
+        return totalBytes / 32;
     }
 
+    /** For the memory tables. The row cache, the log's window and the watches' history borrow what those do not use. */
+    public long sharedBytes() {
+        return totalBytes - HEAP_BYTES - PROCESS_BYTES - logStoreBytes() - tableStoreBytes();
+    }
+
+    /** The most that the log's window could ever borrow. */
     public long memoryLogBytes() {
-        return totalBytes / 16;
+        return sharedBytes();
     }
 
-    public long watchBytes() {
-        return totalBytes / 64;
-    }
-
-    public long rowCacheBytes() {
-        return totalBytes * 3 / 64;
-    }
-
+    /** The rest of the shared memory is for the holes between rows, and keeps the borrowers going when the tables are full. */
     public long memoryTableBytes() {
-        return totalBytes
-                - HEAP_BYTES
-                - PROCESS_BYTES
-                - logStoreBytes()
-                - tableStoreBytes()
-                - memoryLogBytes()
-                - watchBytes()
-                - rowCacheBytes();
+        return sharedBytes() * 9 / 10;
     }
 }

@@ -147,8 +147,7 @@ public final class Server implements NodeHandle, AutoCloseable {
     private NodeSettings nodeSettings() {
         MemoryBudget memory = settings.memory();
         return new NodeSettings(
-                settings.cluster(),
-                EngineSettings.withBudgets(memory.memoryTableBytes(), memory.rowCacheBytes(), memory.watchBytes()));
+                settings.cluster(), EngineSettings.sharing(memory.sharedBytes(), memory.memoryTableBytes()));
     }
 
     private Credentials follow(Credentials credentials) {

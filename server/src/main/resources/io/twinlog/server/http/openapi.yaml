@@ -454,6 +454,7 @@ components:
         diskLag: {$ref: "#/components/schemas/Count"}
         memory: {$ref: "#/components/schemas/Role"}
         memoryLag: {$ref: "#/components/schemas/Count"}
+        tableLimitBytes: {$ref: "#/components/schemas/Count", description: How large the memory tables may grow on this seat; zero if it is not known.}
     Log:
       type: object
       required: [leader, term, lastIndex, commitIndex, appliedIndex]
@@ -473,6 +474,16 @@ components:
         logBytes: {$ref: "#/components/schemas/Count"}
         cacheBytes: {$ref: "#/components/schemas/Count"}
         heapBytes: {$ref: "#/components/schemas/Count"}
+        historyBytes: {$ref: "#/components/schemas/Count"}
+        callers:
+          type: object
+          description: What callers hold, by the stage of their calls.
+          additionalProperties:
+            type: object
+            required: [usedBytes, limitBytes]
+            properties:
+              usedBytes: {$ref: "#/components/schemas/Count"}
+              limitBytes: {$ref: "#/components/schemas/Count"}
         rows: {type: object, additionalProperties: {$ref: "#/components/schemas/Count"}}
     Counts:
       type: object

@@ -143,6 +143,7 @@ class CatchUpTest {
         return new NodeSettings(
                 node.with(new Sizes(2000, 200, 4000, 1 << 20, 1 << 20, 1 << 20)),
                 new EngineSettings(
+                        usual.sharedBytes(),
                         usual.tableBytes(),
                         usual.cacheBytes(),
                         usual.historyBytes(),

@@ -58,6 +58,7 @@ record Setup(
     private static EngineSettings chooseEngine(Dice dice) {
         EngineSettings usual = EngineSettings.DEFAULT;
         return new EngineSettings(
+                usual.sharedBytes(),
                 usual.tableBytes(),
                 size(dice, 100, usual.cacheBytes()),
                 size(dice, 1000, usual.historyBytes()),

@@ -305,6 +305,7 @@ class ExactlyOnceTest extends EngineScenario {
     EngineSettings settings() {
         EngineSettings usual = EngineSettings.DEFAULT;
         return new EngineSettings(
+                usual.sharedBytes(),
                 usual.tableBytes(),
                 usual.cacheBytes(),
                 usual.historyBytes(),

@@ -1,0 +1,69 @@
+package io.twinlog.core.engine;
+
+import io.twinlog.core.cluster.Logs;
+import io.twinlog.core.disk.DiskRows;
+import io.twinlog.core.manager.EngineSettings;
+import io.twinlog.core.watches.Watches;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Divides a node's memory off the heap. The memory tables come first. What they have not taken is lent to the row cache,
+ * the log's window and the watches' history, and is taken back as they grow.
+ */
+final class MemoryShares {
+    private static final long REVIEW_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    private final EngineSettings settings;
+    private final Logs logs;
+    private final Applier applier;
+    private final DiskRows diskRows;
+    private final Watches watches;
+
+    private long tableLimitBytes;
+    private long tablesReserved = -1;
+    private long nextReviewNanos = Long.MIN_VALUE;
+
+    MemoryShares(EngineSettings settings, Logs logs, Applier applier, DiskRows diskRows, Watches watches) {
+        this.settings = settings;
+        this.logs = logs;
+        this.applier = applier;
+        this.diskRows = diskRows;
+        this.watches = watches;
+        tableLimitBytes = settings.tableBytes();
+        logs.declareTableLimit(tableLimitBytes);
+    }
+
+    /** The smallest among the seats, since each of them holds every row. */
+    long tableLimitBytes() {
+        return tableLimitBytes;
+    }
+
+    /** It needs no timer, since nothing grows without a pass. */
+    void poll(long nowNanos) {
+        if (nowNanos < nextReviewNanos && applier.reservedBytes() == tablesReserved) {
+            return;
+        }
+        nextReviewNanos = nowNanos + REVIEW_NANOS;
+        tablesReserved = applier.reservedBytes();
+        lendTheRest();
+
+        long used = applier.memory().tables().store().usedBytes();
+        tableLimitBytes = logs.smallestTableLimit(used);
+        // A seat that holds whole tables stays, since the others may count on it. The lock manager keeps to its limit.
+        if (!Logs.canHold(settings.tableBytes(), used) && (applier.isCopying() || logs.replicaSource() != null)) {
+            logs.halt("the memory tables are larger than the " + (settings.tableBytes() >> 20)
+                    + " MiB that this node has for them, so it takes no part. Start it with a larger --memory");
+        }
+    }
+
+    /** The cache gives memory back only as it is compacted, so the rings make up for it meanwhile. */
+    private void lendTheRest() {
+        long least = (settings.sharedBytes() - settings.tableBytes()) / 4;
+        long spare = Math.max(least, settings.sharedBytes() - tablesReserved);
+        long cache = Math.min(settings.cacheBytes(), spare * 2 / 5);
+
+        long rings = Math.max(least / 2, spare - Math.max(cache, diskRows.cacheBytes()));
+        logs.resizeWindow(rings * 2 / 3);
+        watches.resizeHistory(rings / 3);
+    }
+}
