@@ -13,6 +13,11 @@ public interface DiskReader {
         default boolean hasBegun() {
             return false;
         }
+
+        /** The disk index that it was given at its first fetch. It needs the recent writes after that until it ends. */
+        default long firstFetchAfter(long diskIndex) {
+            return diskIndex;
+        }
     }
 
     /** May answer with only some of what is wanted, or none, or never. It does not call back before it returns. */

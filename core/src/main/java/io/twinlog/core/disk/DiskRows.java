@@ -34,7 +34,13 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
 
     private static final long CACHED_AT_ONCE_BYTES = 256 << 10;
 
+    /** The filters of absent keys are on the heap. This much serves ten million keys. */
+    private static final long FILTER_BYTES = 16 << 20;
+
     private final MemoryStore store;
+    private final PrefixCache prefixes;
+    private final AbsentKeys absentKeys;
+    private final Holds holds = new Holds();
     private final RowCache cache;
     private final RecentWrites recent;
     private final long cacheBytes;
@@ -50,6 +56,8 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
     private long cacheByNanos = Long.MAX_VALUE;
     private long published;
     private long trimThrough;
+    private long heldThrough = Long.MAX_VALUE;
+    private long forgetByNanos = Long.MAX_VALUE;
     private long trimNextThrough;
     private long nextTrimNanos;
     private volatile boolean refusingMisses;
@@ -59,6 +67,8 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
         this.gate = gate;
         this.store = new MemoryStore(hashSeed);
         this.cache = new RowCache(store, hashSeed, cacheBytes);
+        this.prefixes = new PrefixCache(cache);
+        this.absentKeys = new AbsentKeys(gate, store.hasher(), Math.min(FILTER_BYTES, cacheBytes / 4));
         this.recent = new RecentWrites(store, maxRecentBytes);
         this.cacheBytes = cacheBytes;
         this.maxRecentBytes = maxRecentBytes;
@@ -86,8 +96,10 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
     public void restartAt(long diskIndex) {
         gate.checkShut();
         cache.clear();
+        absentKeys.clear();
         recent.restartAt(diskIndex);
         published = diskIndex;
+        trimThrough = trimNextThrough = diskIndex;
     }
 
     @Override
@@ -100,6 +112,8 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
                 setStoreKey(storeKey, writes.tableId(), writes.array(), writes.keyOffset(), writes.keyLength());
                 recent.add(diskIndex, storeKey, writes);
                 cache.update(writes);
+                prefixes.follow(writes);
+                absentKeys.follow(writes);
             }
         }
         shareBudget();
@@ -122,6 +136,7 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
             nextTrimNanos = nowNanos + TRIM_PERIOD_NANOS;
             trimThrough = trimNextThrough;
             trimNextThrough = writtenThrough;
+            heldThrough = holds.lowest(nowNanos);
         }
         if (!toCache.isEmpty()) {
             cacheByNanos = Math.min(cacheByNanos, nowNanos + CACHE_DELAY_NANOS);
@@ -129,35 +144,73 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
                 fillCache();
             }
         }
-        if (recent.canForgetThrough(trimThrough) || store.needsMaintenance()) {
-            gate.shut();
-            recent.forgetSomeThrough(trimThrough);
-            shareBudget();
-            var _ = store.maintain();
+        if (trim(nowNanos)) {
             return 0;
         }
         long next = Math.min(cacheByNanos, recent.bytes() == 0 ? Long.MAX_VALUE : nextTrimNanos);
         return next == Long.MAX_VALUE ? next : next - nowNanos;
     }
 
-    /** A row that has been written since its fetch is left out. The cache follows only the writes of rows that it holds. */
+    /** It seldom shuts the gate, since whatever adds recent writes does that anyway. Returns true to go on at once. */
+    private boolean trim(long nowNanos) {
+        boolean crowded = recent.bytes() > maxRecentBytes / 4;
+        long through = crowded ? trimThrough : Math.min(trimThrough, heldThrough);
+        boolean canForget = recent.canForgetThrough(through);
+        forgetByNanos = canForget ? Math.min(forgetByNanos, nowNanos + TRIM_PERIOD_NANOS) : Long.MAX_VALUE;
+        boolean urgent = (canForget && (crowded || nowNanos >= forgetByNanos)) || store.needsMaintenance();
+        if (urgent || (canForget && gate.isShut())) {
+            gate.shut();
+            recent.forgetSomeThrough(through);
+            shareBudget();
+            var _ = store.maintain();
+        }
+        return urgent;
+    }
+
+    /** Keeps the recent writes that this request's fetches will need, unless they take too much room. */
+    Holds.Hold beginFetch(DiskReader.Asker asker, long nowNanos) {
+        long through = asker.firstFetchAfter(trimThrough);
+        heldThrough = Math.min(heldThrough, through);
+        return holds.beginFetch(through, nowNanos);
+    }
+
+    /** Goes on filling the filters of absent keys. Returns the nanoseconds until it has more to do. */
+    long fillFilters(long nowNanos, DiskReader reader) {
+        return absentKeys.poll(nowNanos, reader, published);
+    }
+
     private void fillCache() {
         gate.shut();
-        ByteSink scratch = new ByteSink();
         for (Found found : toCache) {
-            byte[] key = found.wanted().from();
-            scratch.truncate(0);
-            if (isUsable(found) && recent.get(store.access(), new RowKey(key), scratch) == RowCache.UNKNOWN) {
-                List<StoredRow> rows = found.page().rows();
-                cache.offer(
-                        DiskKeys.tableOf(key),
-                        new RowKey(DiskKeys.keyOf(key)),
-                        rows.isEmpty() ? null : rows.getFirst().value());
+            if (isUsable(found)) {
+                byte[] to = found.wanted().to();
+                if (to == null) {
+                    cacheRow(found.wanted().from(), found.page().rows());
+                } else {
+                    cachePrefix(found.wanted().from(), to, found.page().rows());
+                }
             }
         }
         toCache.clear();
         toCacheBytes = 0;
         cacheByNanos = Long.MAX_VALUE;
+    }
+
+    /** A row that has been written since its fetch is left out. The cache follows only the writes of rows that it holds. */
+    private void cacheRow(byte[] key, List<StoredRow> rows) {
+        if (recent.get(store.access(), new RowKey(key), new ByteSink()) == RowCache.UNKNOWN) {
+            cache.offer(
+                    DiskKeys.tableOf(key),
+                    new RowKey(DiskKeys.keyOf(key)),
+                    rows.isEmpty() ? null : rows.getFirst().value());
+        }
+    }
+
+    private void cachePrefix(byte[] from, byte[] to, List<StoredRow> rows) {
+        prefixes.offer(
+                from,
+                consumer -> RowChanges.scan(
+                        stored -> rows.stream().allMatch(stored), recent.between(store.access(), from, to), consumer));
     }
 
     /** While this is set, a request that has fetched nothing yet is refused at its first miss. */
@@ -197,7 +250,10 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
         /** Appends the row and returns its length, or {@link Writes#NONE} if there is none or it has to be fetched. */
         public int get(int tableId, RowKey key, @Nullable Fetched fetched, List<Wanted> missed, ByteSink out) {
             int length = cache.get(access, tableId, key, out);
-            return length != RowCache.UNKNOWN ? length : getUncached(tableId, key, fetched, missed, out);
+            if (length != RowCache.UNKNOWN) {
+                return length;
+            }
+            return absentKeys.rulesOut(tableId, key) ? Writes.NONE : getUncached(tableId, key, fetched, missed, out);
         }
 
         private int getUncached(int tableId, RowKey key, @Nullable Fetched fetched, List<Wanted> missed, ByteSink out) {
@@ -240,6 +296,10 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
                 int rows,
                 @Nullable Fetched fetched,
                 List<Wanted> missed) {
+            RowChanges.Source cached = PrefixCache.isPrefix(from, to) ? prefixes.get(access, tableId, from) : null;
+            if (cached != null) {
+                return cached;
+            }
             byte[] start = DiskKeys.row(tableId, from);
             byte[] end = to == null ? DiskKeys.tableStart(tableId + 1) : DiskKeys.row(tableId, to);
             return consumer -> RowChanges.scan(
@@ -282,7 +342,11 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
     List<Found> accept(List<Found> results) {
         List<Found> usable = results.stream().filter(this::isUsable).toList();
         for (Found found : usable) {
-            if (found.wanted().to() == null) {
+            boolean isRow = found.wanted().to() == null;
+            if (isRow && found.page().rows().isEmpty()) {
+                absentKeys.noteMiss(DiskKeys.tableOf(found.wanted().from()));
+            }
+            if (isRow || PrefixCache.canKeep(found)) {
                 toCache.add(found);
                 toCacheBytes += found.bytes() + found.wanted().from().length;
             }

@@ -15,6 +15,9 @@ public final class Fetched implements DiskReader.Asker {
     private volatile long bytes;
     private volatile boolean abandoned;
 
+    /** Only the loop uses it. */
+    private long firstFetchAfter = Long.MAX_VALUE;
+
     public void addAll(List<Found> all) {
         long total = bytes;
         for (Found found : all) {
@@ -52,6 +55,12 @@ public final class Fetched implements DiskReader.Asker {
     @Override
     public boolean hasBegun() {
         return bytes > 0;
+    }
+
+    @Override
+    public long firstFetchAfter(long diskIndex) {
+        firstFetchAfter = Math.min(firstFetchAfter, diskIndex);
+        return firstFetchAfter;
     }
 
     public long bytes() {

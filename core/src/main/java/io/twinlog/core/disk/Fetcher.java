@@ -26,7 +26,9 @@ public final class Fetcher {
 
     /** The callback gets what is of use, which may be nothing. It may never come, so the caller keeps its own deadline. */
     public void fetch(List<Wanted> missed, DiskReader.Asker asker, Consumer<List<Found>> done) {
+        Holds.Hold hold = rows.beginFetch(asker, clock.nowNanos());
         reader.fetch(missed, asker, found -> {
+            hold.endFetch(clock.nowNanos());
             if (asker.isAbandoned()) {
                 return;
             }
@@ -45,6 +47,8 @@ public final class Fetcher {
         while (!retries.isEmpty() && retries.getFirst().atNanos <= nowNanos) {
             retries.removeFirst().again.run();
         }
-        return retries.isEmpty() ? Long.MAX_VALUE : retries.getFirst().atNanos - nowNanos;
+        return Math.min(
+                rows.fillFilters(nowNanos, reader),
+                retries.isEmpty() ? Long.MAX_VALUE : retries.getFirst().atNanos - nowNanos);
     }
 }

@@ -105,6 +105,17 @@ final class RowCache {
         }
     }
 
+    boolean holdsAnyOf(int tableId) {
+        return tables.containsKey(tableId);
+    }
+
+    void forget(int tableId, RowKey key) {
+        Table table = tables.get(tableId);
+        if (table != null) {
+            var _ = remove(table, key);
+        }
+    }
+
     void clear() {
         while (!toEvictFrom.isEmpty()) {
             dropFirstTable();

@@ -17,13 +17,19 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Fetches from this node's table store, a bounded number of reads at a time, with many rows in each. When single rows
+ * Fetches from this node's table store, a bounded number of reads at a time, with many rows in each. When short reads
  * have to wait for that, other nodes take some.
+ *
+ * <p>A scan's limit says little about its length, so every scan is first tried as a short one. It moves to the line of
+ * long reads only once it has proved to be long.
  */
 public final class StoreReader implements DiskReader {
     private static final int READS_IN_FLIGHT = 32;
     /** Fetches of more rows than this have a line of their own, so that a single row never waits behind them. */
     private static final int SHORT_FETCH_ROWS = 512;
+
+    /** A scan with a higher limit than that is first tried with this one. */
+    private static final int TRIAL_ROWS = 32;
 
     private static final int LONG_READS_IN_FLIGHT = 4;
     private static final int KEYS_PER_READ = 16;
@@ -47,8 +53,8 @@ public final class StoreReader implements DiskReader {
     }
 
     public interface Helper {
-        /** Always calls back, soon but not at once, with whichever of the rows it got, by key. */
-        void get(List<Wanted> rows, Consumer<Map<byte[], Found>> done);
+        /** Always calls back, soon but not at once, with whichever of them it got. */
+        void get(List<Wanted> rows, Consumer<Map<Wanted, Found>> done);
     }
 
     private static final class Fetch {
@@ -65,7 +71,15 @@ public final class StoreReader implements DiskReader {
         }
     }
 
-    private record Item(Fetch fetch, Wanted wanted) {}
+    private record Item(Fetch fetch, Wanted wanted) {
+        Wanted trial() {
+            return trialRows(wanted) == wanted.rows() ? wanted : new Wanted(wanted.from(), wanted.to(), TRIAL_ROWS);
+        }
+
+        boolean isAnsweredByTrial(Store.Page page) {
+            return !page.more() || trialRows(wanted) == wanted.rows();
+        }
+    }
 
     private static final class Line {
         final Deque<Item> queue = new ArrayDeque<>();
@@ -99,7 +113,7 @@ public final class StoreReader implements DiskReader {
     public void fetch(List<Wanted> wanted, Asker asker, Consumer<List<Found>> done) {
         long rows = 0;
         for (Wanted one : wanted) {
-            rows += one.rows();
+            rows += trialRows(one);
         }
         Deque<Item> queue = (rows <= SHORT_FETCH_ROWS ? shortFetches : longFetches).queue;
         if (queue.size() < MAX_QUEUED) {
@@ -110,6 +124,10 @@ public final class StoreReader implements DiskReader {
                 wanted.forEach(one -> queue.addLast(new Item(fetch, one)));
             }
         }
+    }
+
+    private static int trialRows(Wanted wanted) {
+        return wanted.rows() <= SHORT_FETCH_ROWS ? wanted.rows() : TRIAL_ROWS;
     }
 
     /** Starts the reads that were asked for in this pass. */
@@ -132,7 +150,7 @@ public final class StoreReader implements DiskReader {
         if (!queue.isEmpty()) {
             standingSinceNanos = Math.min(standingSinceNanos, clock.nowNanos());
             boolean helped = clock.nowNanos() - standingSinceNanos >= RELIEF_NANOS;
-            while (helped && startsWithRow(queue) && needsMore(queue.getFirst().fetch)) {
+            while (helped && !queue.isEmpty() && needsMore(queue.getFirst().fetch)) {
                 helped = askHelper(queue);
             }
         }
@@ -144,19 +162,32 @@ public final class StoreReader implements DiskReader {
         if (helper == null) {
             return false;
         }
-        List<Item> items = takeRows(queue, KEYS_PER_HELPER);
-        helper.get(items.stream().map(Item::wanted).toList(), byKey -> {
+        List<Item> items = new ArrayList<>();
+        while (items.size() < KEYS_PER_HELPER && !queue.isEmpty()) {
+            items.add(queue.removeFirst());
+        }
+        helper.get(items.stream().map(Item::trial).toList(), answers -> {
             for (Item item : items) {
-                Found found = byKey.get(item.wanted.from());
-                if (found != null) {
-                    finish(item.fetch, found);
-                } else {
+                Found found = answers.get(item.trial());
+                if (found == null) {
                     queue.addFirst(item);
                     gauge.countStarted(-1);
+                } else if (item.isAnsweredByTrial(found.page())) {
+                    finish(item.fetch, new Found(item.wanted, found.page(), found.oldest(), found.newest()));
+                } else {
+                    moveToLongLine(item);
                 }
             }
         });
         return true;
+    }
+
+    private void moveToLongLine(Item item) {
+        if (item.fetch.asker.hasBegun()) {
+            longFetches.queue.addFirst(item);
+        } else {
+            longFetches.queue.addLast(item);
+        }
     }
 
     private static boolean startsWithRow(Deque<Item> queue) {
@@ -186,11 +217,24 @@ public final class StoreReader implements DiskReader {
                 return;
             } else if (to == null) {
                 getRows(line);
+            } else if (line.equals(shortFetches)) {
+                tryShortScan(line.queue.removeFirst(), to);
             } else {
                 Read read = new Read(line, List.of(line.queue.removeFirst()));
                 store.scan(first.from(), to, first.rows(), Limits.SCAN_BYTES, page -> read.end(List.of(page)));
             }
         }
+    }
+
+    private void tryShortScan(Item item, byte[] to) {
+        Read read = new Read(shortFetches, List.of(item));
+        store.scanBriefly(item.wanted.from(), to, trialRows(item.wanted), Limits.SCAN_BYTES, page -> {
+            if (page.filter(item::isAnsweredByTrial).isPresent()) {
+                read.end(List.of(page.get()));
+            } else if (shortFetches.inFlight.remove(read)) {
+                moveToLongLine(item);
+            }
+        });
     }
 
     private void getRows(Line line) {

@@ -2,6 +2,8 @@ package io.twinlog.core.disk;
 
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
+import java.util.Arrays;
+import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,6 +11,11 @@ import org.jspecify.annotations.Nullable;
  * keys are the store's.
  */
 public record Wanted(byte[] from, byte @Nullable [] to, int rows) {
+    /** Two that ask for the same compare as equal. */
+    public static final Comparator<Wanted> ORDER = Comparator.comparing(Wanted::from, Arrays::compareUnsigned)
+            .thenComparing(Wanted::to, Arrays::compareUnsigned)
+            .thenComparingInt(Wanted::rows);
+
     public void write(ByteSink out) {
         out.writeBytes(from).writeOptionalBytes(to).writeVarLong(rows);
     }

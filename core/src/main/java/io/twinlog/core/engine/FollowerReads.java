@@ -6,7 +6,6 @@ import io.twinlog.core.disk.StoreReader;
 import io.twinlog.core.disk.Wanted;
 import io.twinlog.core.port.Clock;
 import io.twinlog.protocol.ByteSink;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -82,7 +81,7 @@ final class FollowerReads implements StoreReader.Relief {
         return chosen == null ? null : (rows, done) -> ask(chosen, rows, done);
     }
 
-    private void ask(Follower follower, List<Wanted> rows, Consumer<Map<byte[], Found>> done) {
+    private void ask(Follower follower, List<Wanted> rows, Consumer<Map<Wanted, Found>> done) {
         Errand errand = new Errand(follower, rows, done);
         unanswered.add(errand);
         follower.rowsInFlight += rows.size();
@@ -107,16 +106,16 @@ final class FollowerReads implements StoreReader.Relief {
         private final Follower follower;
         private final int rows;
         /** Null once it has ended. */
-        private @Nullable Consumer<Map<byte[], Found>> done;
+        private @Nullable Consumer<Map<Wanted, Found>> done;
 
-        Errand(Follower follower, List<Wanted> rows, Consumer<Map<byte[], Found>> done) {
+        Errand(Follower follower, List<Wanted> rows, Consumer<Map<Wanted, Found>> done) {
             this.follower = follower;
             this.rows = rows.size();
             this.done = done;
         }
 
         void end(List<Found> answer) {
-            Consumer<Map<byte[], Found>> asker = done;
+            Consumer<Map<Wanted, Found>> asker = done;
             if (asker == null) {
                 return;
             }
@@ -128,9 +127,9 @@ final class FollowerReads implements StoreReader.Relief {
             if (!follower.answeredLast) {
                 follower.restsUntilNanos = clock.nowNanos() + REST_NANOS;
             }
-            Map<byte[], Found> byKey = new TreeMap<>(Arrays::compareUnsigned);
-            good.forEach(found -> byKey.put(found.wanted().from(), found));
-            asker.accept(byKey);
+            Map<Wanted, Found> byWanted = new TreeMap<>(Wanted.ORDER);
+            good.forEach(found -> byWanted.put(found.wanted(), found));
+            asker.accept(byWanted);
         }
     }
 }

@@ -27,6 +27,11 @@ public interface Store {
     /** Rows from {@code from} up to but not including {@code to}. Ends after the row that reaches either maximum. */
     void scan(byte[] from, byte[] to, int maxRows, int maxBytes, Consumer<Page> done);
 
+    /** Like {@link #scan}, but it gives nothing if it would take long, as it does where many rows were deleted. */
+    default void scanBriefly(byte[] from, byte[] to, int maxRows, int maxBytes, Consumer<Optional<Page>> done) {
+        scan(from, to, maxRows, maxBytes, page -> done.accept(Optional.of(page)));
+    }
+
     /** A view of the store with every write before this call and no later one, to be read here while writes go on. */
     void snapshot(Consumer<Snapshot> done);
 

@@ -2,7 +2,6 @@ package io.twinlog.server.storage;
 
 import io.twinlog.core.port.Store.Page;
 import io.twinlog.core.port.WriteBatch;
-import io.twinlog.protocol.StoredRow;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -15,16 +14,19 @@ import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.Options;
-import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.RocksIterator;
-import org.rocksdb.Slice;
 import org.rocksdb.Snapshot;
 import org.rocksdb.WriteOptions;
 
 /** One open RocksDB folder. Every call blocks. One thread writes, and any number read. */
 final class Database implements AutoCloseable {
+    /** A scan steps over this many deleted rows in about a millisecond. */
+    private static final int SHORT_GAP = 5_000;
+
+    /** A gap this long is worth a merge of its files. */
+    private static final int LONG_GAP = 20_000;
+
     private final StoreKind kind;
     private final RocksOptions options;
     private final SyncMark mark;
@@ -148,20 +150,24 @@ final class Database implements AutoCloseable {
 
     /** @param snapshot null for the present. A snapshot is read whole, so its blocks are kept out of the cache. */
     Page scan(byte[] from, byte[] to, int maxRows, int maxBytes, @Nullable Snapshot snapshot) throws IOException {
-        List<StoredRow> rows = new ArrayList<>();
-        try (Slice end = new Slice(to);
-                ReadOptions bounded = new ReadOptions();
-                RocksIterator cursor = rocks.newIterator(
-                        bounded.setIterateUpperBound(end).setSnapshot(snapshot).setFillCache(snapshot == null))) {
-            long bytes = 0;
-            for (cursor.seek(from); cursor.isValid() && rows.size() < maxRows && bytes < maxBytes; cursor.next()) {
-                StoredRow row = new StoredRow(cursor.key(), cursor.value());
-                rows.add(row);
-                bytes += row.key().length + row.value().length;
+        RangeScan scan = new RangeScan(rocks, from, to, maxRows, maxBytes, snapshot);
+        try {
+            while (!scan.readUntilGap(LONG_GAP)) {
+                RangeScan.Gap gap = scan.crossGap();
+                if (reclaimer != null && snapshot == null) {
+                    reclaimer.noteGap(gap);
+                }
             }
-            // An iterator that meets an error just ends.
-            cursor.status();
-            return new Page(rows, cursor.isValid());
+        } catch (RocksDBException e) {
+            throw DamageException.from(e);
+        }
+        return scan.page();
+    }
+
+    Optional<Page> scanBriefly(byte[] from, byte[] to, int maxRows, int maxBytes) throws IOException {
+        RangeScan scan = new RangeScan(rocks, from, to, maxRows, maxBytes, null);
+        try {
+            return scan.readUntilGap(SHORT_GAP) ? Optional.of(scan.page()) : Optional.empty();
         } catch (RocksDBException e) {
             throw DamageException.from(e);
         }

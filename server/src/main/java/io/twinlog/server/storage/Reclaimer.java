@@ -7,9 +7,12 @@ import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -22,6 +25,8 @@ import org.slf4j.LoggerFactory;
  * Removes the rows of dropped tables and indexes from the files. Left alone, RocksDB only hides a deleted range until
  * other writes happen to merge those files, which may be never. A note is written together with each such deletion and
  * removed after the merge, so the work survives a crash and travels with a checkpoint.
+ *
+ * <p>It also merges the files where a scan has had to step over many deleted rows, as at the head of a queue.
  */
 final class Reclaimer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Reclaimer.class);
@@ -29,7 +34,10 @@ final class Reclaimer implements AutoCloseable {
     /** Drops that come close together share one flush and one merge. */
     private static final long PERIOD_SECONDS = 5;
 
+    private static final int MOST_GAPS = 64;
+
     private final RocksDB rocks;
+    private final BlockingQueue<RangeScan.Gap> gaps = new ArrayBlockingQueue<>(MOST_GAPS);
     private final ScheduledExecutorService thread =
             Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("tables-reclaimer", true));
 
@@ -43,12 +51,20 @@ final class Reclaimer implements AutoCloseable {
         batch.put(key.toByteArray(), new byte[0]);
     }
 
+    /** From any thread. A gap that finds no room is noted again by the next scan. */
+    void noteGap(RangeScan.Gap gap) {
+        if (gaps.stream().noneMatch(known -> known.covers(gap))) {
+            var _ = gaps.offer(gap);
+        }
+    }
+
     /** A merge that fails also fails the store's next write, and is reported then. */
     private void tryToReclaim() {
         try {
             reclaim();
+            closeGaps();
         } catch (RocksDBException e) {
-            LOG.debug("The files of a dropped table are still to be removed", e);
+            LOG.debug("Deleted rows are still to be removed from the files", e);
         }
     }
 
@@ -65,6 +81,17 @@ final class Reclaimer implements AutoCloseable {
                 ByteSource range = new ByteSource(note, NOTES.length, note.length - NOTES.length);
                 rocks.compactRange(range.readBytes(), range.readBytes());
                 rocks.delete(how.setDisableWAL(true), note);
+            }
+        }
+    }
+
+    private void closeGaps() throws RocksDBException {
+        try (CompactRangeOptions how = new CompactRangeOptions()) {
+            // Otherwise a file that holds only deletes may be moved to the last level as it is.
+            how.setBottommostLevelCompaction(CompactRangeOptions.BottommostLevelCompaction.kForceOptimized);
+            for (RangeScan.Gap gap : List.copyOf(gaps)) {
+                rocks.compactRange(rocks.getDefaultColumnFamily(), gap.from(), gap.to(), how);
+                gaps.remove(gap);
             }
         }
     }

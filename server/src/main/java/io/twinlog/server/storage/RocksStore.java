@@ -142,6 +142,11 @@ public final class RocksStore implements Store, AutoCloseable {
         read(database -> database.scan(from, to, maxRows, maxBytes, null), done);
     }
 
+    @Override
+    public void scanBriefly(byte[] from, byte[] to, int maxRows, int maxBytes, Consumer<Optional<Page>> done) {
+        read(database -> database.scanBriefly(from, to, maxRows, maxBytes), done);
+    }
+
     private <T> void read(DatabaseSlot.Use<T> read, Consumer<T> done) {
         completions.submit(readers, () -> {
             T result = slot.use(read);

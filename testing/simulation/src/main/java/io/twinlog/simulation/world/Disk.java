@@ -30,6 +30,7 @@ public final class Disk {
     private long slowness;
     private long writesHungUntil;
     private long readsHungUntil;
+    private long scanNanos;
     private boolean full;
     private long room = 1L << 40;
     private boolean corrupt;
@@ -52,6 +53,15 @@ public final class Disk {
     /** Adds up to this much to each flush. */
     public void setSlowness(long nanos) {
         slowness = nanos;
+    }
+
+    /** How much longer a scan that is not brief takes, as it does where many rows were deleted. */
+    public void setScanTime(long nanos) {
+        scanNanos = nanos;
+    }
+
+    long scanTime() {
+        return scanNanos;
     }
 
     public void setCheckpointPartBytes(int bytes) {

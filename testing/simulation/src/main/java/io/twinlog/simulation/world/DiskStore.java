@@ -5,6 +5,7 @@ import io.twinlog.core.port.TallyStore;
 import io.twinlog.core.port.WriteBatch;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
+import io.twinlog.protocol.Keys;
 import io.twinlog.protocol.StoredRow;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -114,7 +115,14 @@ public final class DiskStore implements Store {
 
     @Override
     public void scan(byte[] from, byte[] to, int maxRows, int maxBytes, Consumer<Page> done) {
-        read(() -> page(disk.rows(), from, to, maxRows, maxBytes), done);
+        read(() -> page(disk.rows(), from, to, maxRows, maxBytes), disk.scanTime(), done);
+    }
+
+    /** Where scans are slow, only one within a prefix is brief. */
+    @Override
+    public void scanBriefly(byte[] from, byte[] to, int maxRows, int maxBytes, Consumer<Optional<Page>> done) {
+        boolean brief = disk.scanTime() == 0 || Arrays.equals(to, Keys.endOfPrefix(from));
+        read(() -> Optional.of(page(disk.rows(), from, to, maxRows, maxBytes)).filter(_ -> brief), done);
     }
 
     private static Page page(NavigableMap<byte[], byte[]> all, byte[] from, byte[] to, int maxRows, int maxBytes) {
@@ -133,12 +141,16 @@ public final class DiskStore implements Store {
         return new Page(rows, false);
     }
 
-    /** A read looks at the disk at one moment and is reported at a later one, so it may be both too new and stale. */
     private <T> void read(Supplier<T> look, Consumer<T> done) {
+        read(look, 0, done);
+    }
+
+    /** A read looks at the disk at one moment and is reported at a later one, so it may be both too new and stale. */
+    private <T> void read(Supplier<T> look, long extraNanos, Consumer<T> done) {
         if (!failed) {
             later(disk.accessTime(), disk::readsHung, () -> {
                 T seen = look.get();
-                later(disk.accessTime(), disk::readsHung, () -> task.deliver(() -> done.accept(seen)));
+                later(disk.accessTime() + extraNanos, disk::readsHung, () -> task.deliver(() -> done.accept(seen)));
             });
         }
     }

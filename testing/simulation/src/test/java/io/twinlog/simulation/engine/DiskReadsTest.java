@@ -1,0 +1,130 @@
+package io.twinlog.simulation.engine;
+
+import static io.twinlog.client.Columns.with;
+import static io.twinlog.client.TableBuilder.diskTable;
+import static io.twinlog.protocol.ColumnType.INT64;
+import static io.twinlog.protocol.ColumnType.STRING;
+import static io.twinlog.simulation.world.Time.MILLISECOND;
+import static io.twinlog.simulation.world.Time.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinlog.client.Page;
+import io.twinlog.client.Row;
+import io.twinlog.client.Scan;
+import io.twinlog.client.Twinlog;
+import io.twinlog.simulation.SimulatedNode;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Reads of disk tables that must not wait for the disk, or not for ever. */
+class DiskReadsTest extends EngineScenario {
+    private static final String GRANTS = "grants";
+
+    @ParameterizedTest
+    @ValueSource(strings = {DISK, "other"})
+    void aScanThatTakesSecondsSucceedsBesideWritesTo(String table) {
+        create(counters(diskTable("other")));
+        run(steps -> steps.put(DISK, row("a", 1)));
+        cluster.runFor(2 * SECOND);
+        SimulatedNode slow = follower();
+        slow.tableDisk().setScanTime(1500 * MILLISECOND);
+
+        CompletableFuture<Page> scan = on(slow).withTimeout(Duration.ofSeconds(20))
+                .reads()
+                .scanAsync(Scan.of(DISK).limit(1));
+        manager().tableDisk().setScanTime(3 * SECOND);
+        for (int write = 0; write < 100 && !scan.isDone(); write++) {
+            await(increment(db, numbered(write), table));
+            cluster.runFor(100 * MILLISECOND);
+        }
+
+        assertThat(scan).isCompleted();
+        assertThat(await(scan).rows()).map(row -> row.getString("id")).containsExactly("a");
+    }
+
+    @Test
+    void shortPrefixScansDoNotWaitBehindLongScans() {
+        createGrants(100);
+        load(2_000, (steps, number) -> steps.put(DISK, row(numbered(number), 1)));
+        cluster.runFor(2 * SECOND);
+        manager().tableDisk().setScanTime(SECOND);
+        Twinlog there = on(manager());
+        List<CompletableFuture<Page>> longScans = many(16, _ -> there.reads().scanAsync(Scan.of(DISK)));
+        cluster.runFor(100 * MILLISECOND);
+
+        List<CompletableFuture<Page>> shortScans =
+                many(100, user -> there.reads().scanAsync(grantsOf(user)));
+        cluster.runFor(500 * MILLISECOND);
+
+        assertThat(shortScans)
+                .allSatisfy(scan -> assertThat(scan)
+                        .isCompletedWithValueMatching(page -> page.rows().size() == 3));
+        assertThat(longScans).noneMatch(CompletableFuture::isDone);
+    }
+
+    @Test
+    void aPrefixThatWasScannedNeedsNoDiskUntilItChanges() {
+        createGrants(2);
+        assertThat(topics(0)).containsExactly(0L, 1L, 2L);
+        cluster.runFor(SECOND);
+        manager().tableDisk().hang(2 * SECOND, true);
+        assertThat(atOnce(on(manager()).reads().scanAsync(grantsOf(0))).rows()).hasSize(3);
+
+        run(steps -> {
+            steps.delete(GRANTS, with("user", numbered(0)).and("topic", 1));
+            steps.put(GRANTS, with("user", numbered(0)).and("topic", 7));
+        });
+        assertThat(topics(0)).containsExactly(0L, 2L, 7L);
+        cluster.runFor(2 * SECOND);
+        assertThat(topics(0)).containsExactly(0L, 2L, 7L);
+    }
+
+    @Test
+    void absentKeysStopGoingToTheDiskAndNoRowIsTakenForAbsent() {
+        load(8_000, (steps, number) -> steps.put(DISK, row(numbered(number), 1)));
+        cluster.runFor(2 * SECOND);
+        for (int round = 0; round < 20; round++) {
+            String absent = "absent" + round + "-";
+            await(allOf(many(50, number -> db.runAsync(steps(steps -> steps.get(DISK, id(absent + number)))))));
+            await(increment(db, "added" + round, DISK));
+            cluster.runFor(100 * MILLISECOND);
+        }
+        await(increment(db, "added20", DISK));
+        cluster.runFor(2 * SECOND);
+
+        long before = status(manager()).cacheMisses();
+        await(allOf(many(1_000, number -> db.runAsync(steps(steps -> steps.get(DISK, id("new" + number)))))));
+        assertThat(status(manager()).cacheMisses() - before).isLessThan(20);
+
+        load(8_000, (steps, number) -> steps.get(DISK, id(numbered(number))).expect(with("count", 1)));
+        load(21, (steps, round) -> steps.get(DISK, id("added" + round)).expect(with("count", 1)));
+    }
+
+    private void createGrants(int users) {
+        create(diskTable(GRANTS).key("user", STRING).key("topic", INT64));
+        load(
+                3 * users,
+                (steps, number) ->
+                        steps.put(GRANTS, with("user", numbered(number / 3)).and("topic", number % 3)));
+        cluster.runFor(2 * SECOND);
+    }
+
+    private static Scan grantsOf(int user) {
+        return Scan.of(GRANTS).prefix(with("user", numbered(user)));
+    }
+
+    private List<Long> topics(int user) {
+        List<Row> rows = await(on(manager()).reads().scanAsync(grantsOf(user))).rows();
+        return rows.stream().map(row -> row.getLong("topic")).toList();
+    }
+
+    private <T> T atOnce(CompletableFuture<T> call) {
+        cluster.runFor(100 * MILLISECOND);
+        assertThat(call).isCompleted();
+        return call.join();
+    }
+}
