@@ -24,8 +24,11 @@ public sealed interface Reply {
      */
     record Detached(long epoch, String leaderAddress, String reason) implements Reply {}
 
-    /** Sent before any reply that needs it. Clients keep the dropped tables that they have seen. */
+    /** Sent before any reply that needs it. Replies on their way may still name a table that it lacks. */
     record SchemaChanged(Schema schema) implements Reply {}
+
+    /** The same, as an edit of the last schema that this connection was sent. */
+    record SchemaEdited(SchemaEdit edit) implements Reply {}
 
     /** The position is the transaction's own if it wrote; otherwise that of the last write before it. */
     record Done(long sequence, long epoch, long position, byte[] result) implements Reply {}

@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * Every table, at one moment.
+ * Every table at one moment, in the order of their ids.
  *
  * @param revision grows with each change
  * @param nextId the id of the next table or index
@@ -43,6 +43,11 @@ public record Schema(long revision, int nextId, List<Table> tables) {
 
     public void write(ByteSink out) {
         out.writeVarLong(revision).writeVarLong(nextId).writeList(tables, Table::write);
+    }
+
+    /** The size of the tables' definitions together. */
+    public long definitionBytes() {
+        return tables.stream().mapToLong(Table::encodedBytes).sum();
     }
 
     public byte[] encode() {

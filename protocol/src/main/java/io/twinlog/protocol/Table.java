@@ -1,10 +1,14 @@
 package io.twinlog.protocol;
 
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.WeakHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A live table. Ids are never reused.
@@ -13,7 +17,11 @@ import java.util.Optional;
  * the order of the definition ({@link Values}). A column's <i>slot</i> is its place in that stored order.
  */
 public final class Table {
+    /** A table arrives in both logs, in copies and on every connection. The process keeps it once, while it is in use. */
+    private static final Map<Table, WeakReference<Table>> IN_USE = new WeakHashMap<>();
+
     private final int id;
+    private final byte[] encoded;
     private final TableDefinition definition;
     private final List<Index> indexes;
     private final List<Column> slots = new ArrayList<>();
@@ -28,6 +36,9 @@ public final class Table {
                 .filter(column -> !definition.key().contains(column.name()))
                 .forEach(slots::add);
         slots.forEach(column -> slotsByName.put(column.name(), slotsByName.size()));
+        ByteSink out = new ByteSink().writeVarLong(id);
+        definition.write(out);
+        encoded = out.writeList(indexes, Index::write).toByteArray();
     }
 
     public int id() {
@@ -78,12 +89,33 @@ public final class Table {
                 + columnAt(slot).type().label() + ", not " + Values.typeName(givenTag));
     }
 
+    public int encodedBytes() {
+        return encoded.length;
+    }
+
     public void write(ByteSink out) {
-        definition.write(out.writeVarLong(id));
-        out.writeList(indexes, Index::write);
+        out.writeRaw(encoded);
     }
 
     public static Table read(ByteSource in) {
-        return new Table(in.readVarInt(), TableDefinition.read(in), in.readList(Index::read));
+        return new Table(in.readVarInt(), TableDefinition.read(in), in.readList(Index::read)).shared();
+    }
+
+    /** The equal table that is in use already, or else this one. */
+    public Table shared() {
+        synchronized (IN_USE) {
+            Table known = IN_USE.computeIfAbsent(this, WeakReference::new).get();
+            return known == null ? this : known;
+        }
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof Table table && Arrays.equals(encoded, table.encoded);
+    }
+
+    @Override
+    public int hashCode() {
+        return 31 * id + name().hashCode();
     }
 }

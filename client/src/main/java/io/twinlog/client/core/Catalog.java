@@ -9,7 +9,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 
-/** The tables that nodes have told of. Dropped ones stay, since an answer that is still on its way may name them. */
+/** The tables that nodes have told of. Those that were dropped last stay, since an answer that is still on its way may name them. */
 public final class Catalog {
     /** A table weighs as much as this many columns, beside its own. */
     private static final int TABLE_COLUMNS = 4;

@@ -7,6 +7,7 @@ import io.twinlog.protocol.Command.ProgramRef;
 import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Request;
+import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.wire.Wire;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
@@ -52,6 +53,9 @@ final class Connection implements Link.Listener {
 
     private int version;
     private boolean wantsClock;
+    /** The last that this node has sent, to which its next edit applies. */
+    private Schema schema = Schema.EMPTY;
+
     private int preparedBytes;
     private int preparedSteps;
     private boolean welcomed;
@@ -213,8 +217,18 @@ final class Connection implements Link.Listener {
         if (reply instanceof Reply.Clock reading) {
             clock.onReading(reading.nodeMicros(), timing.now());
         } else {
-            listener.onReply(this, reply);
+            listener.onReply(this, withWholeSchema(reply));
         }
+    }
+
+    private Reply withWholeSchema(Reply reply) {
+        if (reply instanceof Reply.SchemaChanged changed) {
+            schema = changed.schema();
+        } else if (reply instanceof Reply.SchemaEdited edited) {
+            schema = edited.edit().applyTo(schema);
+            return new Reply.SchemaChanged(schema);
+        }
+        return reply;
     }
 
     @Override

@@ -2,7 +2,10 @@ package io.twinlog.client.core;
 
 /** What a client keeps in memory beside its calls. The clients that a node runs for its HTTP callers share one. */
 public record Holdings(Catalog catalog, ChangeRoom changes) {
+    /** A few megabytes: some hundred wide tables, or thousands of narrow ones. */
+    private static final long DROPPED_COLUMNS = 32_768;
+
     public static Holdings ofOneClient() {
-        return new Holdings(new Catalog(Long.MAX_VALUE), new UnreadChanges());
+        return new Holdings(new Catalog(DROPPED_COLUMNS), new UnreadChanges());
     }
 }

@@ -3,6 +3,7 @@ package io.twinlog.core.engine;
 import io.twinlog.core.cluster.Logs;
 import io.twinlog.core.disk.DiskRows;
 import io.twinlog.core.manager.EngineSettings;
+import io.twinlog.core.memory.MemoryStore;
 import io.twinlog.core.watches.Watches;
 import java.util.concurrent.TimeUnit;
 
@@ -47,7 +48,9 @@ final class MemoryShares {
         tablesReserved = applier.reservedBytes();
         lendTheRest();
 
-        long used = applier.memory().tables().store().usedBytes();
+        MemoryStore tables = applier.memory().tables().store();
+        tables.setCeiling(settings.tableBytes() + (settings.sharedBytes() - settings.tableBytes()) / 2);
+        long used = tables.usedBytes();
         tableLimitBytes = logs.smallestTableLimit(used);
         // A seat that holds whole tables stays, since the others may count on it. The lock manager keeps to its limit.
         if (!Logs.canHold(settings.tableBytes(), used) && (applier.isCopying() || logs.replicaSource() != null)) {

@@ -17,6 +17,11 @@ public interface Outlet {
         return 2 << 20;
     }
 
+    /** How much of a frame that many sessions share it is given at a time. By default it gets only whole frames. */
+    default int pieceBytes() {
+        return Integer.MAX_VALUE;
+    }
+
     /** Stops or resumes the delivery of the caller's bytes. Those of a read that is under way may still come. */
     void setReading(boolean reading);
 

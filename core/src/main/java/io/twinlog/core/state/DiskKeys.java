@@ -9,6 +9,7 @@ import java.util.Arrays;
 public final class DiskKeys {
     static final byte HEAD = 'h';
     static final byte SCHEMA = 's';
+    static final byte TABLE = 't';
     static final byte OUTBOX = 'b';
     static final byte OUTCOME = 'o';
 

@@ -49,7 +49,7 @@ public final class DiskState implements DiskMachine {
     private long memoryTableDroppedAt;
     private long outcomeBytes;
     private long outboxBytes;
-    private Schema schema = Schema.EMPTY;
+    private StoredSchema schema = new StoredSchema();
 
     public boolean isLoaded() {
         return loaded;
@@ -96,17 +96,17 @@ public final class DiskState implements DiskMachine {
 
     /** Whether a commit after this index has dropped a memory table, up to the one that left this schema. */
     public boolean droppedMemoryTableAfter(long index, Schema published) {
-        return memoryTableDroppedAt > index || lacksMemoryTable(published);
+        return memoryTableDroppedAt > index || lacksMemoryTable(schema.get(), published);
     }
 
-    private boolean lacksMemoryTable(Schema later) {
+    private static boolean lacksMemoryTable(Schema earlier, Schema later) {
         Set<TableRef> kept = later.tables().stream().map(TableRef::of).collect(Collectors.toSet());
-        return schema.tables().stream().map(TableRef::of).anyMatch(table -> !table.onDisk() && !kept.contains(table));
+        return earlier.tables().stream().map(TableRef::of).anyMatch(table -> !table.onDisk() && !kept.contains(table));
     }
 
     /** As of {@link #settledThrough}. */
     public Schema schema() {
-        return schema;
+        return schema.get();
     }
 
     public NavigableMap<Long, DiskCommand.Commit> outbox() {
@@ -134,7 +134,7 @@ public final class DiskState implements DiskMachine {
         unwritten.clear();
         applied = epoch = registration = registeredAt = 0;
         settledThrough = writtenThrough = abandonedThrough = memoryTableDroppedAt = outcomeBytes = outboxBytes = 0;
-        schema = Schema.EMPTY;
+        schema = new StoredSchema();
     }
 
     @Override
@@ -145,7 +145,8 @@ public final class DiskState implements DiskMachine {
             ByteSource value = new ByteSource(row.value());
             switch (key.readByte()) {
                 case DiskKeys.HEAD -> readHead(value);
-                case DiskKeys.SCHEMA -> schema = Schema.read(value);
+                case DiskKeys.SCHEMA -> schema.load(value);
+                case DiskKeys.TABLE -> schema.loadTable(value);
                 case DiskKeys.OUTBOX -> enqueue(key.readLong(), (DiskCommand.Commit) DiskCommand.decode(row.value()));
                 case DiskKeys.OUTCOME ->
                     remember(
@@ -232,7 +233,7 @@ public final class DiskState implements DiskMachine {
             }
         }
         if (commit.schemaChange() != null) {
-            changeSchema(commit.schemaChange().schema(), effects);
+            changeSchema(commit.schemaChange(), effects);
         }
         Committed outcome = outcomes.get(commit.call());
         if (outcome != null) {
@@ -240,18 +241,19 @@ public final class DiskState implements DiskMachine {
         }
     }
 
-    private void changeSchema(Schema changed, WriteBatch effects) {
+    private void changeSchema(SchemaChange change, WriteBatch effects) {
+        Schema before = schema.get();
+        schema.apply(change, effects);
+        Schema changed = schema.get();
         Set<TableRef> kept = new HashSet<>(TableRef.allOf(changed));
-        for (TableRef table : TableRef.allOf(schema)) {
+        for (TableRef table : TableRef.allOf(before)) {
             if (table.onDisk() && !kept.contains(table)) {
                 effects.deleteRange(DiskKeys.tableStart(table.id()), DiskKeys.tableStart(table.id() + 1));
             }
         }
-        if (lacksMemoryTable(changed)) {
+        if (lacksMemoryTable(before, changed)) {
             memoryTableDroppedAt = settledThrough;
         }
-        schema = changed;
-        effects.put(DiskKeys.state(DiskKeys.SCHEMA).toByteArray(), schema.encode());
     }
 
     private void putOutcome(CallId call, Committed outcome, WriteBatch effects) {

@@ -60,7 +60,7 @@ public final class MemoryEntry {
 
     public static void register(ByteSink out, String node, long diskIndex, Schema schema) {
         out.writeByte(Kind.REGISTER.ordinal()).writeString(node).writeVarLong(diskIndex);
-        SchemaChange.write(new SchemaChange(schema, ""), out);
+        SchemaChange.write(new SchemaChange.Whole(schema, ""), out);
     }
 
     public static void openSession(ByteSink out, long clientId, String principal) {

@@ -131,7 +131,7 @@ public final class MemoryState {
             return false;
         }
         if (registration == 0) {
-            startAt(new Cut(0, record.diskIndex(), start.schema()));
+            startAt(new Cut(0, record.diskIndex(), start.applyTo(Schema.EMPTY)));
         }
         register(record.registration(), new String(record.payload(), StandardCharsets.UTF_8));
         return true;
@@ -166,7 +166,7 @@ public final class MemoryState {
         }
         publishedDiskIndex = diskIndex;
         if (change != null) {
-            schema = change.schema();
+            schema = change.applyTo(schema);
             tables.createMissing(schema);
         }
         diskRows.publish(diskIndex, writes);

@@ -1,21 +1,63 @@
 package io.twinlog.core.state;
 
+import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
+import io.twinlog.protocol.MalformedException;
 import io.twinlog.protocol.Schema;
+import io.twinlog.protocol.SchemaEdit;
 import org.jspecify.annotations.Nullable;
 
-/** The schema after a change. The name of a dropped table is kept for its watchers; otherwise it is empty. */
-public record SchemaChange(Schema schema, String droppedTable) {
+/** A change of the schema, as both logs hold it. */
+public sealed interface SchemaChange {
+    int NONE = 0;
+    int WHOLE = 1;
+    int EDIT = 2;
+
+    /** The name of a table that it drops, for that table's watchers; otherwise empty. */
+    String droppedTable();
+
+    Schema applyTo(Schema before);
+
+    /** All of the schema after the change. */
+    record Whole(Schema schema, String droppedTable) implements SchemaChange {
+        @Override
+        public Schema applyTo(Schema before) {
+            return schema;
+        }
+    }
+
+    /** Needs {@link FeatureLevel#RELEASE_0_3}. */
+    record Edit(SchemaEdit edit, String droppedTable) implements SchemaChange {
+        @Override
+        public Schema applyTo(Schema before) {
+            return edit.applyTo(before);
+        }
+    }
+
+    /** The same change, in a form that every node of a cluster at this level can read. */
+    default SchemaChange atLevel(int featureLevel, Schema before) {
+        return featureLevel >= FeatureLevel.RELEASE_0_3 ? this : new Whole(applyTo(before), droppedTable());
+    }
+
     static void write(@Nullable SchemaChange change, ByteSink out) {
-        out.writeBoolean(change != null);
+        switch (change) {
+            case null -> out.writeByte(NONE);
+            case Whole whole -> whole.schema.write(out.writeByte(WHOLE));
+            case Edit edit -> edit.edit.write(out.writeByte(EDIT));
+        }
         if (change != null) {
-            change.schema.write(out);
-            out.writeString(change.droppedTable);
+            out.writeString(change.droppedTable());
         }
     }
 
     static @Nullable SchemaChange read(ByteSource in) {
-        return in.readBoolean() ? new SchemaChange(Schema.read(in), in.readString()) : null;
+        int form = in.readByte();
+        return switch (form) {
+            case NONE -> null;
+            case WHOLE -> new Whole(Schema.read(in), in.readString());
+            case EDIT -> new Edit(SchemaEdit.read(in), in.readString());
+            default -> throw new MalformedException("a change of the schema has the form " + form);
+        };
     }
 }

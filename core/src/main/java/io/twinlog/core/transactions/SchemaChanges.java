@@ -8,6 +8,7 @@ import io.twinlog.protocol.Index;
 import io.twinlog.protocol.IndexDefinition;
 import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.Schema;
+import io.twinlog.protocol.SchemaEdit;
 import io.twinlog.protocol.Table;
 import io.twinlog.protocol.TableDefinition;
 import java.util.ArrayList;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The operations that change the schema. Each locks the catalog, and any table whose writers must all be finished
- * first, and commits the whole new schema in the disk log.
+ * first, and commits an edit of the schema in the disk log.
  */
 public final class SchemaChanges {
     private SchemaChanges() {}
@@ -99,9 +100,16 @@ public final class SchemaChanges {
             old.indexes().forEach(index -> locking.lockTable(TableRef.of(old, index), true));
         }
         Schema schema = workspace.schema();
-        Schema changed = new Schema(schema.revision() + 1, schema.nextId() + 1, replaced(schema.tables(), old, table));
-        Failure.checkLimit(changed.encode().length, Limits.SCHEMA_BYTES, "bytes in all table definitions together");
-        locking.changeSchema(new SchemaChange(changed, old != null && table == null ? old.name() : ""));
+        Table dropped = table == null ? old : null;
+        SchemaEdit edit = new SchemaEdit(
+                schema.revision(),
+                schema.revision() + 1,
+                schema.nextId() + 1,
+                dropped == null ? List.of() : List.of(dropped.id()),
+                table == null ? List.of() : List.of(table.shared()));
+        Failure.checkLimit(
+                edit.applyTo(schema).definitionBytes(), Limits.SCHEMA_BYTES, "bytes in all table definitions together");
+        locking.changeSchema(new SchemaChange.Edit(edit, dropped == null ? "" : dropped.name()));
     }
 
     private static <T> List<T> replaced(List<T> items, @Nullable T old, @Nullable T item) {

@@ -4,6 +4,7 @@ import io.twinlog.core.callers.Pool;
 import io.twinlog.core.port.Outlet;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Schema;
+import io.twinlog.protocol.wire.Wire;
 
 /** A session's replies, from their encoding until they have left the process. */
 final class Outbox {
@@ -15,9 +16,11 @@ final class Outbox {
     private final Workplace place;
     private final ReplyWriter writer;
     private final Outlet outlet;
+    private final FrameQueue queue;
     private final Pool.Account account;
     private final Runnable onBacklog;
     private long schemaRevision;
+    private boolean takesEdits;
     private boolean awaitsFlush;
     private boolean closed;
     private long unsentBytes;
@@ -29,6 +32,7 @@ final class Outbox {
         this.place = place;
         this.writer = writer;
         this.outlet = outlet;
+        this.queue = new FrameQueue(outlet);
         this.mostHeldBytes = place.budget.answers().capacityBytes() / 8;
         this.congestedBytes = outlet.congestedBytes();
         this.account = account;
@@ -51,15 +55,33 @@ final class Outbox {
         return schema.revision() > schemaRevision;
     }
 
+    void onWelcomed(int version) {
+        takesEdits = version >= Wire.SCHEMA_EDITS_VERSION;
+    }
+
+    /** Whether it has this schema, or there is room for what it would have to be sent. */
+    boolean canFollow(Schema schema) {
+        return !lacks(schema) || place.budget.answers().freeBytes() > 0 || place.schemaFeed.has(editable(), schema);
+    }
+
+    private long editable() {
+        return takesEdits ? schemaRevision : SchemaFeed.NO_REVISION;
+    }
+
     /** Comes before any reply that may name one of its tables. */
     void sendIfNewer(Schema schema) {
         if (lacks(schema) && !closed) {
-            schemaRevision = schema.revision();
             writer.framesFor(this);
             writer.spill();
-            byte[] frame = place.frameOf(schema);
-            write(frame, frame.length);
+            place.schemaFeed.framesBetween(editable(), schema).forEach(queue::add);
+            schemaRevision = schema.revision();
+            charge(queue.feed());
         }
+    }
+
+    private void charge(long bytes) {
+        account.add(bytes);
+        unsentBytes += bytes;
     }
 
     /** Returns true for the first call since the last flush. */
@@ -71,9 +93,8 @@ final class Outbox {
 
     void write(byte[] bytes, int length) {
         if (!closed) {
-            outlet.write(bytes, 0, length);
-            account.add(length);
-            unsentBytes += length;
+            queue.write(bytes, length);
+            charge(length);
         }
     }
 
@@ -88,9 +109,12 @@ final class Outbox {
         }
     }
 
-    /** Gives back the room of what has left since it last looked. */
+    /** Sends more of any shared frame, and gives back the room of what has left since it last looked. */
     void review() {
-        long sent = unsentBytes - (closed ? 0 : outlet.unsentBytes());
+        if (!queue.isEmpty()) {
+            charge(queue.feed());
+        }
+        long sent = unsentBytes - (closed ? 0 : outlet.unsentBytes() + queue.ownBytes());
         if (sent != 0) {
             account.add(-sent);
             unsentBytes -= sent;
@@ -104,6 +128,11 @@ final class Outbox {
         }
     }
 
+    /** Whether it holds more than any session may, or keeps a shared frame in memory. */
+    boolean holdsMemory() {
+        return account.heldBytes() > place.budget.answers().grainBytes() || !queue.isEmpty();
+    }
+
     boolean hasBacklog() {
         return unsentBytes > 0;
     }
@@ -115,12 +144,15 @@ final class Outbox {
 
     /** Whether it should be given no more replies for now. Those that wait for the log do not count against the limit. */
     boolean isCongested() {
-        return unsentBytes >= congestedBytes || (unsentBytes > 0 && !account.hasRoomFor(0));
+        return unsentBytes >= congestedBytes || !queue.isEmpty() || (unsentBytes > 0 && !account.hasRoomFor(0));
     }
 
     /** Whether more of its calls may run. This also counts the answers that wait for the log. */
     boolean hasRoom() {
-        return !isCongested() && account.hasRoomFor(0) && account.heldBytes() <= mostHeldBytes;
+        return !isCongested()
+                && account.hasRoomFor(0)
+                && account.heldBytes() <= mostHeldBytes
+                && canFollow(place.schema());
     }
 
     void close(boolean gently) {
@@ -128,6 +160,7 @@ final class Outbox {
             writer.spill();
         }
         closed = true;
+        queue.clear();
         review();
         outlet.close(gently);
     }

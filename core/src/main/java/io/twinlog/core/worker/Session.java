@@ -189,6 +189,7 @@ public final class Session {
         outbox.send(reply);
         if (version == 0 && reply instanceof Reply.Welcome welcome) {
             version = welcome.version();
+            outbox.onWelcomed(version);
             tellTime();
             offerSchema();
             receive(ByteBuffer.allocate(0));
@@ -201,7 +202,7 @@ public final class Session {
         if (version == 0 || !outbox.lacks(schema)) {
             return;
         }
-        if (!outbox.hasBacklog() && answers.hasRoomFor(place.frameOf(schema).length)) {
+        if (!outbox.hasBacklog() && outbox.canFollow(schema)) {
             outbox.sendIfNewer(schema);
         } else {
             worker.attendTo(this);
@@ -237,8 +238,7 @@ public final class Session {
         Budget budget = place.budget;
         boolean holdsRequests = requests.heldBytes() > budget.requests().grainBytes()
                 && (budget.requests().isShort() || budget.largeFrame().hasWaiters());
-        boolean holdsAnswers = answers.heldBytes() > budget.answers().grainBytes()
-                && budget.answers().isShort();
+        boolean holdsAnswers = outbox.holdsMemory() && budget.answers().isShort();
         return inbox.unfinishedNanos(nowNanos) > (holdsRequests ? HURRIED_FRAME_NANOS : LONGEST_FRAME_NANOS)
                 || ((holdsRequests || holdsAnswers) && outbox.unreadNanos(nowNanos) > HURRIED_READ_NANOS);
     }

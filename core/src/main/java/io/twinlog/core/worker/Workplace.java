@@ -9,8 +9,6 @@ import io.twinlog.core.port.Threads;
 import io.twinlog.core.transactions.Programs;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Schema;
-import io.twinlog.protocol.wire.FrameWriter;
-import org.jspecify.annotations.Nullable;
 
 /** What a node's workers share with each other and with the loop. The loop alone changes it. */
 public final class Workplace {
@@ -21,14 +19,12 @@ public final class Workplace {
     final Programs programs;
     final DiskRows diskRows;
     final Counters counters;
+    final SchemaFeed schemaFeed;
 
     private volatile View view = new View.Unfit();
     private volatile boolean following;
     private volatile Reply.Pong pong = new Reply.Pong(0, 0);
     private volatile Schema schema = Schema.EMPTY;
-    private volatile @Nullable SchemaFrame schemaFrame;
-
-    private record SchemaFrame(long revision, byte[] bytes) {}
 
     public Workplace(Clock clock, Threads threads, Gate gate, Budget budget, DiskRows diskRows, Counters counters) {
         this.clock = clock;
@@ -38,6 +34,7 @@ public final class Workplace {
         this.programs = new Programs(budget.programs());
         this.diskRows = diskRows;
         this.counters = counters;
+        this.schemaFeed = new SchemaFeed(budget.answers());
     }
 
     public Budget budget() {
@@ -87,17 +84,7 @@ public final class Workplace {
     }
 
     public void setSchema(Schema committed) {
+        schemaFeed.advanceTo(committed);
         schema = committed;
-    }
-
-    /** The schema as clients get it. It is encoded once for all of them. */
-    byte[] frameOf(Schema wanted) {
-        SchemaFrame known = schemaFrame;
-        if (known == null || known.revision != wanted.revision()) {
-            FrameWriter frames = new FrameWriter().add(new Reply.SchemaChanged(wanted.withoutRowData()));
-            known = new SchemaFrame(wanted.revision(), frames.finish().toByteArray());
-            schemaFrame = known;
-        }
-        return known.bytes;
     }
 }

@@ -8,8 +8,10 @@ import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.MalformedException;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Schema;
+import io.twinlog.protocol.SchemaEdit;
 import io.twinlog.protocol.Version;
 import java.util.Objects;
+import java.util.function.Function;
 
 /** Writes and reads one reply. A frame holds as many as {@link #read} finds before its end. */
 public final class ReplyCodec {
@@ -25,6 +27,7 @@ public final class ReplyCodec {
     private static final int WATCH_ENDED = 10;
     private static final int CHANGES_WITH_CAUSES = 11;
     private static final int CLOCK = 12;
+    private static final int SCHEMA_EDITED = 13;
     private static final ErrorCode[] CODES = ErrorCode.values();
     private static final DeleteCause[] CAUSES = DeleteCause.values();
 
@@ -56,6 +59,8 @@ public final class ReplyCodec {
             out.writeString(detached.leaderAddress()).writeString(detached.reason());
         } else if (reply instanceof Reply.SchemaChanged changed) {
             changed.schema().write(out.writeByte(SCHEMA_CHANGED));
+        } else if (reply instanceof Reply.SchemaEdited edited) {
+            edited.edit().write(out.writeByte(SCHEMA_EDITED));
         } else {
             Reply.WatchEnded ended = (Reply.WatchEnded) reply;
             out.writeByte(WATCH_ENDED).writeVarLong(ended.sequence());
@@ -83,16 +88,17 @@ public final class ReplyCodec {
             case REJECTED -> new Reply.Rejected(in.readEnum(CODES), in.readString());
             case ATTACHED -> new Reply.Attached(in.readVarLong(), in.readVarLong(), Version.read(in), in.readVarLong());
             case DETACHED -> new Reply.Detached(in.readVarLong(), in.readString(), in.readString());
-            case SCHEMA_CHANGED -> new Reply.SchemaChanged(readSchema(in));
+            case SCHEMA_CHANGED -> new Reply.SchemaChanged(readTables(in, Schema::read));
+            case SCHEMA_EDITED -> new Reply.SchemaEdited(readTables(in, SchemaEdit::read));
             case WATCH_ENDED ->
                 new Reply.WatchEnded(in.readVarLong(), in.readEnum(Reply.WatchEnd.values()), Version.read(in));
             default -> throw new MalformedException("no reply has the tag " + tag);
         };
     }
 
-    private static Schema readSchema(ByteSource in) {
+    private static <T> T readTables(ByteSource in, Function<ByteSource, T> reader) {
         try {
-            return Schema.read(in);
+            return reader.apply(in);
         } catch (Failure failure) {
             throw new MalformedException("a schema contradicts itself: " + failure.getMessage());
         }

@@ -25,6 +25,9 @@ public final class Wire {
     /** The first version in which a timeout counts from when the call was made, and a client can say goodbye. */
     public static final int DEADLINES_VERSION = 2;
 
+    /** The first version in which a change of the schema is sent as an edit. */
+    public static final int SCHEMA_EDITS_VERSION = 2;
+
     public static final int LENGTH_BYTES = Integer.BYTES;
 
     /** Every message starts within this many bytes of its frame's start, which bounds the work of one frame. */

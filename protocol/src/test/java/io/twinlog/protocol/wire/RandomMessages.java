@@ -11,6 +11,7 @@ import io.twinlog.protocol.LeaseId;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Request;
 import io.twinlog.protocol.Schema;
+import io.twinlog.protocol.SchemaEdit;
 import io.twinlog.protocol.Storage;
 import io.twinlog.protocol.Table;
 import io.twinlog.protocol.TableDefinition;
@@ -82,7 +83,11 @@ final class RandomMessages {
             case 1 -> new Reply.Rejected(one(ErrorCode.values()), text());
             case 2 -> new Reply.Attached(number(), number(), version(), number());
             case 3 -> new Reply.Detached(number(), text(), text());
-            case 4 -> new Reply.SchemaChanged(new Schema(number(), count(), some(this::table)));
+            case 4 ->
+                random.nextBoolean()
+                        ? new Reply.SchemaChanged(new Schema(number(), count(), some(this::table)))
+                        : new Reply.SchemaEdited(
+                                new SchemaEdit(number(), number(), count(), some(this::count), some(this::table)));
             case 5 -> new Reply.Done(number(), number(), number(), bytes());
             case 6 -> new Reply.Failed(number(), number(), one(ErrorCode.values()), text());
             case 7 -> one(new Reply[] {new Reply.Pong(number(), number()), new Reply.Clock(number())});

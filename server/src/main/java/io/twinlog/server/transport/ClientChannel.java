@@ -21,6 +21,7 @@ final class ClientChannel extends ChannelInboundHandlerAdapter implements Outlet
     /** Netty counts a buffer as unsent until all of it has gone, so a large reply is cut up to show its progress. */
     private static final int CHUNK_BYTES = 128 << 10;
 
+    private static final int PIECE_BYTES = 8 << 10;
     private static final long LAST_WORDS_SECONDS = 2;
 
     private final Channel channel;
@@ -93,6 +94,11 @@ final class ClientChannel extends ChannelInboundHandlerAdapter implements Outlet
     @Override
     public long unsentBytes() {
         return channel.isActive() ? Math.max(0, Integer.MAX_VALUE - channel.bytesBeforeUnwritable()) : 0;
+    }
+
+    @Override
+    public int pieceBytes() {
+        return PIECE_BYTES;
     }
 
     @Override

@@ -132,6 +132,11 @@ final class AcceptedClient implements Outlet, Socket.Reader {
     }
 
     @Override
+    public int pieceBytes() {
+        return SOCKET_BYTES / 4;
+    }
+
+    @Override
     public void setReading(boolean wanted) {
         reading = wanted;
         if (wanted) {

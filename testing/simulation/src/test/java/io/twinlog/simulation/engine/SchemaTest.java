@@ -63,7 +63,8 @@ class SchemaTest extends EngineScenario {
         await(db.tables().dropAsync(DISK));
         cluster.runFor(3 * SECOND);
 
-        cluster.nodes().forEach(node -> assertThat(node.tableDisk().rows()).hasSize(before));
+        // The row that held its definition goes too.
+        cluster.nodes().forEach(node -> assertThat(node.tableDisk().rows()).hasSize(before - 1));
     }
 
     @Test
