@@ -3,6 +3,7 @@ package io.twinlog.core.disk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.core.commit.Gate;
+import io.twinlog.core.commit.TestThreads;
 import io.twinlog.core.memory.RowKey;
 import io.twinlog.core.port.Store;
 import io.twinlog.core.state.DiskKeys;
@@ -35,7 +36,7 @@ class DiskRowsTest {
     private final NavigableMap<Long, Integer> published = new TreeMap<>();
     private final NavigableMap<byte[], byte[]> store = new TreeMap<>(Arrays::compareUnsigned);
     private final Deque<Runnable> unsettled = new ArrayDeque<>();
-    private final Gate gate = new Gate(new NoWorkers(), new NoWorkers());
+    private final Gate gate = new Gate(new TestThreads(0), new TestThreads(0));
     private long settled;
 
     @Test
