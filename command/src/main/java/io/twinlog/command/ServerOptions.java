@@ -81,6 +81,19 @@ final class ServerOptions {
                     "Threads that run calls; with 0 the node's loop does. Default: one for every four cores, at most 8.")
     private int workers = WorkerThreads.countForThisMachine();
 
+    @Option(
+            names = "--rack",
+            paramLabel = "NAME",
+            description = "The rack or zone where this node stands, so that few bytes cross between them.")
+    private String rack = "";
+
+    @Option(
+            names = "--delivery",
+            paramLabel = "HOW",
+            description = "How a leader sends the memory log: direct, paired, rotating, or auto to choose by load."
+                    + " Default: auto, or direct on loopback.")
+    private @Nullable String delivery;
+
     @Option(names = "--tls-cert", paramLabel = "FILE", description = "This node's certificate, from 'twinlog certs'.")
     private @Nullable Path certificate;
 
@@ -156,7 +169,7 @@ final class ServerOptions {
         Tls tls = tls(Address.parse(cluster.self().address()).host());
         checkExposure(List.of(seatAddress, httpAddress), tls != null && rootHash != null);
         return new ServerSettings(
-                cluster,
+                cluster.with(links(seatAddress)),
                 data,
                 seatAddress,
                 httpAddress,
@@ -165,6 +178,13 @@ final class ServerOptions {
                 workers,
                 tls,
                 rootHash == null ? null : new RootHashes(rootHash));
+    }
+
+    /** On loopback there is no link to spare, and a relay only adds work. */
+    private ClusterSettings.Links links(InetSocketAddress seatAddress) {
+        String usual = seatAddress.getAddress().isLoopbackAddress() ? "direct" : "auto";
+        ClusterSettings.Links placed = check("--rack", () -> ClusterSettings.Links.DEFAULT.inRack(rack));
+        return check("--delivery", () -> placed.withDelivery(delivery == null ? usual : delivery));
     }
 
     private boolean mustListenEverywhere(ClusterSettings cluster) {

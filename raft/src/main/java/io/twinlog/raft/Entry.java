@@ -1,5 +1,6 @@
 package io.twinlog.raft;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A log entry. It holds the caller's payload, or a configuration, or neither (the first entry of a leader). */
@@ -17,5 +18,13 @@ public record Entry(
 
     public int sizeInBytes() {
         return OVERHEAD_BYTES + (payload == null ? 0 : payload.length);
+    }
+
+    static long sizeInBytes(List<Entry> entries) {
+        long bytes = 0;
+        for (Entry entry : entries) {
+            bytes += entry.sizeInBytes();
+        }
+        return bytes;
     }
 }

@@ -4,20 +4,56 @@ import io.twinlog.raft.Message.Accepted;
 import io.twinlog.raft.Message.Append;
 import io.twinlog.raft.Message.Commit;
 import io.twinlog.raft.Message.FetchCopy;
+import io.twinlog.raft.Message.Forward;
+import io.twinlog.raft.Message.Missing;
 import io.twinlog.raft.Message.Rejected;
+import io.twinlog.raft.Message.Relayed;
 import java.util.ArrayDeque;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** A leader's pipeline to one follower. It sends ahead of the acknowledgements, and rewinds when one is refused. */
+/** A leader's pipeline to one follower. It sends ahead of the acknowledgements, and rewinds when one is refused. What a relay fails to bring is sent again directly. */
 final class Feed {
     /** Long enough for the transport to replace a connection that has stopped, twice. */
     private static final int SILENCES_FOR_ANY_APPEND = 6;
     /** The slowest link that is waited for: 100 KB a second. */
     private static final long NANOS_PER_BYTE = 10_000;
 
-    private record InFlight(long lastIndex, long bytes) {}
+    private static final long NEVER = Long.MAX_VALUE;
+
+    private static final class InFlight {
+        final Position previous;
+        final Position last;
+        final long bytes;
+        final long sentAt;
+
+        /** The followers that it goes through; none once the leader has sent it itself. */
+        List<Feed> relays = List.of();
+
+        /** Kept while they may have to be sent again. A tutor's are not. */
+        List<Entry> entries = List.of();
+
+        InFlight(Position previous, List<Entry> sent, long sentAt) {
+            this.previous = previous;
+            this.last = sent.getLast().position();
+            this.bytes = Entry.sizeInBytes(sent);
+            this.sentAt = sentAt;
+        }
+    }
 
     final Member member;
+    final LateRelays lateRelays;
+
+    /** The follower that is asked to send committed entries to this one, in the leader's place. */
+    @Nullable
+    Feed tutor;
+
+    /** The last entry that this follower was asked to pass on. */
+    long lastRelayedIndex;
+
+    long recentlyAcknowledgedBytes;
+
+    private final Member leader;
     private final long term;
     private final RaftLog log;
     private final LogStorage storage;
@@ -36,11 +72,19 @@ final class Feed {
     /** Heartbeats for which the oldest append in flight has been the same. */
     private int heartbeatsWaited;
 
+    /** Until this is acknowledged, what the leader sends may overtake entries that go through other followers. */
+    private long relayedThrough;
+
+    private long probeAt = NEVER;
+    private long advancedAt;
+    private long untutoredUntil = Long.MIN_VALUE;
     private boolean copying;
     private boolean reading;
     private boolean closed;
 
-    Feed(Member member, DurableState state, Host host, Tuning tuning) {
+    Feed(Member leader, Member member, DurableState state, Host host, Tuning tuning) {
+        this.leader = leader;
+        this.lateRelays = new LateRelays(tuning);
         this.member = member;
         this.term = state.term();
         this.log = state.log;
@@ -72,10 +116,36 @@ final class Feed {
         closed = true;
     }
 
-    void onAccepted(Accepted reply) {
+    /** Whether it is known to match the leader's log, has been sent exactly this much, and has room for more. */
+    boolean takesNextAfter(long index) {
+        return sentIndex == index && acknowledged > 0 && hasRoom();
+    }
+
+    private boolean hasRoom() {
+        return !copying && !reading && inFlightBytes < tuning.inFlightBytes();
+    }
+
+    /** Whether it takes entries, but more slowly than they come. */
+    boolean isBehind() {
+        return !copying && sentIndex < log.lastIndex();
+    }
+
+    boolean wantsTutor(long now) {
+        return isBehind() && acknowledged > 0 && now >= untutoredUntil && now - heardAt < 2 * tuning.heartbeatNanos();
+    }
+
+    /** For how long the oldest entry in flight has gone unacknowledged. */
+    long waitNanos(long now) {
+        return inFlight.isEmpty() ? 0 : now - inFlight.getFirst().sentAt;
+    }
+
+    void onAccepted(Accepted reply, long now) {
         acknowledged = Math.max(acknowledged, reply.durable());
-        while (!inFlight.isEmpty() && inFlight.getFirst().lastIndex() <= acknowledged) {
-            inFlightBytes -= inFlight.removeFirst().bytes();
+        while (!inFlight.isEmpty() && inFlight.getFirst().last.index() <= acknowledged) {
+            long bytes = inFlight.removeFirst().bytes;
+            inFlightBytes -= bytes;
+            recentlyAcknowledgedBytes += bytes;
+            advancedAt = now;
             heartbeatsWaited = 0;
         }
         if (copying ? reply.matched() >= oldest().index() : reply.matched() > sentIndex) {
@@ -98,6 +168,62 @@ final class Feed {
         } else {
             restartAfter(Math.max(acknowledged, reply.hint()));
         }
+    }
+
+    void onMissing(Missing reply, long now) {
+        InFlight missing = inFlight.stream()
+                .filter(sent -> sent.last.index() > reply.matched())
+                .findFirst()
+                .orElse(null);
+        if (missing == null) {
+            return;
+        }
+        if (reply.matched() < acknowledged) {
+            // The reply was overtaken, or the follower has restarted and no longer knows how far its log matches.
+            host.send(member, new Append(term, attempt, missing.previous, List.of(), log.commitIndex()));
+        } else if (missing.relays.isEmpty()) {
+            // This travels behind it, so it is rejected only if that was lost.
+            host.send(member, new Append(term, attempt, missing.last, List.of(), log.commitIndex()));
+        } else if (!missing.entries.isEmpty()) {
+            bypassRelay(missing, reply.matched(), now);
+        } else if (now - Math.max(advancedAt, missing.sentAt) > tuning.heartbeatNanos() / 2) {
+            lateRelays.add(missing.relays.getFirst().member, now);
+            untutoredUntil = now + tuning.silenceNanos();
+            restartAfter(reply.matched());
+        }
+    }
+
+    private void bypassRelay(InFlight missing, long matched, long now) {
+        Feed late = missing.relays.stream()
+                .filter(relay -> relay.acknowledged < missing.last.index())
+                .findFirst()
+                .orElse(missing.relays.getLast());
+        lateRelays.add(late.member, now);
+        if (now - missing.sentAt > tuning.heartbeatNanos() && inFlightBytes > tuning.appendBytes()) {
+            // It has been away, and is likely to lack everything since.
+            restartAfter(matched);
+            return;
+        }
+        for (InFlight sent : inFlight) {
+            if (sent.last.index() > matched && !sent.entries.isEmpty() && sent.relays.contains(late)) {
+                host.send(member, new Relayed(term, leader, sent.previous, sent.entries, log.commitIndex(), List.of()));
+                sent.relays = List.of();
+                sent.entries = List.of();
+            }
+        }
+    }
+
+    /**
+     * A follower cannot tell that the last entries are missing, since nothing follows them. So it is told of them if it is
+     * slow to acknowledge. Returns when that is next due.
+     */
+    long probe(long now) {
+        if (acknowledged >= relayedThrough) {
+            probeAt = NEVER;
+        } else if (now >= probeAt) {
+            send(lastSent, List.of());
+        }
+        return probeAt;
     }
 
     void onCopying() {
@@ -124,7 +250,7 @@ final class Feed {
     /** A leader whose entries do not pass at all must fall silent, or it would lead for ever and commit nothing. */
     private boolean mayStillArrive(InFlight oldest) {
         return heartbeatsWaited * tuning.heartbeatNanos()
-                <= SILENCES_FOR_ANY_APPEND * tuning.silenceNanos() + oldest.bytes() * NANOS_PER_BYTE;
+                <= SILENCES_FOR_ANY_APPEND * tuning.silenceNanos() + oldest.bytes * NANOS_PER_BYTE;
     }
 
     boolean lacksCommit() {
@@ -137,15 +263,18 @@ final class Feed {
     }
 
     void sendEntries() {
-        while (!copying && !reading && sentIndex < log.lastIndex() && inFlightBytes < tuning.inFlightBytes()) {
+        while (sentIndex < log.lastIndex() && hasRoom()) {
             // Even a follower that seems too far behind is tried at the oldest entry: it may hold more than we know.
-            if (sentIndex < log.baseIndex()) {
-                sentIndex = Math.max(sentIndex, oldest().index());
+            if (sentIndex < log.baseIndex() && sentIndex < oldest().index()) {
+                sentIndex = oldest().index();
+                // Only the leader's own append is rejected, which is how we learn that it needs a copy.
+                tutor = null;
+                relayedThrough = 0;
             }
             if (sentIndex < log.baseIndex()) {
                 readArchive();
             } else {
-                send(log.positionAt(sentIndex), log.entriesAfter(sentIndex, log.lastIndex(), tuning.appendBytes()));
+                catchUp(log.positionAt(sentIndex), log.entriesAfter(sentIndex, log.lastIndex(), appendBytes()));
             }
         }
     }
@@ -153,32 +282,65 @@ final class Feed {
     private void readArchive() {
         reading = true;
         int readFor = attempt;
-        storage.readArchive(sentIndex, tuning.appendBytes(), archived -> {
+        storage.readArchive(sentIndex, appendBytes(), archived -> {
             reading = false;
             if (!closed && readFor == attempt && !archived.entries().isEmpty()) {
-                send(archived.previous(), archived.entries());
+                catchUp(archived.previous(), archived.entries());
             }
         });
     }
 
-    private void send(Position previous, List<Entry> entries) {
-        lastSent = previous;
-        if (!entries.isEmpty()) {
-            long bytes = 0;
-            for (Entry entry : entries) {
-                bytes += entry.sizeInBytes();
-            }
-            lastSent = entries.getLast().position();
-            sentIndex = lastSent.index();
-            inFlight.addLast(new InFlight(sentIndex, bytes));
-            inFlightBytes += bytes;
+    private int appendBytes() {
+        return tutor == null ? tuning.appendBytes() : tuning.relayedBytes();
+    }
+
+    private void catchUp(Position previous, List<Entry> entries) {
+        long last = previous.index() + entries.size();
+        if (tutor == null
+                || entries.isEmpty()
+                || last > Math.min(tutor.acknowledged, log.commitIndex())
+                || Entry.sizeInBytes(entries) > 2L * tuning.relayedBytes()) {
+            send(previous, entries);
+        } else {
+            host.send(tutor.member, new Forward(term, member, previous.index(), last, log.commitIndex()));
+            noteSent(previous, entries, List.of(tutor));
+            inFlight.getLast().entries = List.of();
         }
+    }
+
+    /** Sends entries, or a heartbeat, directly. */
+    void send(Position previous, List<Entry> entries) {
+        noteSent(previous, entries, List.of());
+        host.send(
+                member,
+                acknowledged < relayedThrough
+                        ? new Relayed(term, leader, previous, entries, sentCommit, List.of())
+                        : new Append(term, attempt, previous, entries, sentCommit));
+    }
+
+    void noteSent(Position previous, List<Entry> entries, List<Feed> relays) {
+        lastSent = previous;
         sentCommit = log.commitIndex();
-        host.send(member, new Append(term, attempt, previous, entries, sentCommit));
+        probeAt = NEVER;
+        if (entries.isEmpty()) {
+            return;
+        }
+        InFlight sent = new InFlight(previous, entries, host.nowNanos());
+        lastSent = sent.last;
+        sentIndex = lastSent.index();
+        inFlight.addLast(sent);
+        inFlightBytes += sent.bytes;
+        if (!relays.isEmpty()) {
+            sent.relays = relays;
+            sent.entries = entries;
+            relayedThrough = sentIndex;
+            probeAt = sent.sentAt + tuning.relayPatienceNanos();
+        }
     }
 
     private void restartAfter(long index) {
         attempt++;
+        relayedThrough = 0;
         inFlight.clear();
         inFlightBytes = 0;
         heartbeatsWaited = 0;

@@ -2,13 +2,19 @@ package io.twinlog.raft;
 
 import io.twinlog.raft.Message.Accepted;
 import io.twinlog.raft.Message.Append;
+import io.twinlog.raft.Message.Forward;
+import io.twinlog.raft.Message.Missing;
 import io.twinlog.raft.Message.Rejected;
+import io.twinlog.raft.Message.Relayed;
+import java.util.List;
 
 /** Takes the entries of one leader in one term, and acknowledges them once they are durable. */
 final class Follower {
     private static final long NO_CONFLICT = Long.MAX_VALUE;
 
     final Member leader;
+    final Relay relay;
+    private final Gaps gaps;
     private final DurableState state;
     private final RaftLog log;
     private final Host host;
@@ -23,8 +29,10 @@ final class Follower {
     private boolean replyDue;
     private long doubtedUntil = Long.MIN_VALUE;
 
-    Follower(Member leader, DurableState state, Host host) {
+    Follower(Member leader, DurableState state, Host host, Tuning tuning) {
         this.leader = leader;
+        this.relay = new Relay(leader, state, host, tuning);
+        this.gaps = new Gaps(tuning);
         this.state = state;
         this.log = state.log;
         this.host = host;
@@ -50,30 +58,68 @@ final class Follower {
             host.send(leader, new Rejected(state.term(), append.attempt(), previous.index(), hint));
             return;
         }
-        for (Entry entry : append.entries()) {
+        take(previous, append.entries());
+        takeHeld();
+        onCommit(append.commit());
+    }
+
+    void onRelayed(Relayed relayed, boolean fromLeader, long now) {
+        if (relayed.previous().index() > matched) {
+            gaps.hold(relayed);
+            replyDue |= relayed.entries().isEmpty();
+        } else {
+            long before = matched;
+            takeIfMatching(relayed);
+            if (matched > before && !fromLeader) {
+                gaps.onFilledByRelay(now);
+            }
+            takeHeld();
+        }
+        onCommit(relayed.commit());
+    }
+
+    void onForward(Forward order) {
+        onCommit(order.commit());
+        if (conflictIndex == NO_CONFLICT && order.through() <= matched) {
+            relay.forward(order);
+        }
+    }
+
+    private void takeHeld() {
+        for (Relayed held = gaps.takeFollowing(matched); held != null; held = gaps.takeFollowing(matched)) {
+            takeIfMatching(held);
+        }
+    }
+
+    private void takeIfMatching(Relayed relayed) {
+        if (!conflictsAt(relayed.previous()) && log.matches(relayed.previous())) {
+            take(relayed.previous(), relayed.entries());
+        }
+    }
+
+    private void take(Position previous, List<Entry> entries) {
+        for (Entry entry : entries) {
             if (entry.index() <= log.lastIndex()) {
                 if (log.matches(entry.position())) {
                     continue;
                 }
                 if (conflictsAt(entry.position())) {
-                    onCommit(append.commit());
                     return;
                 }
                 state.truncateAfter(entry.index() - 1);
             }
             log.append(entry);
         }
-        long end = previous.index() + append.entries().size();
+        long end = previous.index() + entries.size();
         // New entries are answered by their acknowledgement. Anything else would otherwise get no answer.
-        replyDue |= append.entries().isEmpty() || end <= acknowledged;
+        replyDue |= entries.isEmpty() || end <= acknowledged;
         matched = Math.max(matched, end);
-        onCommit(append.commit());
     }
 
     void onCommit(long commit) {
         leaderCommit = Math.max(leaderCommit, commit);
         if (conflictIndex == NO_CONFLICT) {
-            log.commitUpTo(Math.min(commit, matched));
+            log.commitUpTo(Math.min(leaderCommit, matched));
         }
     }
 
@@ -100,9 +146,15 @@ final class Follower {
     void report(long matchedIndex) {
         matched = Math.max(matched, Math.max(matchedIndex, log.commitIndex()));
         replyDue = true;
+        takeHeld();
     }
 
-    void flush() {
+    /** When {@link #flush} is next due. */
+    long nextDeadline() {
+        return conflictIndex == NO_CONFLICT ? gaps.nextDeadline() : Long.MAX_VALUE;
+    }
+
+    void flush(long now) {
         if (conflictIndex != NO_CONFLICT) {
             return;
         }
@@ -112,6 +164,9 @@ final class Follower {
             replyDue = false;
             acknowledged = Math.max(acknowledged, durable);
             host.send(leader, new Accepted(state.term(), matched, acknowledged));
+        }
+        if (gaps.isOverdue(matched, now)) {
+            host.send(leader, new Missing(state.term(), matched));
         }
     }
 }

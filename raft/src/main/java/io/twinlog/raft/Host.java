@@ -1,6 +1,7 @@
 package io.twinlog.raft;
 
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** The world outside one member. None of these may call back into {@link Raft}. */
 public interface Host {
@@ -14,5 +15,15 @@ public interface Host {
     /** For a small message that need not stay behind the entries that were sent before it. */
     default void sendAhead(Member to, Message message) {
         send(to, message);
+    }
+
+    /** Null for a group whose traffic is too small to matter. Its leader sends directly, and never slows down. */
+    default @Nullable LinkPolicy linkPolicy() {
+        return null;
+    }
+
+    /** Members with the same answer are close to each other. */
+    default String rackOf(Member member) {
+        return "";
     }
 }

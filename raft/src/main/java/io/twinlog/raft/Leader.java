@@ -2,6 +2,7 @@ package io.twinlog.raft;
 
 import io.twinlog.raft.Message.Accepted;
 import io.twinlog.raft.Message.Copying;
+import io.twinlog.raft.Message.Missing;
 import io.twinlog.raft.Message.Rejected;
 import io.twinlog.raft.Message.TakeOver;
 import java.util.Comparator;
@@ -21,9 +22,12 @@ final class Leader {
     private final Host host;
     private final Tuning tuning;
     private final Map<Member, Feed> feeds = new LinkedHashMap<>();
+    private final Dispatcher dispatcher;
+    private final SparePace sparePace;
     private final long firstIndex;
     private long heartbeatAt;
     private long commitNoticeAt = NEVER;
+    private long probeAt = NEVER;
     private @Nullable Member successor;
     private boolean successorTold;
     private long handOverUntil;
@@ -35,6 +39,8 @@ final class Leader {
         this.log = state.log;
         this.host = host;
         this.tuning = tuning;
+        this.dispatcher = new Dispatcher(self, state, host, tuning, feeds.values());
+        this.sparePace = new SparePace(log, tuning, host.nowNanos());
         log.configuration().members().forEach(this::feed);
         log.configurationAt(log.commitIndex()).members().forEach(this::feed);
         heartbeatAt = host.nowNanos() + tuning.heartbeatNanos();
@@ -57,7 +63,7 @@ final class Leader {
 
     void feed(Member member) {
         if (!member.equals(self)) {
-            feeds.computeIfAbsent(member, added -> new Feed(added, state, host, tuning));
+            feeds.computeIfAbsent(member, added -> new Feed(self, added, state, host, tuning));
         }
     }
 
@@ -74,6 +80,10 @@ final class Leader {
         if (feeds.size() > before) {
             heartbeatAt = host.nowNanos();
         }
+    }
+
+    Flow flow() {
+        return dispatcher.flow();
     }
 
     List<Progress> progress() {
@@ -106,7 +116,8 @@ final class Leader {
         }
         feed.heard(now);
         switch (reply) {
-            case Accepted accepted -> feed.onAccepted(accepted);
+            case Accepted accepted -> feed.onAccepted(accepted, now);
+            case Missing missing -> feed.onMissing(missing, now);
             case Rejected rejected -> feed.onRejected(rejected);
             case Copying copying -> {
                 // We may be unable to commit without it, and it takes no copy that is older than its own commit.
@@ -121,6 +132,7 @@ final class Leader {
         return switch (reply) {
             case Accepted accepted -> accepted.matched() > log.lastIndex();
             case Copying copying -> copying.commit() > log.lastIndex();
+            case Missing missing -> missing.matched() > log.lastIndex();
             case Rejected _ -> false;
         };
     }
@@ -156,23 +168,25 @@ final class Leader {
         return log.configurationSettled() && !log.configuration().contains(self);
     }
 
-    void advanceCommit() {
-        if (log.commitIndex() < log.lastIndex()) {
-            long agreed = log.configuration().quorumValue(this::acknowledgedBy);
-            if (agreed >= firstIndex) {
-                log.commitUpTo(agreed);
-            }
-        }
+    void advanceCommit(long now) {
+        long agreed = log.commitIndex() < log.lastIndex() ? log.configuration().quorumValue(this::acknowledgedBy) : 0;
+        log.commitUpTo(sparePace.allow(agreed >= firstIndex ? agreed : 0, now));
         if (established() && log.configurationCommitted() && log.configuration().isJoint()) {
             append(null, Configuration.of(log.configuration().voters()));
         }
     }
 
     void flush(long now) {
+        LinkPolicy policy = host.linkPolicy();
+        if (policy != null) {
+            dispatcher.dispatch(policy, now);
+        }
+        probeAt = NEVER;
         boolean commitUnsent = false;
         boolean noticeDue = now >= commitNoticeAt;
         for (Feed feed : feeds.values()) {
             feed.sendEntries();
+            probeAt = Math.min(probeAt, feed.probe(now));
             if (noticeDue && feed.lacksCommit()) {
                 feed.sendCommit();
             }
@@ -183,12 +197,15 @@ final class Leader {
             // Whole periods of the clock, so that the groups of one node share their wake-ups.
             heartbeatAt = now - Math.floorMod(now, tuning.heartbeatNanos()) + tuning.heartbeatNanos();
             feeds.values().forEach(Feed::heartbeat);
+            if (policy != null) {
+                sparePace.review(feeds.values(), now);
+            }
         }
         continueHandOver(now);
     }
 
     long nextDeadline() {
-        return Math.min(heartbeatAt, commitNoticeAt);
+        return Math.min(Math.min(heartbeatAt, commitNoticeAt), Math.min(probeAt, sparePace.nextDeadline()));
     }
 
     void close() {

@@ -4,8 +4,10 @@ import io.twinlog.raft.Message.Append;
 import io.twinlog.raft.Message.Commit;
 import io.twinlog.raft.Message.Copying;
 import io.twinlog.raft.Message.FetchCopy;
+import io.twinlog.raft.Message.Forward;
 import io.twinlog.raft.Message.PreVote;
 import io.twinlog.raft.Message.PreVoteReply;
+import io.twinlog.raft.Message.Relayed;
 import io.twinlog.raft.Message.TakeOver;
 import io.twinlog.raft.Message.Vote;
 import io.twinlog.raft.Message.VoteGranted;
@@ -104,6 +106,11 @@ public final class Raft {
             return self;
         }
         return following != null && election.loyal(host.nowNanos()) ? following.leader : null;
+    }
+
+    /** What the link asks of those who propose. */
+    public Flow flow() {
+        return leading == null ? Flow.UNLIMITED : leading.flow();
     }
 
     /** The followers and learners of this leader; none if it does not lead. */
@@ -269,12 +276,12 @@ public final class Raft {
         } else if (message.term() == term()) {
             receiveCurrent(from, message, now);
             if (following != null && following.forkIndex() != 0) {
-                haltAtFork("entry " + following.forkIndex() + " is committed here, and " + from.seat()
+                haltAtFork("entry " + following.forkIndex() + " is committed here, and " + following.leader.seat()
                         + " leads with another in its place");
             }
-        } else if (message instanceof Append || message instanceof FetchCopy) {
+        } else if (message instanceof Append || message instanceof FetchCopy || message instanceof Relayed) {
             // Tells a deposed leader of the newer term.
-            host.send(from, new PreVoteReply(term(), false));
+            host.send(authorOf(message, from), new PreVoteReply(term(), false));
         }
     }
 
@@ -292,7 +299,7 @@ public final class Raft {
         }
         state.write();
         if (following != null && !copying) {
-            following.flush();
+            following.flush(now);
         }
     }
 
@@ -302,15 +309,18 @@ public final class Raft {
             return Long.MAX_VALUE;
         }
         long deadline = leading != null ? leading.nextDeadline() : election.standAt();
+        if (following != null && !copying) {
+            deadline = Math.min(deadline, following.nextDeadline());
+        }
         // Being woken regularly is how a member tells its own pauses from others' silence.
         return Math.min(deadline, lastActiveAt + tuning.heartbeatNanos() * 3 / 2);
     }
 
     private void receiveCurrent(Member from, Message message, long now) {
-        Member known = leading != null ? self : following == null ? from : following.leader;
-        if (!known.equals(from)
-                && (message instanceof Append || message instanceof Commit || message instanceof FetchCopy)) {
-            haltAtFork(known.seat() + " and " + from.seat() + " both lead in term " + term());
+        Member author = authorOf(message, from);
+        Member known = leading != null ? self : following == null ? author : following.leader;
+        if (!known.equals(author) && message instanceof Message.FromLeader) {
+            haltAtFork(known.seat() + " and " + author.seat() + " both lead in term " + term());
             return;
         }
         switch (message) {
@@ -320,6 +330,13 @@ public final class Raft {
                     host.send(from, new Copying(term(), Math.max(log.commitIndex(), copiedUpTo)));
                 } else {
                     follower.onAppend(append);
+                }
+            }
+            case Relayed relayed -> onRelayed(from, relayed, now);
+            case Forward order -> {
+                Follower follower = follow(from, now);
+                if (!copying) {
+                    follower.onForward(order);
                 }
             }
             case Commit commit -> {
@@ -358,6 +375,22 @@ public final class Raft {
         }
     }
 
+    private static Member authorOf(Message message, Member from) {
+        return message instanceof Relayed relayed ? relayed.leader() : from;
+    }
+
+    /** What comes through a relay may be old, so it is no sign that the leader lives. */
+    private void onRelayed(Member from, Relayed relayed, long now) {
+        boolean fromLeader = from.equals(relayed.leader());
+        Follower follower = fromLeader ? follow(from, now) : followerOf(relayed.leader());
+        follower.relay.passOn(relayed);
+        if (copying) {
+            host.send(relayed.leader(), new Copying(term(), Math.max(log.commitIndex(), copiedUpTo)));
+        } else {
+            follower.onRelayed(relayed, fromLeader, now);
+        }
+    }
+
     private void campaign(long now) {
         if (!mayStand()) {
             if (now >= election.standAt()) {
@@ -384,7 +417,7 @@ public final class Raft {
         do {
             lastIndex = log.lastIndex();
             state.write();
-            leader.advanceCommit();
+            leader.advanceCommit(now);
         } while (log.lastIndex() != lastIndex);
         boolean lostQuorum = leader.lostQuorum(now);
         leader.flush(now);
@@ -410,11 +443,16 @@ public final class Raft {
     }
 
     private Follower follow(Member leader, long now) {
-        if (following == null) {
-            following = new Follower(leader, state, host);
-        }
-        if (following.believesAlive(now)) {
+        Follower follower = followerOf(leader);
+        if (follower.believesAlive(now)) {
             election.heardFrom(leader, now);
+        }
+        return follower;
+    }
+
+    private Follower followerOf(Member leader) {
+        if (following == null) {
+            following = new Follower(leader, state, host, tuning);
         }
         return following;
     }

@@ -15,4 +15,14 @@ public record Tuning(
         long turnNanos,
         long commitNoticeNanos,
         int appendBytes,
-        int inFlightBytes) {}
+        int inFlightBytes) {
+    /** The least time for which a follower waits for a relay before it asks the leader. */
+    long relayPatienceNanos() {
+        return silenceNanos / 100;
+    }
+
+    /** The size of an append that goes through another follower. */
+    int relayedBytes() {
+        return appendBytes / 4;
+    }
+}

@@ -8,15 +8,25 @@ import org.junit.jupiter.api.Test;
 
 /** Random faults, with safety checked at every step and progress once they end. {@code -Dseeds=N} runs more. */
 class RandomFaultsTest {
+    private static final List<LinkPolicy> POLICIES = List.of(
+            LinkPolicy.always(Delivery.DIRECT),
+            LinkPolicy.always(Delivery.PAIRED),
+            LinkPolicy.always(Delivery.ROTATING),
+            LinkPolicy.byLoad(10_000));
+
     @Test
     void staysSafeAndRecovers() {
         int copies = 0;
         int archiveReads = 0;
         long changes = 0;
+        long missed = 0;
+        long forwards = 0;
         for (int seed = 0; seed < Integer.getInteger("seeds", 300); seed++) {
             TestGroup group = new TestGroup(seed, 1 + seed % 5, 2);
             try {
                 group.mischief = seed % 3 * 0.05;
+                group.policy = POLICIES.get(group.random.nextInt(POLICIES.size()));
+                group.racks = 1 + group.random.nextInt(3);
                 for (int step = 0; step < 1500; step++) {
                     disturb(group);
                     group.run(group.random.nextLong(seed % 2 == 0 ? 4 * MS : 60 * MS));
@@ -26,12 +36,18 @@ class RandomFaultsTest {
                 throw new AssertionError("seed " + seed + group.members, failure);
             }
             copies += group.copies;
+            missed += group.sent.stream()
+                    .filter(Message.Missing.class::isInstance)
+                    .count();
+            forwards += group.sent.stream()
+                    .filter(Message.Forward.class::isInstance)
+                    .count();
             archiveReads += group.archiveReads;
             changes += group.committed.stream()
                     .filter(entry -> entry.configuration() != null)
                     .count();
         }
-        assertThat(List.of((long) copies, (long) archiveReads, changes))
+        assertThat(List.of((long) copies, (long) archiveReads, changes, missed, forwards))
                 .as("the rare paths ran")
                 .allMatch(count -> count > 100);
     }

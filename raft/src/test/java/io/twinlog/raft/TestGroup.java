@@ -13,6 +13,7 @@ import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** A group on a simulated network and clock, which checks Raft's safety properties after every step. */
 final class TestGroup {
@@ -20,26 +21,42 @@ final class TestGroup {
 
     private record Event(long at, long order, Runnable action) {}
 
-    private record Link(Member from, Member to) {}
+    record Link(Member from, Member to) {}
 
-    final Tuning tuning = new Tuning(100 * MS, 400 * MS, 10 * MS, MS, 200, 1000);
+    final Tuning tuning;
     final SplittableRandom random;
     final List<TestMember> members = new ArrayList<>();
     final List<Entry> committed = new ArrayList<>();
     final List<Message> sent = new ArrayList<>();
+    final Map<Link, Long> entryBytes = new HashMap<>();
+
+    /** By member, the bytes a millisecond that its link takes in. The others have no limit. */
+    final Map<Member, Long> intakes = new HashMap<>();
+
     long now;
     int copies;
     int archiveReads;
     /** How often a message is lost, repeated or long delayed, and a write is slow. */
     double mischief;
 
+    @Nullable
+    LinkPolicy policy;
+
+    int racks = 1;
+
     private final PriorityQueue<Event> events =
             new PriorityQueue<>(Comparator.comparingLong(Event::at).thenComparingLong(Event::order));
     private final Set<Link> cuts = new HashSet<>();
     private final Map<Long, Member> leaders = new HashMap<>();
+    private final Map<Member, Long> intakeFreeAt = new HashMap<>();
     private long order;
 
     TestGroup(long seed, int voters, int others) {
+        this(seed, voters, others, new Tuning(100 * MS, 400 * MS, 10 * MS, MS, 200, 1000));
+    }
+
+    TestGroup(long seed, int voters, int others, Tuning tuning) {
+        this.tuning = tuning;
         random = new SplittableRandom(seed);
         List<Member> ids = IntStream.range(0, voters + others)
                 .mapToObj(i -> new Member("n" + i, i))
@@ -99,14 +116,34 @@ final class TestGroup {
 
     void send(Member from, Member to, Message message) {
         sent.add(message);
+        long bytes = Entry.sizeInBytes(entriesIn(message));
+        entryBytes.merge(new Link(from, to), bytes, Long::sum);
         if (cuts.contains(new Link(from, to)) || mischievous()) {
             return;
         }
         TestMember receiver = members.get((int) to.id());
+        long queued = queue(to, bytes);
         do {
-            long delay = mischievous() ? random.nextLong(1000 * MS) : MS / 5;
+            long delay = queued + (mischievous() ? random.nextLong(1000 * MS) : MS / 5);
             after(delay, () -> receiver.step(() -> receiver.raft.receive(from, message)));
         } while (mischievous());
+    }
+
+    private static List<Entry> entriesIn(Message message) {
+        return switch (message) {
+            case Message.Append append -> append.entries();
+            case Message.Relayed relayed -> relayed.entries();
+            default -> List.of();
+        };
+    }
+
+    private long queue(Member to, long bytes) {
+        Long intake = intakes.get(to);
+        if (intake == null) {
+            return 0;
+        }
+        intakeFreeAt.put(to, Math.max(now, intakeFreeAt.getOrDefault(to, 0L)) + bytes * MS / intake);
+        return intakeFreeAt.get(to) - now;
     }
 
     void check(TestMember member) {

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** One member of a {@link TestGroup}, with a disk that loses its outstanding write in a crash. */
 final class TestMember implements Host, LogStorage {
@@ -158,6 +159,16 @@ final class TestMember implements Host, LogStorage {
     @Override
     public void send(Member to, Message message) {
         group.send(id, to, message);
+    }
+
+    @Override
+    public @Nullable LinkPolicy linkPolicy() {
+        return group.policy;
+    }
+
+    @Override
+    public String rackOf(Member member) {
+        return "rack-" + member.id() % group.racks;
     }
 
     @Override

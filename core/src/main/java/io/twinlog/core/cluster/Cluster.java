@@ -14,6 +14,7 @@ import io.twinlog.core.port.PeerNetwork;
 import io.twinlog.core.port.Ports;
 import io.twinlog.core.port.Store;
 import io.twinlog.protocol.MalformedException;
+import io.twinlog.raft.Flow;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -213,6 +214,21 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
     public long committedMemoryIndex() {
         Group group = participant instanceof SeatedNode node ? node.memoryGroup() : null;
         return group == null ? tables.applied() : group.raft.log().commitIndex();
+    }
+
+    @Override
+    public int bestEntryBytes() {
+        return flow().entryBytes();
+    }
+
+    @Override
+    public long usefulUncommittedBytes() {
+        return flow().uncommittedBytes();
+    }
+
+    private Flow flow() {
+        Group group = participant instanceof SeatedNode node ? node.memoryGroup() : null;
+        return group == null ? Flow.UNLIMITED : group.raft.flow();
     }
 
     /** The index of the last memory entry appended here, Raft's own included. */

@@ -1,6 +1,8 @@
 package io.twinlog.core.cluster;
 
 import io.twinlog.core.port.FeatureLevel;
+import io.twinlog.raft.Delivery;
+import io.twinlog.raft.LinkPolicy;
 import java.time.Duration;
 import java.util.List;
 
@@ -21,6 +23,7 @@ public record ClusterSettings(
         Timing timing,
         Loss loss,
         Sizes sizes,
+        Links links,
         int highestLevel) {
 
     /**
@@ -69,6 +72,42 @@ public record ClusterSettings(
         }
     }
 
+    /**
+     * @param rack where this node stands; empty if that is not known
+     * @param policy how it sends the memory log while it leads
+     */
+    public record Links(String rack, LinkPolicy policy) {
+        /** A leader keeps within half of a gigabit link, which it may share with a broker. */
+        public static final Links DEFAULT = new Links("", LinkPolicy.byLoad(60_000_000));
+
+        public Links {
+            if (!rack.matches("[A-Za-z0-9._-]{0,64}")) {
+                throw new IllegalArgumentException("a rack's name has at most 64 letters, digits, '.', '_' or '-'");
+            }
+        }
+
+        public Links inRack(String name) {
+            return new Links(name, policy);
+        }
+
+        /** @param name auto, direct, paired or rotating */
+        public Links withDelivery(String name) {
+            return new Links(
+                    rack,
+                    switch (name) {
+                        case "auto" -> DEFAULT.policy;
+                        case "direct" -> LinkPolicy.always(Delivery.DIRECT);
+                        case "paired" -> LinkPolicy.always(Delivery.PAIRED);
+                        case "rotating" -> LinkPolicy.always(Delivery.ROTATING);
+                        default -> throw new IllegalArgumentException("give auto, direct, paired or rotating");
+                    });
+        }
+
+        public Links withAllowance(long bytesPerSecond) {
+            return new Links(rack, LinkPolicy.byLoad(bytesPerSecond));
+        }
+    }
+
     public ClusterSettings {
         seats = Seat.checkedList(seats);
         if (highestLevel < FeatureLevel.LOWEST || highestLevel > FeatureLevel.HIGHEST) {
@@ -90,12 +129,28 @@ public record ClusterSettings(
                 .findFirst()
                 .orElseThrow(() -> new IllegalArgumentException(name + " is not among the seats"));
         return new ClusterSettings(
-                self, seats, false, false, Timing.DEFAULT, Loss.DEFAULT, Sizes.DEFAULT, FeatureLevel.HIGHEST);
+                self,
+                seats,
+                false,
+                false,
+                Timing.DEFAULT,
+                Loss.DEFAULT,
+                Sizes.DEFAULT,
+                Links.DEFAULT,
+                FeatureLevel.HIGHEST);
     }
 
     public static ClusterSettings forReplica(Seat self, List<Seat> seats) {
         return new ClusterSettings(
-                self, seats, true, false, Timing.DEFAULT, Loss.DEFAULT, Sizes.DEFAULT, FeatureLevel.HIGHEST);
+                self,
+                seats,
+                true,
+                false,
+                Timing.DEFAULT,
+                Loss.DEFAULT,
+                Sizes.DEFAULT,
+                Links.DEFAULT,
+                FeatureLevel.HIGHEST);
     }
 
     public String name() {
@@ -103,26 +158,30 @@ public record ClusterSettings(
     }
 
     public ClusterSettings withDiskRestored(boolean restored) {
-        return new ClusterSettings(self, seats, replica, restored, timing, loss, sizes, highestLevel);
+        return new ClusterSettings(self, seats, replica, restored, timing, loss, sizes, links, highestLevel);
     }
 
     public ClusterSettings with(Timing changed) {
-        return new ClusterSettings(self, seats, replica, diskRestored, changed, loss, sizes, highestLevel);
+        return new ClusterSettings(self, seats, replica, diskRestored, changed, loss, sizes, links, highestLevel);
     }
 
     public ClusterSettings with(Loss changed) {
-        return new ClusterSettings(self, seats, replica, diskRestored, timing, changed, sizes, highestLevel);
+        return new ClusterSettings(self, seats, replica, diskRestored, timing, changed, sizes, links, highestLevel);
     }
 
     public ClusterSettings with(Sizes changed) {
-        return new ClusterSettings(self, seats, replica, diskRestored, timing, loss, changed, highestLevel);
+        return new ClusterSettings(self, seats, replica, diskRestored, timing, loss, changed, links, highestLevel);
+    }
+
+    public ClusterSettings with(Links changed) {
+        return new ClusterSettings(self, seats, replica, diskRestored, timing, loss, sizes, changed, highestLevel);
     }
 
     public ClusterSettings withSeats(List<Seat> changed) {
-        return new ClusterSettings(self, changed, replica, diskRestored, timing, loss, sizes, highestLevel);
+        return new ClusterSettings(self, changed, replica, diskRestored, timing, loss, sizes, links, highestLevel);
     }
 
     public ClusterSettings withHighestLevel(int level) {
-        return new ClusterSettings(self, seats, replica, diskRestored, timing, loss, sizes, level);
+        return new ClusterSettings(self, seats, replica, diskRestored, timing, loss, sizes, links, level);
     }
 }

@@ -21,6 +21,7 @@ final class Context {
     final ClusterSettings settings;
     final Ports ports;
     final Pace pace;
+    final Racks racks;
     final Levels levels = new Levels(this);
     /** This process: the seat's voter in the memory log. */
     final Member process;
@@ -37,6 +38,7 @@ final class Context {
     Context(ClusterSettings settings, Ports ports) {
         this.settings = settings;
         this.ports = ports;
+        this.racks = new Racks(settings);
         this.pace = new Pace(settings.timing().silence().toNanos());
         this.process = new Member(settings.name(), newId());
         this.startedAt = now();

@@ -61,6 +61,7 @@ final class Gossip {
         }
         if (peer.inOurCluster()) {
             context.learn(peer.report().roster());
+            context.racks.learn(from, report.rack(), context.roster());
             deathWatch.onBeacon(peer, beacon);
         }
         if (newProcess || !calm(peer.standing()) || !peer.standing().equals(stood)) {

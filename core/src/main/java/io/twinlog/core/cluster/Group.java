@@ -1,10 +1,13 @@
 package io.twinlog.core.cluster;
 
 import io.twinlog.core.cluster.PeerMessage.Consensus;
+import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.core.port.Lane;
 import io.twinlog.raft.Ballot;
 import io.twinlog.raft.Configuration;
+import io.twinlog.raft.Delivery;
 import io.twinlog.raft.Host;
+import io.twinlog.raft.LinkPolicy;
 import io.twinlog.raft.LogStorage;
 import io.twinlog.raft.Member;
 import io.twinlog.raft.Message;
@@ -25,6 +28,7 @@ final class Group implements Host {
 
     private static final long UNKNOWN = -1;
     private static final long NOT_WAITING = Long.MAX_VALUE;
+    private static final LinkPolicy NO_RELAYS = LinkPolicy.always(Delivery.DIRECT);
     private static final Logger LOG = LoggerFactory.getLogger(Group.class);
 
     final Raft raft;
@@ -60,13 +64,18 @@ final class Group implements Host {
             // The memory tables end with the process, so the next one joins with neither history.
             throw new IllegalStateException("the memory log has forked: " + raft.fork());
         }
-        if (consensus.message() instanceof Message.Append append
-                && append.term() == raft.term()
-                && !append.mayOvertake()
-                && !raft.needsCopy()) {
-            leaderCommit = Math.max(leaderCommit, append.commit());
+        if (consensus.message().term() == raft.term() && !raft.needsCopy()) {
+            leaderCommit = Math.max(leaderCommit, commitIn(consensus.message()));
         }
         flushDue = true;
+    }
+
+    private static long commitIn(Message message) {
+        return switch (message) {
+            case Message.Append append when !append.mayOvertake() -> append.commit();
+            case Message.Relayed relayed -> relayed.commit();
+            default -> UNKNOWN;
+        };
     }
 
     void seatDisconnected(String seat) {
@@ -189,15 +198,28 @@ final class Group implements Host {
         send(to, Lane.CONTROL, message);
     }
 
+    @Override
+    public @Nullable LinkPolicy linkPolicy() {
+        if (epoch == DISK_EPOCH) {
+            return null;
+        }
+        return context.levels.current() >= FeatureLevel.RELEASE_0_3
+                ? context.settings.links().policy()
+                : NO_RELAYS;
+    }
+
+    @Override
+    public String rackOf(Member member) {
+        return context.racks.of(member.seat());
+    }
+
     private void send(Member to, Lane lane, Message message) {
         context.send(to.seat(), lane, new Consensus(epoch, raft.self().id(), to.id(), message));
     }
 
     /** A leader's messages keep their order on the log's own lane. Votes and answers are small, and never queue. */
     private Lane laneOf(Message message) {
-        if (message instanceof Message.Append
-                || message instanceof Message.Commit
-                || message instanceof Message.FetchCopy) {
+        if (message instanceof Message.FromLeader) {
             return epoch == DISK_EPOCH ? Lane.DISK_LOG : Lane.MEMORY_LOG;
         }
         return Lane.CONTROL;

@@ -17,7 +17,15 @@ sealed interface PeerMessage {
     }
 
     /** A Raft message: of the memory log in the given epoch, or of the disk log if that is zero. */
-    record Consensus(long epoch, long fromId, long toId, Message message) implements PeerMessage {}
+    record Consensus(long epoch, long fromId, long toId, Message message) implements PeerMessage {
+        @Override
+        public int level() {
+            boolean relaying = message instanceof Message.Relayed
+                    || message instanceof Message.Forward
+                    || message instanceof Message.Missing;
+            return relaying ? FeatureLevel.RELEASE_0_3 : FeatureLevel.RELEASE_0_2;
+        }
+    }
 
     /**
      * A node's report on itself. It doubles as a poll: the report was made after the receiver's own clock read {@code

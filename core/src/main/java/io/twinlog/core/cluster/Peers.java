@@ -72,16 +72,20 @@ final class Peers {
                 .toList();
     }
 
-    /** A random node that is able to give a copy: a preferred one if there is any. Null if none is able. */
+    /** A random node that is able to give a copy: a preferred one if there is any, and of those a near one. Null if none is able. */
     @Nullable
     Peer chooseSource(Predicate<Peer> able, Predicate<Peer> preferred) {
         List<Peer> all = heard().stream()
                 .filter(peer -> peer.inTouch() && peer.inOurCluster())
                 .filter(able)
                 .toList();
-        List<Peer> best = all.stream().filter(preferred).toList();
-        List<Peer> choices = best.isEmpty() ? all : best;
+        List<Peer> choices = narrowed(narrowed(all, preferred), peer -> context.racks.isNear(peer.seat));
         return choices.isEmpty() ? null : choices.get(context.ports.random().nextInt(choices.size()));
+    }
+
+    private static List<Peer> narrowed(List<Peer> all, Predicate<Peer> preferred) {
+        List<Peer> best = all.stream().filter(preferred).toList();
+        return best.isEmpty() ? all : best;
     }
 
     void forgetOtherClusters() {

@@ -9,6 +9,7 @@ import io.twinlog.raft.Entry;
 import io.twinlog.raft.Member;
 import io.twinlog.raft.Message;
 import io.twinlog.raft.Position;
+import io.twinlog.raft.Route;
 import java.util.List;
 
 /** Encodes Raft's types, for the wire and for the disk. */
@@ -24,6 +25,9 @@ final class RaftCodec {
     private static final int FETCH_COPY = 8;
     private static final int COPYING = 9;
     private static final int TAKE_OVER = 10;
+    private static final int RELAYED = 11;
+    private static final int FORWARD = 12;
+    private static final int MISSING = 13;
 
     private RaftCodec() {}
 
@@ -51,6 +55,16 @@ final class RaftCodec {
             case Message.FetchCopy m -> write(m.windowStart(), out.writeByte(FETCH_COPY));
             case Message.Copying m -> out.writeByte(COPYING).writeVarLong(m.commit());
             case Message.TakeOver _ -> out.writeByte(TAKE_OVER);
+            case Message.Relayed m -> {
+                write(m.leader(), out.writeByte(RELAYED));
+                write(m.previous(), out.writeVarLong(m.commit()).writeList(m.onward(), RaftCodec::write));
+                writeEntries(m.entries(), parts);
+            }
+            case Message.Forward m -> {
+                write(m.to(), out.writeByte(FORWARD));
+                out.writeVarLong(m.after()).writeVarLong(m.through()).writeVarLong(m.commit());
+            }
+            case Message.Missing m -> out.writeByte(MISSING).writeVarLong(m.matched());
         }
     }
 
@@ -73,8 +87,30 @@ final class RaftCodec {
             case FETCH_COPY -> new Message.FetchCopy(term, readPosition(in));
             case COPYING -> new Message.Copying(term, in.readVarLong());
             case TAKE_OVER -> new Message.TakeOver(term);
+            case RELAYED -> {
+                Member leader = readMember(in);
+                long commit = in.readVarLong();
+                List<Route> onward = readRoutes(in, 1);
+                yield new Message.Relayed(
+                        term, leader, readPosition(in), in.readList(RaftCodec::readEntry), commit, onward);
+            }
+            case FORWARD ->
+                new Message.Forward(term, readMember(in), in.readVarLong(), in.readVarLong(), in.readVarLong());
+            case MISSING -> new Message.Missing(term, in.readVarLong());
             default -> throw new MalformedException("no Raft message " + kind);
         };
+    }
+
+    private static void write(Route route, ByteSink out) {
+        write(route.to(), out);
+        out.writeList(route.onward(), RaftCodec::write);
+    }
+
+    private static List<Route> readRoutes(ByteSource in, int hopsTaken) {
+        if (hopsTaken > Route.MOST_HOPS) {
+            throw new MalformedException("a route has more than " + Route.MOST_HOPS + " hops");
+        }
+        return in.readList(source -> new Route(readMember(source), readRoutes(source, hopsTaken + 1)));
     }
 
     static void writeEntries(List<Entry> entries, PartsWriter parts) {

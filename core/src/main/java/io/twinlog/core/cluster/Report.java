@@ -23,7 +23,8 @@ record Report(
         int highestLevelWithPullers,
         Testimony testimony,
         DiskTestimony diskTestimony,
-        long tableLimitBytes) {
+        long tableLimitBytes,
+        String rack) {
     /** Release 0.2 does not tell its limit. */
     static final long UNKNOWN_LIMIT = 0;
 
@@ -40,7 +41,7 @@ record Report(
         out.writeByte(highestLevel).writeByte(highestLevelWithPullers);
         testimony.write(out);
         diskTestimony.write(out);
-        out.writeVarLong(tableLimitBytes);
+        out.writeVarLong(tableLimitBytes).writeString(rack);
         return out.toByteArray();
     }
 
@@ -64,6 +65,7 @@ record Report(
                 PeerCodec.readAddedLevel(in),
                 Testimony.read(in),
                 DiskTestimony.read(in),
-                in.hasRemaining() ? in.readVarLong() : UNKNOWN_LIMIT);
+                in.hasRemaining() ? in.readVarLong() : UNKNOWN_LIMIT,
+                in.hasRemaining() ? in.readString() : "");
     }
 }

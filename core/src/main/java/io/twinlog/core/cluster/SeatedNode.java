@@ -298,7 +298,8 @@ final class SeatedNode implements Participant {
                 context.levels.highestWithPullers(),
                 testimony(),
                 disk.testimony(),
-                tables.limitBytes());
+                tables.limitBytes(),
+                context.settings.links().rack());
     }
 
     private Testimony testimony() {

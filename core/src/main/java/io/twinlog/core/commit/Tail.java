@@ -35,6 +35,7 @@ public final class Tail {
 
     private volatile long wakeAtBytes;
     private volatile long proposedBytes;
+    private volatile long linkBytes = Long.MAX_VALUE;
 
     /** By worker, the batches that wait for the groups of others. Only the loop uses them. */
     private final List<Deque<Batch>> incomplete;
@@ -74,7 +75,14 @@ public final class Tail {
 
     /** Whether so much waits for the followers that more would only queue. Calls then wait where they can be dropped. */
     public boolean isFull() {
-        return proposedBytes + handedBytes.get() > mostUncommittedBytes;
+        return proposedBytes + handedBytes.get() > Math.min(mostUncommittedBytes, linkBytes);
+    }
+
+    /** On the loop: how much of the log the link can use. About as much again is kept to undo and to answer it. */
+    public void limitLogBytes(long bytes) {
+        if (linkBytes != 2 * bytes) {
+            linkBytes = 2 * bytes;
+        }
     }
 
     /** For a worker that keeps meeting latches. While it has precedence, the others begin no group. */

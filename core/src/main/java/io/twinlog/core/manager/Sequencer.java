@@ -148,15 +148,20 @@ final class Sequencer {
         return takePosition();
     }
 
+    private int batchBytes() {
+        return Math.min(context.settings().batchBytes(), context.logs().bestEntryBytes());
+    }
+
     void proposeIfLarge() {
-        if (entry.size() >= context.settings().batchBytes()) {
+        if (entry.size() >= batchBytes()) {
             propose();
         }
     }
 
     /** Gathers what the workers have handed over, and proposes what is due. */
     void poll(long nowNanos) {
-        int batchBytes = context.settings().batchBytes();
+        tail.limitLogBytes(context.logs().usefulUncommittedBytes());
+        int batchBytes = batchBytes();
         for (gather(batchBytes); isWanted() && entry.size() >= batchBytes; gather(batchBytes)) {
             propose();
         }
@@ -182,7 +187,7 @@ final class Sequencer {
     long waitNanos(long nowNanos) {
         noteUncommitted();
         boolean listens = !isWanted() && proposed.size() < SMALL_ENTRIES_IN_FLIGHT;
-        long largeAt = 2L * Math.max(0, context.settings().batchBytes() - entry.size());
+        long largeAt = 2L * Math.max(0, batchBytes() - entry.size());
         return tail.wakeAbove(listens ? 0 : largeAt) ? 0 : pauseNanos(nowNanos);
     }
 

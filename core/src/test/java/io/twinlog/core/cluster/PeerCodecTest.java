@@ -25,6 +25,7 @@ import io.twinlog.raft.Entry;
 import io.twinlog.raft.Member;
 import io.twinlog.raft.Message;
 import io.twinlog.raft.Position;
+import io.twinlog.raft.Route;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -131,7 +132,8 @@ class PeerCodecTest {
                 2,
                 new Testimony(JOINT, List.of(MEMBER), List.of()),
                 new DiskTestimony(9, DiskTestimony.Trust.OLD, 10, List.of("n1"), List.of("n3")),
-                1 << 30);
+                1 << 30,
+                "east-1");
     }
 
     private static List<PeerMessage> messages() {
@@ -146,7 +148,16 @@ class PeerCodecTest {
                         new Message.Rejected(1, 2, 3, 4),
                         new Message.FetchCopy(1, POSITION),
                         new Message.Copying(1, 2),
-                        new Message.TakeOver(1))
+                        new Message.TakeOver(1),
+                        new Message.Relayed(
+                                1,
+                                MEMBER,
+                                POSITION,
+                                ENTRIES,
+                                2,
+                                List.of(new Route(MEMBER, List.of(new Route(MEMBER, List.of()))))),
+                        new Message.Forward(1, MEMBER, 2, 3, 4),
+                        new Message.Missing(1, 2))
                 .map(message -> new Consensus(5, 6, 7, message));
         Stream<PeerMessage> others = Stream.of(
                 new Beacon("a:1", "n1", 1, 2, 3, 4, 5, report().encode()),

@@ -4,6 +4,7 @@ import static io.twinlog.simulation.world.Time.MICROSECOND;
 import static io.twinlog.simulation.world.Time.MILLISECOND;
 
 import io.twinlog.core.cluster.ClusterSettings;
+import io.twinlog.core.cluster.ClusterSettings.Links;
 import io.twinlog.core.cluster.ClusterSettings.Sizes;
 import io.twinlog.core.cluster.ClusterSettings.Timing;
 import io.twinlog.core.manager.EngineSettings;
@@ -27,6 +28,8 @@ record Setup(
         int checkpointPartBytes,
         Timing timing,
         Sizes sizes,
+        Links links,
+        int racks,
         EngineSettings engine) {
 
     static Setup choose(Dice dice) {
@@ -41,6 +44,8 @@ record Setup(
                 size(dice, 200, 1 << 20),
                 new Timing(silence, silence.multipliedBy(5).dividedBy(2)),
                 chooseSizes(dice),
+                chooseLinks(dice),
+                dice.pick(0, 0, 0, 2, 3, 4),
                 chooseEngine(dice));
     }
 
@@ -53,6 +58,13 @@ record Setup(
                 size(dice, 200, usual.diskLogBytes()),
                 size(dice, 200, usual.tableFlushBytes()),
                 size(dice, 50_000, usual.checkpointBytesPerSecond()));
+    }
+
+    /** With a tiny allowance the load of a run moves its leader to and fro between the deliveries. */
+    private static Links chooseLinks(Dice dice) {
+        return dice.nextBoolean()
+                ? Links.DEFAULT.withAllowance(dice.spread(5_000, 2_000_000))
+                : Links.DEFAULT.withDelivery(dice.pick(List.of("auto", "paired", "rotating", "rotating")));
     }
 
     private static EngineSettings chooseEngine(Dice dice) {
@@ -75,7 +87,8 @@ record Setup(
     }
 
     NodeSettings configure(ClusterSettings node) {
-        return new NodeSettings(node.with(timing).with(sizes), engine);
+        String rack = racks == 0 ? "" : "rack-" + Math.floorMod(node.name().hashCode(), racks);
+        return new NodeSettings(node.with(timing).with(sizes).with(links.inRack(rack)), engine);
     }
 
     boolean dropsSessions() {

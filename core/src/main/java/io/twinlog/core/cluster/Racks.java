@@ -1,0 +1,39 @@
+package io.twinlog.core.cluster;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Where the seats stand, as each last said. The rack of a seat that has named none, or has never been heard, is empty. */
+final class Racks {
+    private final String own;
+    private final Map<String, String> bySeat = new HashMap<>();
+
+    Racks(ClusterSettings settings) {
+        own = settings.links().rack();
+        bySeat.put(settings.name(), own);
+    }
+
+    String of(String seat) {
+        return bySeat.getOrDefault(seat, "");
+    }
+
+    boolean isNear(String seat) {
+        return of(seat).equals(own);
+    }
+
+    void learn(String seat, String rack, Roster roster) {
+        if (!rack.equals(bySeat.put(seat, rack)) && bySeat.size() > 4 * Seat.MAX_SEATS) {
+            bySeat.keySet().retainAll(roster.allSeats());
+        }
+    }
+
+    /** Whether the voting seats outside any one rack are a majority. It is false unless every one of them has named its rack. */
+    boolean mayLoseAny(Roster roster, List<String> voting) {
+        return !voting.isEmpty()
+                && voting.stream()
+                        .map(this::of)
+                        .allMatch(lost -> !lost.isEmpty()
+                                && roster.hasMajority(seat -> voting.contains(seat) && !of(seat).equals(lost)));
+    }
+}

@@ -1,0 +1,81 @@
+package io.twinlog.raft;
+
+/**
+ * Finds a standing queue between a leader and its majority: a period in which even the quickest commit was slow. A burst
+ * or a pause is no such queue. It then limits the uncommitted bytes to what the link carries in a short time.
+ */
+final class QueueWatch {
+    private static final long LEAST_LIMIT_BYTES = 128 << 10;
+    private static final long UNKNOWN = Long.MAX_VALUE;
+
+    private final RaftLog log;
+    private final long periodNanos;
+    private final long toleratedNanos;
+    private long periodBegan;
+    private long seenCommit;
+    private long committedBytes;
+
+    /** One entry at a time is timed. */
+    private long timedIndex;
+
+    private long timedSince;
+    private long quickestInPeriod = UNKNOWN;
+
+    /** How long a commit takes with no queue. */
+    private long quickest = UNKNOWN;
+
+    private long limitBytes = Flow.UNLIMITED.uncommittedBytes();
+    private double bytesPerNano;
+
+    QueueWatch(RaftLog log, Tuning tuning, long now) {
+        this.log = log;
+        this.periodNanos = tuning.heartbeatNanos() / 2;
+        this.toleratedNanos = 2 * tuning.relayPatienceNanos();
+        this.periodBegan = now;
+        this.seenCommit = log.commitIndex();
+    }
+
+    long limitBytes() {
+        return limitBytes;
+    }
+
+    /** What was committed in the last period. */
+    double bytesPerNano() {
+        return bytesPerNano;
+    }
+
+    /** Returns true if a period with a standing queue has just ended. */
+    boolean observe(long now) {
+        for (seenCommit = Math.max(seenCommit, log.baseIndex()); seenCommit < log.commitIndex(); seenCommit++) {
+            committedBytes += log.entry(seenCommit + 1).sizeInBytes();
+        }
+        if (timedIndex != 0 && log.commitIndex() >= timedIndex) {
+            quickestInPeriod = Math.min(quickestInPeriod, now - timedSince);
+            timedIndex = 0;
+        }
+        if (now - periodBegan < periodNanos || quickestInPeriod == UNKNOWN) {
+            return false;
+        }
+        bytesPerNano = committedBytes / (double) (now - periodBegan);
+        // With next to nothing in flight, a slow commit means that the path itself has become longer.
+        boolean drained = bytesPerNano * quickestInPeriod <= 2 * LEAST_LIMIT_BYTES;
+        quickest = drained ? quickestInPeriod : Math.min(quickest, quickestInPeriod);
+        boolean queued = quickestInPeriod > quickest + quickest / 4 + toleratedNanos;
+        limitBytes = Math.clamp(
+                queued ? (long) (bytesPerNano * (quickest + toleratedNanos)) : limitBytes + limitBytes / 4,
+                LEAST_LIMIT_BYTES,
+                Flow.UNLIMITED.uncommittedBytes());
+        periodBegan = now;
+        committedBytes = 0;
+        quickestInPeriod = UNKNOWN;
+        return queued;
+    }
+
+    /** The log's last entry is being sent for the first time. */
+    void onSent(long now) {
+        if (timedIndex == 0) {
+            timedIndex = log.lastIndex();
+            timedSince = now;
+        }
+    }
+}
