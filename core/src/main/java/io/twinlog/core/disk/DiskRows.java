@@ -43,7 +43,7 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
     private final Holds holds = new Holds();
     private final RowCache cache;
     private final RecentWrites recent;
-    private final long cacheBytes;
+    private long cacheBytes;
     private final long maxRecentBytes;
     private final Gate gate;
     private final ByteSink storeKey = new ByteSink();
@@ -89,7 +89,7 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
 
     /** True while the table store is so far behind that disk commits should wait for it. */
     public boolean isBacklogged() {
-        return recent.bytes() > maxRecentBytes / 2;
+        return recent.bytes() > recent.maxBytes() / 2;
     }
 
     @Override
@@ -117,6 +117,23 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
             }
         }
         shareBudget();
+    }
+
+    /** What the cache and the recent writes have taken from the system. */
+    public long reservedBytes() {
+        return store.reservedBytes();
+    }
+
+    /** Changes the room that the cache and the recent writes share. */
+    public void setBudget(long bytes) {
+        if (bytes != cacheBytes) {
+            if (cache.usedBytes() > Math.max(bytes / 4, bytes - recent.bytes())) {
+                gate.shut();
+            }
+            cacheBytes = bytes;
+            recent.setMaxBytes(Math.min(maxRecentBytes, bytes * 3 / 4));
+            shareBudget();
+        }
     }
 
     private void shareBudget() {
@@ -153,7 +170,7 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
 
     /** It seldom shuts the gate, since whatever adds recent writes does that anyway. Returns true to go on at once. */
     private boolean trim(long nowNanos) {
-        boolean crowded = recent.bytes() > maxRecentBytes / 4;
+        boolean crowded = recent.bytes() > recent.maxBytes() / 4;
         long through = crowded ? trimThrough : Math.min(trimThrough, heldThrough);
         boolean canForget = recent.canForgetThrough(through);
         forgetByNanos = canForget ? Math.min(forgetByNanos, nowNanos + TRIM_PERIOD_NANOS) : Long.MAX_VALUE;

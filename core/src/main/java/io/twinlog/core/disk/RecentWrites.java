@@ -31,7 +31,7 @@ final class RecentWrites {
     }
 
     private final MemoryStore store;
-    private final long maxBytes;
+    private long maxBytes;
     private final Deque<Chunk> chunks = new ArrayDeque<>();
     private final ByteSink stored = new ByteSink();
     private final ByteSink replaced = new ByteSink();
@@ -54,6 +54,15 @@ final class RecentWrites {
 
     long bytes() {
         return bytes;
+    }
+
+    long maxBytes() {
+        return maxBytes;
+    }
+
+    /** It holds from the next write on. */
+    void setMaxBytes(long bytes) {
+        maxBytes = bytes;
     }
 
     void restartAt(long diskIndex) {

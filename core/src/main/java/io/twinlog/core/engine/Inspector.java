@@ -85,6 +85,11 @@ public final class Inspector {
                 .toList();
     }
 
+    /** How often the loop has stopped the workers. */
+    public long timesShut() {
+        return context.gate().timesShut();
+    }
+
     public List<EngineStatus.LeaseView> leases(int limit) {
         context.gate().shut();
         return Lease.all(memory).stream()

@@ -8,6 +8,14 @@ import org.jspecify.annotations.Nullable;
 
 /** One transaction's locks, and those who wait for them. */
 public final class LockOwner {
+    /** Calls that take no locks, and wait on their worker for these to go. */
+    public interface Bystanders {
+        int count();
+
+        /** On the loop. */
+        void onReleased();
+    }
+
     private final long age;
     private final long serial;
     private final Runnable onWound;
@@ -21,6 +29,9 @@ public final class LockOwner {
 
     /** Each with whether it takes locks. Null until there is one, as there seldom is. */
     private @Nullable Map<Runnable, Boolean> waiters;
+
+    /** Workers add to it inside the gate, and the loop reads it when the gate is shut. Null until there is one. */
+    private @Nullable List<Bystanders> bystanders;
 
     /**
      * @param age lower is older
@@ -59,6 +70,18 @@ public final class LockOwner {
         return () -> line.remove(waiter);
     }
 
+    /** On a worker, inside the gate. */
+    public synchronized void add(Bystanders calls) {
+        bystanders = bystanders != null ? bystanders : new ArrayList<>();
+        bystanders.add(calls);
+    }
+
+    public int bystanderCount() {
+        return bystanders == null
+                ? 0
+                : bystanders.stream().mapToInt(Bystanders::count).sum();
+    }
+
     /** Those that take no locks go first: they finish in one step and so delay nobody. */
     void wakeWaiters() {
         Map<Runnable, Boolean> line = waiters;
@@ -66,6 +89,10 @@ public final class LockOwner {
             waiters = null;
             wake(line, false);
             wake(line, true);
+        }
+        if (bystanders != null) {
+            bystanders.forEach(Bystanders::onReleased);
+            bystanders = null;
         }
     }
 
@@ -78,7 +105,7 @@ public final class LockOwner {
     }
 
     public int waiterCount() {
-        return waiters == null ? 0 : waiters.size();
+        return (waiters == null ? 0 : waiters.size()) + bystanderCount();
     }
 
     boolean isOlderThan(LockOwner other) {

@@ -4,15 +4,18 @@ import io.twinlog.core.callers.Binding;
 import io.twinlog.core.locks.LockTable;
 import io.twinlog.core.state.CallId;
 import io.twinlog.core.state.MemoryEntry;
+import io.twinlog.core.state.MemoryState;
 import io.twinlog.core.transactions.Frame;
 import io.twinlog.core.transactions.Lease;
 import io.twinlog.core.transactions.LeaseOperations;
+import io.twinlog.core.transactions.OpenLeases;
 import io.twinlog.core.transactions.Operation;
 import io.twinlog.core.transactions.Room;
 import io.twinlog.core.transactions.SchemaChanges;
 import io.twinlog.core.transactions.Workspace;
 import io.twinlog.core.worker.HandedCall;
 import io.twinlog.core.worker.View;
+import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Reply;
@@ -45,6 +48,7 @@ public final class LockManager {
     private final SessionKeeper sessions;
     private final Resends resends;
     private final LeaseKeeper leases;
+    private final OpenLeases openLeases;
     private final IndexBuilder indexes;
     private final List<Supplier<Runnable>> tailReaders = new ArrayList<>();
     private long nextExpiryNanos;
@@ -66,6 +70,7 @@ public final class LockManager {
         sessions = new SessionKeeper(context, registration, sequencer, scheduler, diskCommits, room);
         resends = new Resends(context, sequencer, diskCommits);
         leases = new LeaseKeeper(context, sequencer, scheduler);
+        openLeases = new OpenLeases(context.memory());
         indexes = new IndexBuilder(context, sequencer, scheduler);
     }
 
@@ -122,7 +127,9 @@ public final class LockManager {
             if (firstSent == null
                     || !resends.answer(link, binding.record(), new CallId(client.id, sequence), firstSent, handed)) {
                 Workspace.checkEpoch(request.epoch(), context.memory().epoch());
-                start(link, client, handed);
+                if (!renewWithGateOpen(link, handed)) {
+                    start(link, client, handed);
+                }
             }
         } catch (Failure failure) {
             if (request.command() instanceof Command.Part part) {
@@ -130,6 +137,24 @@ public final class LockManager {
             }
             scheduler.refuse(link, sequence, failure);
         }
+    }
+
+    /** Every client renews all the time, so the usual renewal must not stop the workers. Returns false for all else. */
+    private boolean renewWithGateOpen(Link link, HandedCall handed) {
+        Lease lease = handed.request().command() instanceof Command.RenewLease renew
+                ? openLeases.find(renew.lease().granted())
+                : null;
+        if (lease == null
+                || !lease.principal().equals(link.connection().principal())
+                || context.clock().nowNanos() >= handed.deadlineNanos()) {
+            return false;
+        }
+        leases.renewed(lease);
+        context.counters().countReads(1);
+        MemoryState memory = context.memory();
+        byte[] result = new ByteSink().writeVarLong(lease.ttlMs()).toByteArray();
+        sequencer.hold(link, new Reply.Done(handed.request().sequence(), memory.epoch(), memory.position(), result));
+        return true;
     }
 
     private void start(Link link, Client client, HandedCall handed) {

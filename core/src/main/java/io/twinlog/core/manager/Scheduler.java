@@ -35,6 +35,10 @@ final class Scheduler {
     /** A transaction without locks that is passed over this often takes locks, and with them a place in line. */
     private static final int BLOCKS_BEFORE_LOCKING = 8;
 
+    private static final long SHORTEST_PAUSE_NANOS = 200_000;
+    private static final long PAUSE_PER_BYSTANDER_NANOS = 2_000;
+    private static final long LONGEST_PAUSE_NANOS = 4_000_000;
+
     private static final long OWN_WORK_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
     private final EngineContext context;
@@ -55,7 +59,7 @@ final class Scheduler {
         this.diskCommits = diskCommits;
         this.direct = sequencer.direct();
         this.room = room;
-        this.turns = new Turns(() -> !sequencer.isFull());
+        this.turns = new Turns(context.clock(), () -> !sequencer.isFull());
     }
 
     Waiters waiters() {
@@ -163,7 +167,7 @@ final class Scheduler {
                 takeLocks(transaction);
                 run(transaction, call);
             } else if (park(transaction, "a lock")) {
-                transaction.cancelWakeUp = blocker.whenReleased(wakeUp(transaction), transaction.locking != null);
+                awaitRelease(transaction, blocker);
             }
         } else {
             transaction.dropFetched();
@@ -175,6 +179,20 @@ final class Scheduler {
                 finish(transaction, call);
             }
         }
+    }
+
+    private void awaitRelease(Transaction transaction, LockOwner blocker) {
+        boolean takesLocks = transaction.locking != null;
+        Runnable resume = ifStillWaiting(transaction, this::resume);
+        transaction.cancelWakeUp = blocker.whenReleased(
+                () -> turns.wakeAfter(takesLocks ? pauseFor(blocker.bystanderCount()) : 0, resume), takesLocks);
+    }
+
+    /** How long a row stays free for the calls that waited on the workers, before the next in line locks it again. */
+    private static long pauseFor(int bystanders) {
+        return bystanders == 0
+                ? 0
+                : Math.min(LONGEST_PAUSE_NANOS, SHORTEST_PAUSE_NANOS + bystanders * PAUSE_PER_BYSTANDER_NANOS);
     }
 
     private @Nullable Failure refusalToCommit(Call call, WritingWorkspace workspace) {

@@ -1,11 +1,15 @@
 package io.twinlog.core.manager;
 
 import io.twinlog.core.callers.FairQueue;
+import io.twinlog.core.port.Clock;
 import io.twinlog.core.transactions.Workspace;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.Objects;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -52,7 +56,11 @@ final class Turns {
         }
     }
 
+    private record Alarm(long atNanos, Runnable run) {}
+
+    private final Clock clock;
     private final BooleanSupplier logHasRoom;
+    private final Queue<Alarm> alarms = new PriorityQueue<>(Comparator.comparingLong(Alarm::atNanos));
     private final FairQueue<Line> queue = new FairQueue<>();
     private final Deque<Runnable> woken = new ArrayDeque<>();
 
@@ -61,7 +69,8 @@ final class Turns {
 
     private long spent;
 
-    Turns(BooleanSupplier logHasRoom) {
+    Turns(Clock clock, BooleanSupplier logHasRoom) {
+        this.clock = clock;
         this.logHasRoom = logHasRoom;
     }
 
@@ -71,6 +80,14 @@ final class Turns {
 
     void wake(Runnable run) {
         woken.add(run);
+    }
+
+    void wakeAfter(long nanos, Runnable run) {
+        if (nanos == 0) {
+            wake(run);
+        } else {
+            alarms.add(new Alarm(clock.nowNanos() + nanos, run));
+        }
     }
 
     boolean hasWoken() {
@@ -88,6 +105,9 @@ final class Turns {
 
     /** Runs as many as fit into this pass, and begins the next. */
     void runSome() {
+        while (nanosUntilAlarm() == 0) {
+            wake(alarms.remove().run);
+        }
         while (hasWoken() && spent < WORK_PER_PASS) {
             woken.removeFirst().run();
         }
@@ -112,6 +132,10 @@ final class Turns {
         if (hasWoken() || (!queue.isEmpty() && logHasRoom.getAsBoolean())) {
             return 0;
         }
-        return passedOver.isEmpty() ? Long.MAX_VALUE : RETRY_NANOS;
+        return Math.min(nanosUntilAlarm(), passedOver.isEmpty() ? Long.MAX_VALUE : RETRY_NANOS);
+    }
+
+    private long nanosUntilAlarm() {
+        return alarms.isEmpty() ? Long.MAX_VALUE : Math.max(0, alarms.element().atNanos - clock.nowNanos());
     }
 }

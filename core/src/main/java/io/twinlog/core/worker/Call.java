@@ -49,6 +49,11 @@ final class Call {
     /** Changes whenever it stops waiting, so that a late wake-up is known for what it is. */
     int waitNumber;
 
+    /** How often it has met a lock, and whether that is what it last waited for. */
+    int timesBlocked;
+
+    boolean awaitsLock;
+
     /** What it is charged while it waits. Until it first does, it is paid for with its frame. */
     private long waitingBytes;
 
@@ -104,6 +109,7 @@ final class Call {
         }
         encoded.clear();
         waitNumber++;
+        timesBlocked = 0;
         binding = null;
         program = null;
         prepared = null;

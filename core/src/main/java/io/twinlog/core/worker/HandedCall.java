@@ -9,7 +9,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A call that a worker cannot finish: it needs locks or met one, may have run before, or is no one-shot transaction.
+ * A call that a worker cannot finish: it needs locks or keeps meeting them, may have run before, or is no one-shot transaction.
  *
  * @param invocation its program and arguments, if it has any
  * @param binding null for a command that any node answers

@@ -3,20 +3,24 @@ package io.twinlog.core.worker;
 import io.twinlog.core.disk.Fetched;
 import io.twinlog.core.disk.Found;
 import io.twinlog.core.disk.Wanted;
+import io.twinlog.core.locks.LockOwner;
 import io.twinlog.core.state.MemoryState;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Limits;
 import java.util.ArrayList;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** A worker's calls that wait for disk rows, or for proof that a follower is current. They hold up no other call. */
+/** A worker's calls that wait for disk rows, for a lock, or for proof that a follower is current. They hold up no other call. */
 final class ParkedCalls {
     /** After this long, a read on a follower is better off at the lock manager. */
     private static final long PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(Limits.READ_PATIENCE_MS);
@@ -29,12 +33,62 @@ final class ParkedCalls {
     private static final Failure LATE_CALL =
             ErrorCode.TIMED_OUT.failure("the request's time ran out while it waited for a disk read");
 
-    private record Ticket(Call call, int waitNumber) {}
+    private static final Failure LATE_WRITE =
+            ErrorCode.TIMED_OUT.failure("the request's time ran out while it waited for a lock");
+
+    /** A call that has met locks this often goes to the loop, to take locks and with them a place in line. */
+    private static final int MOST_BLOCKS = 8;
+
+    private record Ticket(Call call, int waitNumber) {
+        boolean isVoid() {
+            return call.waitNumber != waitNumber;
+        }
+    }
+
+    /** The calls that wait for one transaction's locks. */
+    private final class Blocked implements LockOwner.Bystanders {
+        final LockOwner holder;
+        final List<Ticket> tickets = new ArrayList<>();
+        final AtomicInteger count = new AtomicInteger();
+
+        Blocked(LockOwner holder) {
+            this.holder = holder;
+        }
+
+        void add(Ticket ticket) {
+            tickets.add(ticket);
+            count.lazySet(tickets.size());
+        }
+
+        void dropVoidTickets() {
+            tickets.removeIf(Ticket::isVoid);
+            count.lazySet(tickets.size());
+        }
+
+        @Override
+        public int count() {
+            return count.get();
+        }
+
+        @Override
+        public void onReleased() {
+            worker.execute(() -> {
+                blocked.remove(holder, this);
+                for (Ticket ticket : tickets) {
+                    if (unpark(ticket)) {
+                        ticket.call.session.intake.wake(ticket.call);
+                    }
+                }
+                tickets.clear();
+            });
+        }
+    }
 
     private final Worker worker;
     private final Workplace place;
     private final SequencedSet<Call> parked = new LinkedHashSet<>();
 
+    private final Map<LockOwner, Blocked> blocked = new LinkedHashMap<>();
     /** The reads of this pass that need proof, which they share. */
     private List<Ticket> unasked = new ArrayList<>();
 
@@ -75,6 +129,22 @@ final class ParkedCalls {
         }
     }
 
+    /** Inside the gate, so that the lock cannot go meanwhile. */
+    void awaitRelease(Call call, LockOwner holder) {
+        if (++call.timesBlocked > MOST_BLOCKS) {
+            call.session.intake.handOver(call, true);
+        } else if (park(call)) {
+            call.awaitsLock = true;
+            Blocked line = blocked.get(holder);
+            if (line == null) {
+                line = new Blocked(holder);
+                blocked.put(holder, line);
+                holder.add(line);
+            }
+            line.add(new Ticket(call, call.waitNumber));
+        }
+    }
+
     void awaitRows(Call call, List<Wanted> missed) {
         Fetched fetched = call.fetched != null ? call.fetched : new Fetched();
         call.fetched = fetched;
@@ -102,6 +172,7 @@ final class ParkedCalls {
         if (!(place.view() instanceof View.Leading)) {
             call.deadlineNanos = Math.min(call.deadlineNanos, place.clock.nowNanos() + PATIENCE_NANOS);
         }
+        call.awaitsLock = false;
         return parked.add(call);
     }
 
@@ -115,7 +186,7 @@ final class ParkedCalls {
     }
 
     private boolean unpark(Ticket ticket) {
-        boolean waiting = ticket.call.waitNumber == ticket.waitNumber;
+        boolean waiting = !ticket.isVoid();
         if (waiting) {
             ticket.call.waitNumber++;
             parked.remove(ticket.call);
@@ -125,6 +196,7 @@ final class ParkedCalls {
 
     /** They were waiting under other rules, so each is run again from the start. */
     void wakeAll() {
+        blocked.clear();
         while (!parked.isEmpty()) {
             Call call = parked.removeFirst();
             call.waitNumber++;
@@ -144,9 +216,11 @@ final class ParkedCalls {
                 Call call = calls.next();
                 if (nowNanos >= call.deadlineNanos || call.isOrphan()) {
                     calls.remove();
-                    call.session.intake.refuse(call, call.binding == null ? LATE_READ : LATE_CALL);
+                    Failure late = call.awaitsLock ? LATE_WRITE : LATE_CALL;
+                    call.session.intake.refuse(call, call.binding == null ? LATE_READ : late);
                 }
             }
+            blocked.values().forEach(Blocked::dropVoidTickets);
         }
         return parked.isEmpty() ? Long.MAX_VALUE : nextExpiryNanos - nowNanos;
     }

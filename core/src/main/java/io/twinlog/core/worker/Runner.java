@@ -257,7 +257,8 @@ final class Runner {
         }
         switch (workspace.obstacle()) {
             case NONE -> answer(call, tools, workspace, failure);
-            case LOCK -> call.session.intake.handOver(call, false);
+            case LOCK ->
+                worker.parked.awaitRelease(call, Objects.requireNonNull(((DirectWorkspace) workspace).blocker()));
             case NEEDS_LOCKS -> call.session.intake.handOver(call, true);
             case TOO_LARGE -> {
                 call.large = true;

@@ -72,20 +72,17 @@ class OverloadTest extends EngineScenario {
     void longTransactionsThatOneLockHeldUpAreSpreadOverManyPasses() {
         load(10_000, (steps, number) -> steps.put(MEMORY, id(numbered(number))));
         OpenTransaction holder = begin();
+        holder.tx().add(MEMORY, id("a"), "count", 1);
         await(holder.tx().getAsync(MEMORY, id("a")));
-        CompletableFuture<Void> writes = allOf(many(
-                100,
-                _ -> db.runAsync(steps(steps -> {
-                    steps.scan(Scan.of(MEMORY).limit(10_000)).quiet();
-                    steps.add(MEMORY, id("a"), "count", value(1));
-                }))));
-        cluster.await("all wait", () -> status(manager()).waiting() == 101);
+        CompletableFuture<Void> scans =
+                allOf(many(20, _ -> begin().tx().scanAsync(Scan.of(MEMORY).limit(10_000))));
+        cluster.await("all wait", () -> status(manager()).waiting() == 21);
 
         var _ = holder.commit();
 
-        assertThat(greatestRiseInAPass(manager(), status -> status.totals().memoryCommits(), writes::isDone))
-                .isBetween(1L, 15L);
-        assertThat(count(MEMORY, "a")).isEqualTo(100);
+        assertThat(greatestRiseInAPass(manager(), status -> status.totals().reads(), scans::isDone))
+                .isBetween(1L, 4L);
+        await(scans);
     }
 
     @ParameterizedTest
