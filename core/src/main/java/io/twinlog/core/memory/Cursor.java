@@ -6,6 +6,7 @@ import static io.twinlog.core.memory.HeldLatches.TAKEN;
 
 import io.twinlog.core.offheap.Memory;
 import io.twinlog.core.offheap.Spin;
+import io.twinlog.core.offheap.Touches;
 import io.twinlog.protocol.ByteSink;
 
 /**
@@ -23,6 +24,9 @@ final class Cursor {
     /** Takes no latch. The caller checks {@link #isUnchanged} afterwards. */
     static final int PEEK = 4;
 
+    /** The few searches that follow a prefetched one mostly stay near it. After more, the nodes are probably cold. */
+    private static final int COLD_AFTER_DESCENTS = 3;
+
     /** The latch that guards the place. */
     long latch;
     /** The row or leaf where the key belongs, or 0. */
@@ -39,7 +43,7 @@ final class Cursor {
     private final HeldLatches latches;
     private final LeafHints hints;
     private long seen;
-    private boolean hinted;
+    private long descentsSinceHint;
 
     Cursor(HeldLatches latches, LeafHints hints) {
         this.latches = latches;
@@ -84,7 +88,9 @@ final class Cursor {
 
     /** Does a {@link TreeNode#search} of the open leaf, for the key that it was opened with. */
     int searchLeaf(byte[] key, int offset, int length) {
-        return root != 0 && hinted ? hints.search(key, offset, length) : TreeNode.search(place, key, offset, length);
+        return root != 0 && descentsSinceHint == 0
+                ? hints.search(key, offset, length)
+                : TreeNode.search(place, key, offset, length);
     }
 
     /** Ends an operation that changed nothing. */
@@ -176,7 +182,7 @@ final class Cursor {
             latch = TreeNode.latch(place);
             seen = Latch.read(latch);
             if (Latch.isSameVersion(seen, hints.seen())) {
-                hinted = true;
+                descentsSinceHint = 0;
                 return takeLeaf(key, offset, length, use);
             }
         }
@@ -185,7 +191,7 @@ final class Cursor {
 
     /** Each node's word is read before its parent's is checked, so the node was the right one at that version. */
     private int descend(long bucket, byte[] key, int offset, int length, int use) {
-        hinted = false;
+        descentsSinceHint++;
         long above = bucket;
         long aboveSeen = seen;
         long node = root;
@@ -203,7 +209,19 @@ final class Cursor {
                 return takeLeaf(key, offset, length, use);
             }
             node = TreeNode.child(node, TreeNode.childIndex(node, key, offset, length));
+            if (descentsSinceHint > COLD_AFTER_DESCENTS) {
+                touchEntries(node);
+            }
         }
+    }
+
+    /** Asks for all the lines of a node's entries at once. The steps of a binary search would miss them one by one. */
+    private static void touchEntries(long node) {
+        long sum = 0;
+        for (int at = SizeClass.LINE_BYTES; at < TreeNode.LEAF_BYTES; at += SizeClass.LINE_BYTES) {
+            sum += Memory.getLong(node + at);
+        }
+        Touches.keep((int) sum);
     }
 
     private int takeLeaf(byte[] key, int offset, int length, int use) {
