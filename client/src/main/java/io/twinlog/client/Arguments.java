@@ -42,15 +42,17 @@ public final class Arguments {
     }
 
     public Arguments add(String value) {
-        return add(Value.of(value));
+        return Values.writeIfAscii(value, encoded) ? this : add(Value.of(value));
     }
 
     public Arguments add(byte[] value) {
-        return add(Value.of(value));
+        encoded.writeByte(Values.BYTES).writeBytes(value);
+        return this;
     }
 
     public Arguments add(long value) {
-        return add(Value.of(value));
+        encoded.writeByte(Values.INT64).writeLong(value);
+        return this;
     }
 
     public Arguments add(double value) {
@@ -63,7 +65,7 @@ public final class Arguments {
 
     /** For a step that takes its lease from an argument. */
     public Arguments add(Lease lease) {
-        return add(lease.id().toValue());
+        return add(lease.value);
     }
 
     /** Empties this for another call. A call copies its arguments before it returns. */

@@ -23,7 +23,6 @@ record Calls(
         long epoch,
         @Nullable String node,
         BooleanSupplier wanted) {
-    private static final long BACKLOG_BYTES = 256 << 20;
     private static final int CALL_OVERHEAD_BYTES = 256;
 
     static Duration checkTimeout(Duration timeout) {
@@ -61,7 +60,7 @@ record Calls(
     }
 
     Timing timing() {
-        return core().timing();
+        return client.timing;
     }
 
     /** The terms of a call that starts now. */
@@ -146,15 +145,15 @@ record Calls(
         }
 
         void start() {
-            long total = client.backlogBytes.addAndGet(weight());
+            boolean fits = client.backlog.add(weight());
             if (bytes() > Limits.REQUEST_BYTES) {
                 refuse(ErrorCode.TOO_LARGE, bytes() + " bytes in a request; the limit is " + Limits.REQUEST_BYTES);
-            } else if (total > BACKLOG_BYTES && !isRenewal()) {
+            } else if (!fits && !isRenewal()) {
                 refuse(
                         ErrorCode.OVERLOADED,
-                        "this client's unanswered calls hold " + BACKLOG_BYTES + " bytes, the limit");
+                        "this client's unanswered calls hold " + Backlog.MOST_BYTES + " bytes, the limit");
             } else {
-                driver().execute(this);
+                driver().executeSoon(this);
             }
         }
 
@@ -169,7 +168,7 @@ record Calls(
 
         @Override
         protected void done(Reply.Done done) {
-            answer(new Result(done, core().catalog()), null);
+            answer(new Result(done, client.catalog), null);
         }
 
         @Override
@@ -178,7 +177,7 @@ record Calls(
         }
 
         private void answer(@Nullable Result result, @Nullable TwinlogException error) {
-            client.backlogBytes.addAndGet(-weight());
+            client.backlog.remove(weight());
             try {
                 callback.onAnswer(result, error);
             } catch (RuntimeException | Error e) {

@@ -1,7 +1,9 @@
 package io.twinlog.client;
 
+import io.twinlog.client.core.Catalog;
 import io.twinlog.client.core.ClientCore;
 import io.twinlog.client.core.Settings;
+import io.twinlog.client.core.Timing;
 import io.twinlog.client.port.Driver;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -10,10 +12,12 @@ import java.util.concurrent.atomic.AtomicLong;
 final class Client {
     final Driver driver;
     final ClientCore core;
+    // Callers go straight to these, since the core's own fields are in the event thread's cache.
+    final Timing timing;
+    final Catalog catalog;
     final boolean retryRefusals;
     final AtomicLong lastTransactionId = new AtomicLong();
-    /** The weight of the calls that have no answer yet. */
-    final AtomicLong backlogBytes = new AtomicLong();
+    final Backlog backlog = new Backlog();
 
     private final long startWallMicros;
     private final long startNanos;
@@ -21,6 +25,8 @@ final class Client {
     Client(Driver driver, Settings settings) {
         this.driver = driver;
         this.core = new ClientCore(driver, settings);
+        this.timing = core.timing();
+        this.catalog = core.catalog();
         this.retryRefusals = settings.retryRefusals();
         this.startWallMicros = driver.wallMicros();
         this.startNanos = driver.nanoTime();

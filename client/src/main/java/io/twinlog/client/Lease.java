@@ -5,6 +5,7 @@ import io.twinlog.client.core.ClientCore;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.LeaseId;
+import io.twinlog.protocol.Value;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -26,6 +27,9 @@ public final class Lease implements AutoCloseable {
 
     private final Calls calls;
     private final LeaseId id;
+    /** The id as a program takes it. */
+    final Value value;
+
     private final long ttlNanos;
     private final Consumer<State> listener;
     private final Mailbox mailbox;
@@ -43,6 +47,7 @@ public final class Lease implements AutoCloseable {
     Lease(Calls calls, LeaseId id, Duration ttl, long requestedAt, Consumer<State> listener) {
         this.calls = calls;
         this.id = id;
+        this.value = id.toValue();
         this.ttlNanos = Duration.ofMillis(ttl.toMillis()).toNanos();
         this.listener = listener;
         this.mailbox = new Mailbox(calls.driver());

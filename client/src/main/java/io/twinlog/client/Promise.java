@@ -4,6 +4,8 @@ import io.twinlog.client.port.Driver;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 
 /** A future that refuses to be waited for on an event thread, where the wait would never end. */
 final class Promise<T> extends CompletableFuture<T> {
@@ -43,17 +45,28 @@ final class Promise<T> extends CompletableFuture<T> {
 
     @Override
     public T join() {
-        if (!isDone()) {
-            requireMayBlock(driver);
-        }
+        prepareToWait();
         return super.join();
     }
 
     @Override
     public T get() throws InterruptedException, ExecutionException {
+        prepareToWait();
+        return super.get();
+    }
+
+    @Override
+    public T get(long timeout, TimeUnit unit) throws InterruptedException, ExecutionException, TimeoutException {
+        if (!isDone()) {
+            driver.hurry();
+        }
+        return super.get(timeout, unit);
+    }
+
+    private void prepareToWait() {
         if (!isDone()) {
             requireMayBlock(driver);
+            driver.hurry();
         }
-        return super.get();
     }
 }

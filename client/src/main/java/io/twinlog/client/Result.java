@@ -70,7 +70,7 @@ public final class Result {
     public List<StepResult> steps() {
         List<StepResult> decoded = steps;
         if (decoded == null) {
-            decoded = List.copyOf(Results.read(done.result()));
+            decoded = Collections.unmodifiableList(Results.read(done.result()));
             steps = decoded;
         }
         return decoded;

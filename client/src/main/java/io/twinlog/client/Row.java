@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One row. A typed getter throws a {@link TwinlogException} if the column is unknown, of another type, or null. */
 public final class Row {
+    /** A wider row is decoded whole, since finding a column means stepping over those before it. */
+    private static final int NARROW_COLUMNS = 16;
+
     private final int tableId;
     private final Catalog catalog;
     private final StoredRow stored;
@@ -40,7 +43,9 @@ public final class Row {
     }
 
     public Value value(String column) {
-        return columns().get(TwinlogException.translating(() -> table().slotOf(column)));
+        Table table = table();
+        int slot = TwinlogException.translating(() -> table.slotOf(column));
+        return table.slotCount() <= NARROW_COLUMNS ? stored.column(slot, table.keyColumns()) : columns().get(slot);
     }
 
     public boolean isNull(String column) {

@@ -21,6 +21,17 @@ public record StoredRow(byte[] key, byte[] value) {
         return at;
     }
 
+    /** One column, without decoding the others. */
+    public Value column(int slot, int keyColumns) {
+        if (slot < keyColumns) {
+            ByteSink column = new ByteSink();
+            Keys.appendAsValue(key, Keys.columnStart(key, slot), column);
+            return Values.read(new ByteSource(column.array(), 0, column.size()));
+        }
+        int start = columnStart(value, 0, slot - keyColumns);
+        return Values.read(new ByteSource(value, start, value.length - start));
+    }
+
     /** Every column, by slot. */
     public List<Value> columns() {
         List<Value> columns = Keys.decode(key);

@@ -33,6 +33,24 @@ public final class Values {
         }
     }
 
+    /** Writes the commonest text in one pass with no copy. Returns false, having written nothing, for any other. */
+    public static boolean writeIfAscii(String text, ByteSink out) {
+        int start = out.size();
+        int length = text.length();
+        int at = out.writeByte(STRING).writeVarLong(length).reserve(length);
+        byte[] array = out.array();
+        int allBits = 0;
+        for (int i = 0; i < length; i++) {
+            char next = text.charAt(i);
+            allBits |= next;
+            array[at + i] = (byte) next;
+        }
+        if (allBits >= 0x80) {
+            out.truncate(start);
+        }
+        return allBits < 0x80;
+    }
+
     /** The values one after another, with no count. */
     public static byte[] encode(List<Value> values) {
         ByteSink out = new ByteSink();

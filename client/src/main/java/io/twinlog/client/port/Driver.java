@@ -19,6 +19,14 @@ public interface Driver {
     /** Runs the task on the event thread, in order, and never before returning. Any thread may call it. */
     void execute(Runnable task);
 
+    /** Like {@link #execute}, but while answers are on their way the task may wait for the next, or for a millisecond. */
+    default void executeSoon(Runnable task) {
+        execute(task);
+    }
+
+    /** Ends that wait, since the calling thread is about to block for an answer. */
+    default void hurry() {}
+
     /** Runs the task on the event thread after the delay. Only the event thread may call it. */
     void schedule(long delayNanos, Runnable task);
 

@@ -2,33 +2,56 @@ package io.twinlog.client.socket;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
 import java.util.ArrayDeque;
 import java.util.PriorityQueue;
 import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 
-/** A thread that serves the sockets, tasks and timers of any number of clients. */
+/**
+ * A thread that serves the sockets, tasks and timers of any number of clients. When it is busy and an answer is on its
+ * way, it naps: new calls do not wake it, and leave together when that answer comes, or after a millisecond.
+ */
 final class EventLoop extends Thread {
+    static final String MODE = System.getProperty("twinlog.nap", "answer");
+    static final boolean NAP = MODE.equals("answer");
+    static final long TIMED = MODE.equals("timed") ? Long.getLong("twinlog.napus", 150) * 1000 : 0;
+    static final long HOLD = Long.getLong("twinlog.holdus", 0) * 1000;
+
     /** Bounds a pass, so that a flood of calls delays neither its own first bytes nor the answers. */
     private static final int TASKS_PER_PASS = 1024;
 
+    private static final int TASKS_PER_CLOCK_READING = 64;
     private static final long NANOS_PER_MS = 1_000_000;
+
+    // With fewer tasks than this in such a period, a nap would gather too few to be worth their wait.
+    private static final int BUSY_TASKS = 16;
+    private static final long BUSY_PERIOD_NANOS = 8 * NANOS_PER_MS;
 
     private record Timer(long at, Runnable task) {}
 
-    /** Lent to one link at a time, so that an idle connection holds no buffer. */
-    final byte[] readBuffer = new byte[128 << 10];
-
+    final TaskQueue tasks = new TaskQueue();
     final Selector selector;
-    private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+    final Doorbell bell;
+
+    /** Lent to one link at a time, so that an idle connection holds no buffer. */
+    final ByteBuffer readBuffer = ByteBuffer.allocate(128 << 10);
+
     private final PriorityQueue<Timer> timers = new PriorityQueue<>((a, b) -> Long.signum(a.at - b.at));
     private final Queue<SocketLink> unflushed = new ArrayDeque<>();
-    private final AtomicBoolean asleep = new AtomicBoolean();
-    private volatile int sockets;
+    private final Queue<SocketLink> held = new ArrayDeque<>();
+    private final Consumer<SelectionKey> onReady = this::onReady;
+    private final TaskQueue.Reader queued = tasks.newReader();
+    private int sockets;
+    private int linksOwedAnAnswer;
+    private long now = System.nanoTime();
+    private long periodStart = now;
+    private int tasksInPeriod;
+    private boolean busy;
+    private boolean behind;
 
     EventLoop(int number) {
         super("twinlog-client-" + number);
@@ -38,24 +61,24 @@ final class EventLoop extends Thread {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+        bell = new Doorbell(this, selector);
     }
 
-    /** Only the first task after the loop fell asleep pays for a wake-up. */
     void execute(Runnable task) {
         tasks.add(task);
-        if (asleep.get() && asleep.compareAndSet(true, false)) {
-            if (sockets == 0) {
-                LockSupport.unpark(this);
-            } else {
-                selector.wakeup();
-            }
-        }
+        bell.ring();
     }
 
-    /** Only this thread changes the count, and never while it sleeps. */
-    @SuppressWarnings("NonAtomicVolatileUpdate")
+    long recentNanoTime() {
+        return now;
+    }
+
     void countSockets(int change) {
         sockets += change;
+    }
+
+    void countLinksOwedAnAnswer(int change) {
+        linksOwedAnAnswer += change;
     }
 
     void schedule(long delayNanos, Runnable task) {
@@ -81,36 +104,76 @@ final class EventLoop extends Thread {
     private void pass() throws IOException {
         // An interrupt left by a callback would make every select return at once.
         Thread.interrupted();
-        Timer next = timers.peek();
-        long wait = next == null ? Long.MAX_VALUE : next.at - System.nanoTime();
-        asleep.set(true);
-        if (wait <= 0 || !tasks.isEmpty() || !unflushed.isEmpty()) {
-            asleep.set(false);
-            selector.selectNow(this::onReady);
-        } else if (sockets == 0) {
-            // The JVM's exit waits up to 300 ms for a thread in a select. This one only finishes closing the sockets.
-            selector.selectNow();
-            LockSupport.parkNanos(wait);
-            asleep.set(false);
-        } else {
-            selector.select(this::onReady, wait / NANOS_PER_MS + 1);
-            asleep.set(false);
-        }
-        Runnable task;
-        for (int left = TASKS_PER_PASS; left > 0 && (task = tasks.poll()) != null; left--) {
-            task.run();
-        }
-        long now = System.nanoTime();
+        awaitWork();
+        boolean urged = bell.reset();
+        runTasks();
+        now = System.nanoTime();
         while (!timers.isEmpty() && timers.element().at - now <= 0) {
             timers.remove().task.run();
         }
         while (!unflushed.isEmpty()) {
-            unflushed.remove().flush();
+            SocketLink link = unflushed.remove();
+            if (HOLD > 0 && busy && link.hold(now)) {
+                held.add(link);
+            } else if (link.heldSince == 0) {
+                link.flush();
+            }
+        }
+        while (!held.isEmpty() && (held.element().heldSince == 0 || now - held.element().heldSince >= HOLD)) {
+            SocketLink link = held.remove();
+            if (link.heldSince != 0) {
+                link.flush();
+            }
+        }
+        if (now - periodStart >= BUSY_PERIOD_NANOS) {
+            busy = tasksInPeriod * BUSY_PERIOD_NANOS >= BUSY_TASKS * (now - periodStart);
+            periodStart = now;
+            tasksInPeriod = 0;
+        }
+    }
+
+    private void awaitWork() throws IOException {
+        Timer next = timers.peek();
+        long wait = next == null ? Long.MAX_VALUE : next.at - now;
+        if (wait <= 0 || behind || !unflushed.isEmpty()) {
+            selector.selectNow(onReady);
+        } else if (NAP && busy && linksOwedAnAnswer > 0 && bell.sleep(Doorbell.State.NAPPING)) {
+            selector.select(onReady, 1);
+        } else if (TIMED > 0 && busy && linksOwedAnAnswer > 0) {
+            LockSupport.parkNanos(TIMED);
+            selector.selectNow(onReady);
+        } else if (!bell.sleep(sockets == 0 ? Doorbell.State.PARKED : Doorbell.State.SELECTING)
+                || queued.peek() != null) {
+            bell.woke();
+            selector.selectNow(onReady);
+        } else if (sockets == 0) {
+            // The JVM's exit waits up to 300 ms for a thread in a select. This one only finishes closing the sockets.
+            selector.selectNow();
+            LockSupport.parkNanos(wait);
+        } else {
+            selector.select(onReady, wait / NANOS_PER_MS + 1);
+        }
+    }
+
+    private void runTasks() {
+        behind = true;
+        for (int count = 0; count < TASKS_PER_PASS; count++) {
+            Runnable task = queued.poll();
+            if (task == null) {
+                behind = false;
+                return;
+            }
+            if (count % TASKS_PER_CLOCK_READING == 0) {
+                now = System.nanoTime();
+            }
+            tasksInPeriod++;
+            task.run();
         }
     }
 
     private void onReady(SelectionKey key) {
-        asleep.set(false);
+        bell.woke();
+        now = System.nanoTime();
         ((SocketLink) key.attachment()).onReady(key);
     }
 }

@@ -30,6 +30,9 @@ public final class SocketDriver implements Driver {
 
     private final SharedLoop shared = leastBusyLoop();
     private final EventLoop loop = shared.loop;
+    // Callers go straight to these, since the loop's own fields are in another core's cache.
+    private final TaskQueue tasks = loop.tasks;
+    private final Doorbell bell = loop.bell;
     private final @Nullable SSLContext tls;
     /** A client's id comes from here, and two clients with one id would get each other's answers. */
     private final Random random = new SecureRandom();
@@ -59,6 +62,11 @@ public final class SocketDriver implements Driver {
     }
 
     @Override
+    public long recentNanoTime() {
+        return loop.recentNanoTime();
+    }
+
+    @Override
     public long wallMicros() {
         Instant now = Instant.now();
         return now.getEpochSecond() * 1_000_000 + now.getNano() / 1000;
@@ -72,6 +80,17 @@ public final class SocketDriver implements Driver {
     @Override
     public void execute(Runnable task) {
         loop.execute(task);
+    }
+
+    @Override
+    public void executeSoon(Runnable task) {
+        tasks.add(task);
+        bell.knock();
+    }
+
+    @Override
+    public void hurry() {
+        bell.hurry();
     }
 
     @Override

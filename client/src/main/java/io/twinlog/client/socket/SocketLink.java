@@ -4,6 +4,7 @@ import io.twinlog.client.port.Link;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.MalformedException;
+import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Request;
 import io.twinlog.protocol.wire.FrameWriter;
 import io.twinlog.protocol.wire.ReplyCodec;
@@ -42,6 +43,11 @@ final class SocketLink implements Link {
     private @Nullable SelectionKey key;
     private @Nullable Stream stream;
     private boolean flushPending;
+    private long lastCallQueued;
+    private long lastCallWritten;
+    private long lastCallAnswered;
+    private boolean owed;
+    long heldSince;
     private boolean closed;
 
     SocketLink(EventLoop loop, @Nullable SSLContext tls, Listener listener) {
@@ -112,12 +118,18 @@ final class SocketLink implements Link {
 
     private void read(Stream from) throws IOException {
         do {
-            int count = from.read(ByteBuffer.wrap(loop.readBuffer));
+            int count = from.read(loop.readBuffer.clear());
             if (count < 0) {
                 throw new EOFException("the node closed the connection");
             }
-            receive(loop.readBuffer, count);
+            receive(loop.readBuffer.array(), count);
         } while (!closed && from.hasBufferedInput());
+        noteWhetherOwed();
+        if (heldSince != 0 && !owed) {
+            heldSince = 0;
+            flushPending = false;
+            flushSoon();
+        }
     }
 
     private void receive(byte[] bytes, int count) {
@@ -144,7 +156,13 @@ final class SocketLink implements Link {
                 return start;
             }
             for (ByteSource frame = input.readSlice(length); frame.hasRemaining() && !closed; ) {
-                listener.onReply(ReplyCodec.read(frame));
+                Reply reply = ReplyCodec.read(frame);
+                if (reply instanceof Reply.Done done) {
+                    lastCallAnswered = Math.max(lastCallAnswered, done.sequence());
+                } else if (reply instanceof Reply.Failed failed) {
+                    lastCallAnswered = Math.max(lastCallAnswered, failed.sequence());
+                }
+                listener.onReply(reply);
             }
         }
         return input.position();
@@ -153,9 +171,29 @@ final class SocketLink implements Link {
     @Override
     public void send(Request request) {
         if (!closed) {
+            if (request instanceof Request.Call call) {
+                lastCallQueued = call.sequence();
+            }
             filling.add(request);
             flushSoon();
         }
+    }
+
+    /** Only the latest call counts. One that others have overtaken is waiting for something, and may take long. */
+    private void noteWhetherOwed() {
+        boolean owedNow = !closed && lastCallAnswered < lastCallWritten;
+        if (owedNow != owed) {
+            owed = owedNow;
+            loop.countLinksOwedAnAnswer(owed ? 1 : -1);
+        }
+    }
+
+    boolean hold(long now) {
+        if (owed && heldSince == 0 && filling.size() < 2048) {
+            heldSince = now;
+            return true;
+        }
+        return false;
     }
 
     @Override
@@ -172,12 +210,15 @@ final class SocketLink implements Link {
 
     void flush() {
         flushPending = false;
+        heldSince = 0;
         if (closed || stream == null || key == null) {
             return;
         }
         try {
             boolean hadRoom = hasRoom();
             boolean socketFull = write(stream);
+            lastCallWritten = lastCallQueued;
+            noteWhetherOwed();
             key.interestOps(socketFull ? SelectionKey.OP_READ | SelectionKey.OP_WRITE : SelectionKey.OP_READ);
             if (filling.size() > MOST_QUEUED_BYTES) {
                 throw new IOException("the node has stopped reading");
@@ -224,6 +265,7 @@ final class SocketLink implements Link {
 
     private void closeSocket(boolean flushFirst) {
         closed = true;
+        noteWhetherOwed();
         loop.countSockets(channel == null ? 0 : -1);
         try (SocketChannel socket = channel) {
             if (flushFirst && socket != null && stream != null) {
