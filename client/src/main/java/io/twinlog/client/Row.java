@@ -45,7 +45,9 @@ public final class Row {
     public Value value(String column) {
         Table table = table();
         int slot = TwinlogException.translating(() -> table.slotOf(column));
-        return table.slotCount() <= NARROW_COLUMNS ? stored.column(slot, table.keyColumns()) : columns().get(slot);
+        return table.slotCount() <= NARROW_COLUMNS
+                ? stored.column(slot, table.keyColumns())
+                : columns().get(slot);
     }
 
     public boolean isNull(String column) {

@@ -6,6 +6,7 @@ import java.util.concurrent.locks.LockSupport;
 
 /** Wakes an event thread, at the cost of a system call only if it is asleep. */
 final class Doorbell {
+    /** From the most to the least alert. */
     enum State {
         AWAKE,
         /** Awake, with a task that must not wait for a nap. */
@@ -60,9 +61,9 @@ final class Doorbell {
         return cells.compareAndSet(STATE, State.AWAKE.ordinal(), how.ordinal());
     }
 
-    /** The thread is about to look at its tasks. Returns whether the bell has rung. */
-    boolean reset() {
-        return cells.getAndSet(STATE, State.AWAKE.ordinal()) == State.URGED.ordinal();
+    /** The thread is about to look at its tasks. */
+    void reset() {
+        cells.set(STATE, State.AWAKE.ordinal());
     }
 
     /** The thread has woken for a socket. Tasks that its callbacks add need not wake it again. */

@@ -16,11 +16,6 @@ import java.util.function.Consumer;
  * way, it naps: new calls do not wake it, and leave together when that answer comes, or after a millisecond.
  */
 final class EventLoop extends Thread {
-    static final String MODE = System.getProperty("twinlog.nap", "answer");
-    static final boolean NAP = MODE.equals("answer");
-    static final long TIMED = MODE.equals("timed") ? Long.getLong("twinlog.napus", 150) * 1000 : 0;
-    static final long HOLD = Long.getLong("twinlog.holdus", 0) * 1000;
-
     /** Bounds a pass, so that a flood of calls delays neither its own first bytes nor the answers. */
     private static final int TASKS_PER_PASS = 1024;
 
@@ -42,7 +37,6 @@ final class EventLoop extends Thread {
 
     private final PriorityQueue<Timer> timers = new PriorityQueue<>((a, b) -> Long.signum(a.at - b.at));
     private final Queue<SocketLink> unflushed = new ArrayDeque<>();
-    private final Queue<SocketLink> held = new ArrayDeque<>();
     private final Consumer<SelectionKey> onReady = this::onReady;
     private final TaskQueue.Reader queued = tasks.newReader();
     private int sockets;
@@ -51,6 +45,7 @@ final class EventLoop extends Thread {
     private long periodStart = now;
     private int tasksInPeriod;
     private boolean busy;
+    /** Whether the last pass left tasks undone. */
     private boolean behind;
 
     EventLoop(int number) {
@@ -105,25 +100,14 @@ final class EventLoop extends Thread {
         // An interrupt left by a callback would make every select return at once.
         Thread.interrupted();
         awaitWork();
-        boolean urged = bell.reset();
+        bell.reset();
         runTasks();
         now = System.nanoTime();
         while (!timers.isEmpty() && timers.element().at - now <= 0) {
             timers.remove().task.run();
         }
         while (!unflushed.isEmpty()) {
-            SocketLink link = unflushed.remove();
-            if (HOLD > 0 && busy && link.hold(now)) {
-                held.add(link);
-            } else if (link.heldSince == 0) {
-                link.flush();
-            }
-        }
-        while (!held.isEmpty() && (held.element().heldSince == 0 || now - held.element().heldSince >= HOLD)) {
-            SocketLink link = held.remove();
-            if (link.heldSince != 0) {
-                link.flush();
-            }
+            unflushed.remove().flush();
         }
         if (now - periodStart >= BUSY_PERIOD_NANOS) {
             busy = tasksInPeriod * BUSY_PERIOD_NANOS >= BUSY_TASKS * (now - periodStart);
@@ -137,11 +121,8 @@ final class EventLoop extends Thread {
         long wait = next == null ? Long.MAX_VALUE : next.at - now;
         if (wait <= 0 || behind || !unflushed.isEmpty()) {
             selector.selectNow(onReady);
-        } else if (NAP && busy && linksOwedAnAnswer > 0 && bell.sleep(Doorbell.State.NAPPING)) {
+        } else if (busy && linksOwedAnAnswer > 0 && bell.sleep(Doorbell.State.NAPPING)) {
             selector.select(onReady, 1);
-        } else if (TIMED > 0 && busy && linksOwedAnAnswer > 0) {
-            LockSupport.parkNanos(TIMED);
-            selector.selectNow(onReady);
         } else if (!bell.sleep(sockets == 0 ? Doorbell.State.PARKED : Doorbell.State.SELECTING)
                 || queued.peek() != null) {
             bell.woke();

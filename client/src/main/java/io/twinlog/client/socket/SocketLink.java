@@ -47,7 +47,6 @@ final class SocketLink implements Link {
     private long lastCallWritten;
     private long lastCallAnswered;
     private boolean owed;
-    long heldSince;
     private boolean closed;
 
     SocketLink(EventLoop loop, @Nullable SSLContext tls, Listener listener) {
@@ -125,11 +124,6 @@ final class SocketLink implements Link {
             receive(loop.readBuffer.array(), count);
         } while (!closed && from.hasBufferedInput());
         noteWhetherOwed();
-        if (heldSince != 0 && !owed) {
-            heldSince = 0;
-            flushPending = false;
-            flushSoon();
-        }
     }
 
     private void receive(byte[] bytes, int count) {
@@ -188,14 +182,6 @@ final class SocketLink implements Link {
         }
     }
 
-    boolean hold(long now) {
-        if (owed && heldSince == 0 && filling.size() < 2048) {
-            heldSince = now;
-            return true;
-        }
-        return false;
-    }
-
     @Override
     public boolean hasRoom() {
         return filling.size() + unwritten.remaining() < ROOM_BYTES;
@@ -210,7 +196,6 @@ final class SocketLink implements Link {
 
     void flush() {
         flushPending = false;
-        heldSince = 0;
         if (closed || stream == null || key == null) {
             return;
         }

@@ -1,5 +1,6 @@
 package io.twinlog.client.socket;
 
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.AtomicReferenceArray;
@@ -19,7 +20,7 @@ final class TaskQueue {
     }
 
     /** The reader's place. The reader keeps it, away from what the writers touch. */
-    static final class Reader {
+    final class Reader {
         private Chunk chunk;
         private int next;
 
@@ -35,6 +36,9 @@ final class TaskQueue {
                 if (following == null) {
                     return null;
                 }
+                last.compareAndSet(chunk, following);
+                // A used chunk that has reached the old generation would otherwise drag every later one there.
+                chunk.next.set(chunk);
                 chunk = following;
                 next = 0;
             }
@@ -55,12 +59,12 @@ final class TaskQueue {
 
     /** Once, before any task is added. */
     Reader newReader() {
-        return new Reader(last.get());
+        return new Reader(Objects.requireNonNull(last.get()));
     }
 
     void add(Runnable task) {
         while (true) {
-            Chunk chunk = last.get();
+            Chunk chunk = Objects.requireNonNull(last.get());
             int slot = chunk.claimed.getAndIncrement();
             if (slot < SLOTS) {
                 chunk.slots.set(slot, task);
