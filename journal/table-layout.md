@@ -1,5 +1,7 @@
 # Which memory tables pay for ordering
 
+This describes the tables of 0.2.0. [shared-tables.md](shared-tables.md) says what changed when workers came to share them.
+
 One thread runs every transaction, so the tables bound the whole product. The target of 600,000 wave
 transactions a second leaves 1.7 µs for each, and on the test machine one dependent load from 512 MB
 takes 285 ns. Two million connections must also fit in well under 1 GB, and nothing may stop the thread
