@@ -6,9 +6,12 @@ import io.twinlog.core.state.MemoryState;
 import io.twinlog.core.state.TableRef;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
+import io.twinlog.protocol.Index;
 import io.twinlog.protocol.Schema;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -47,8 +50,14 @@ record Slice(int tableId, byte @Nullable [] after, int maxBytes) {
     }
 
     private @Nullable Slice startOfTable(int lowestId, MemoryState memory) {
+        // While an index is being built, nodes may differ in which of the older rows have their entries yet.
+        Set<Integer> unfinished = memory.schema().tables().stream()
+                .flatMap(table -> table.indexes().stream())
+                .filter(index -> index.state() == Index.State.BUILDING)
+                .map(Index::id)
+                .collect(Collectors.toSet());
         return Stream.concat(hiddenTables(memory), TableRef.allOf(memory.schema()).stream())
-                .filter(table -> !table.onDisk() && table.id() >= lowestId)
+                .filter(table -> !table.onDisk() && table.id() >= lowestId && !unfinished.contains(table.id()))
                 .min(Comparator.comparingInt(TableRef::id))
                 .map(table -> new Slice(table.id(), null, maxBytes))
                 .orElse(null);

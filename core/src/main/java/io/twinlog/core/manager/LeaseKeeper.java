@@ -151,9 +151,9 @@ final class LeaseKeeper {
         }
         toClose.forEach(this::close);
         toClose.clear();
-        sweeper.poll();
+        long sweepNanos = sweeper.poll(nowNanos);
         silences.poll(runningNanos);
-        return deadlines.isEmpty() ? Long.MAX_VALUE : lastTickNanos + TICK_NANOS - nowNanos;
+        return Math.min(sweepNanos, deadlines.isEmpty() ? Long.MAX_VALUE : lastTickNanos + TICK_NANOS - nowNanos);
     }
 
     private void confirmed(Deadline passed, long askedNanos) {

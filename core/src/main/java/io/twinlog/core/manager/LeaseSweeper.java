@@ -1,129 +1,169 @@
 package io.twinlog.core.manager;
 
+import io.twinlog.core.memory.LeasedRowVisitor;
+import io.twinlog.core.memory.MemoryStore;
+import io.twinlog.core.memory.MemoryTable;
+import io.twinlog.core.state.MemoryTables;
 import io.twinlog.core.transactions.LeaseOperations;
-import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.Table;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Deletes the rows of closed leases. Rows carry their lease and nothing points the other way, which keeps leases free
- * on the write path; so it searches the tables, a slice in each pass, for all closed leases at once.
+ * Deletes the rows of closed leases, and then the leases. The tables list the rows of most leases. Those of a very large
+ * one are found by a {@link LeaseSearch}. It works in small steps with pauses between them, since each delete stops the workers.
  */
 final class LeaseSweeper {
-    private static final int ROWS_PER_PASS = 2_048;
-    private static final int KEYS_PER_DELETE = 128;
-    private static final int BYTES_PER_DELETE = 256 << 10;
+    private static final long PAUSE_NANOS = TimeUnit.MICROSECONDS.toNanos(250);
+    private static final int LEASES_PER_STEP = 64;
     private static final int DELETES_IN_FLIGHT = 64;
-    private static final byte[] START = {};
 
-    /** One search through the tables. Its deletes may outlast it, so one that waits for a lock holds up no later round. */
+    /** A search's deletes may outlast it, so one that waits for a lock holds up no later search. */
     private static final class Round {
-        final LongHashSet leases = new LongHashSet();
+        final LeaseSearch search;
+
         /** Its deletes on their way, and one more while it searches. */
         int unfinished = 1;
 
         boolean failed;
+
+        Round(LeaseSearch search) {
+            this.search = search;
+        }
     }
 
     private final EngineContext context;
     private final Scheduler scheduler;
-    private final List<Long> next = new ArrayList<>();
+    private final Deque<Long> toList = new ArrayDeque<>();
+    private final List<Long> toSearch = new ArrayList<>();
     private final Deque<Long> emptied = new ArrayDeque<>();
-    private final Deque<Table> tablesLeft = new ArrayDeque<>();
     private @Nullable Round round;
-
-    private byte @Nullable [] after;
     private int inFlight;
-
-    private int rowsSeen;
-    private long bytesFound;
+    private long notBeforeNanos;
 
     LeaseSweeper(EngineContext context, Scheduler scheduler) {
         this.context = context;
         this.scheduler = scheduler;
+        this.notBeforeNanos = context.clock().nowNanos();
     }
 
     void add(long closedLease) {
-        next.add(closedLease);
+        toList.add(closedLease);
     }
 
     boolean hasWork() {
-        return !emptied.isEmpty() || (round == null ? !next.isEmpty() : inFlight < DELETES_IN_FLIGHT);
+        boolean mayDelete = inFlight < DELETES_IN_FLIGHT && (round != null || !toList.isEmpty() || !toSearch.isEmpty());
+        return (mayDelete || !emptied.isEmpty()) && context.clock().nowNanos() >= notBeforeNanos;
     }
 
-    void poll() {
-        if (!emptied.isEmpty()) {
-            removeSome();
+    /** Returns the nanoseconds until its pause is over, if it is in one. */
+    long poll(long nowNanos) {
+        if (hasWork()) {
+            if (inFlight < DELETES_IN_FLIGHT) {
+                search();
+                deleteListed();
+            }
+            removeEmptied();
+            notBeforeNanos = context.clock().nowNanos() + PAUSE_NANOS;
         }
-        if (round == null && !next.isEmpty()) {
-            round = new Round();
-            round.leases.addAll(next);
-            next.clear();
-            context.memory().schema().tables().stream()
-                    .filter(table -> context.memory().tables().mayHaveLeasedRows(table.id()))
-                    .forEach(tablesLeft::add);
+        return notBeforeNanos > nowNanos ? notBeforeNanos - nowNanos : Long.MAX_VALUE;
+    }
+
+    /** A lease comes back here after each delete, until none of its rows is left. */
+    private void deleteListed() {
+        if (toList.isEmpty()) {
+            return;
         }
-        if (round != null && tablesLeft.isEmpty()) {
-            finishPart(round);
+        context.gate().shut();
+        MemoryStore store = context.memory().tables().store();
+        Map<MemoryTable, Table> tables = leasedTables();
+        LeasedRows found = new LeasedRows();
+        LeasedRowVisitor collector = (rows, key, valueLength) -> {
+            Table table = tables.get(rows);
+            if (table != null) {
+                found.add(table, key, valueLength);
+            }
+            return !found.isFull();
+        };
+        List<Long> unfinished = new ArrayList<>();
+        for (int i = 0; i < LEASES_PER_STEP && !toList.isEmpty() && !found.isFull(); i++) {
+            long lease = toList.removeFirst();
+            int foundBefore = found.count();
+            if (store.isUnlisted(lease)) {
+                toSearch.add(lease);
+            } else if (store.visitRowsOf(lease, collector) && found.count() == foundBefore) {
+                emptied.add(lease);
+            } else {
+                unfinished.add(lease);
+            }
+        }
+        LongHashSet leases = new LongHashSet();
+        leases.addAll(unfinished);
+        delete(found, leases, _ -> toList.addAll(unfinished));
+    }
+
+    /** It lacks a table whose drop is not yet committed, whose rows need no deleting. */
+    private Map<MemoryTable, Table> leasedTables() {
+        MemoryTables memory = context.memory().tables();
+        return context.memory().schema().tables().stream()
+                .filter(table -> memory.mayHaveLeasedRows(table.id()))
+                .collect(Collectors.toMap(table -> memory.table(table.id()), table -> table));
+    }
+
+    private void search() {
+        if (round == null && !toSearch.isEmpty()) {
+            round = new Round(new LeaseSearch(context, toSearch));
+            toSearch.clear();
+        }
+        Round current = round;
+        if (current == null) {
+            return;
+        }
+        current.unfinished++;
+        delete(current.search.step(), current.search.leases, failed -> {
+            current.failed |= failed;
+            finishPart(current);
+        });
+        if (current.search.isOver()) {
+            finishPart(current);
             round = null;
-        } else if (round != null && inFlight < DELETES_IN_FLIGHT) {
-            search(round, tablesLeft.getFirst());
         }
     }
 
     private void finishPart(Round of) {
         if (--of.unfinished == 0) {
-            (of.failed ? next : emptied).addAll(of.leases);
+            (of.failed ? toSearch : emptied).addAll(of.search.leases);
         }
     }
 
-    private void removeSome() {
+    /** @param done is told whether it failed */
+    private void delete(LeasedRows found, LongHashSet leases, Consumer<Boolean> done) {
+        if (found.count() == 0) {
+            done.accept(false);
+            return;
+        }
+        inFlight++;
+        scheduler.runOwn(found.delete(leases), failure -> {
+            inFlight--;
+            done.accept(failure.isPresent());
+        });
+    }
+
+    private void removeEmptied() {
         List<Long> some = new ArrayList<>();
-        while (some.size() < KEYS_PER_DELETE && !emptied.isEmpty()) {
+        while (some.size() < 2 * LEASES_PER_STEP && !emptied.isEmpty()) {
             some.add(emptied.removeFirst());
         }
-        scheduler.runOwn(LeaseOperations.remove(some), failure -> failure.ifPresent(_ -> emptied.addAll(some)));
-    }
-
-    private void search(Round sought, Table table) {
-        context.gate().shut();
-        var rows = context.memory().tables().find(table.id());
-        List<byte[]> found = new ArrayList<>();
-        byte[] from = after;
-        after = null;
-        rowsSeen = 0;
-        bytesFound = 0;
-        if (rows != null) {
-            rows.scan(START, null, from, (row, keyLength, valueLength) -> {
-                if (row[keyLength] != 0
-                        && sought.leases.contains(new ByteSource(row, keyLength, valueLength).readVarLong())) {
-                    found.add(Arrays.copyOf(row, keyLength));
-                    bytesFound += keyLength + valueLength;
-                }
-                rowsSeen += 1 + valueLength / 512;
-                boolean enough =
-                        rowsSeen >= ROWS_PER_PASS || found.size() == KEYS_PER_DELETE || bytesFound >= BYTES_PER_DELETE;
-                after = enough ? Arrays.copyOf(row, keyLength) : null;
-                return !enough;
-            });
-        }
-        if (after == null) {
-            tablesLeft.removeFirst();
-        }
-        if (!found.isEmpty()) {
-            inFlight++;
-            sought.unfinished++;
-            scheduler.runOwn(LeaseOperations.deleteRows(table, found, sought.leases::contains), failure -> {
-                inFlight--;
-                sought.failed |= failure.isPresent();
-                finishPart(sought);
-            });
+        if (!some.isEmpty()) {
+            scheduler.runOwn(LeaseOperations.remove(some), failure -> failure.ifPresent(_ -> emptied.addAll(some)));
         }
     }
 }

@@ -13,14 +13,16 @@ final class Allocator {
     private static final long[] NO_STOCK = {};
 
     final Tallies tallies = new Tallies();
+    final Rosters rosters;
 
     private final Heap heap;
     private final long[][] stocks = new long[SizeClass.COUNT][];
     private final int[] counts = new int[SizeClass.COUNT];
     private int avoidedChunk;
 
-    Allocator(Heap heap, int avoidedChunk) {
-        this.heap = heap;
+    Allocator(TableSet set, int avoidedChunk) {
+        this.heap = set.heap;
+        this.rosters = new Rosters(set, this);
         this.avoidedChunk = avoidedChunk;
         Arrays.fill(stocks, NO_STOCK);
     }

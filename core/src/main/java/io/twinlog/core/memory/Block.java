@@ -22,6 +22,9 @@ final class Block {
     /** A part of an index. Its {@link SizeClass} says which. */
     static final int INDEX = 6;
 
+    /** No block of its own, but a place within a row's: see {@link InlineEntry}. */
+    static final int INLINE_ENTRY = 7;
+
     static final int HEADER_BYTES = Long.BYTES;
 
     private static final int CLASS_SHIFT = 3;
@@ -48,6 +51,11 @@ final class Block {
     static void setLengths(long block, int keyLength, int valueLength) {
         long rest = Memory.getLong(block) & ((1L << KEY_SHIFT) - 1);
         Memory.putLong(block, rest | (long) keyLength << KEY_SHIFT | (long) valueLength << VALUE_SHIFT);
+    }
+
+    /** Rounds up to what a {@link TaggedAddress} can point to. */
+    static int aligned(int bytes) {
+        return (bytes + Long.BYTES - 1) & -Long.BYTES;
     }
 
     static int kind(long block) {

@@ -6,11 +6,15 @@ import io.twinlog.core.offheap.Memory;
 final class BlockMover {
     private final Cursor cursor;
     private final Editor editor;
+    private final IndexKeeper keeper;
+    private final TableSet set;
     private byte[] key = new byte[0];
 
-    BlockMover(Cursor cursor, Editor editor) {
-        this.cursor = cursor;
-        this.editor = editor;
+    BlockMover(TableSet set, TableAccess sole) {
+        this.set = set;
+        this.cursor = sole.cursor;
+        this.editor = sole.editor;
+        this.keeper = sole.keeper;
     }
 
     void move(MemoryTable table, long block) {
@@ -34,6 +38,10 @@ final class BlockMover {
         }
         TaggedAddress.repoint(editor.cellOf(row), copy);
         Rows.rowMoved(copy);
+        if (table.secondaries.length > 0) {
+            keeper.rowMoved(table, new RowKey(key, 0, length), row, copy);
+        }
+        editor.allocator.rosters.enrol(copy, 0);
     }
 
     private void separatorMoved(MemoryTable table, long separator, long copy) {
@@ -50,9 +58,11 @@ final class BlockMover {
         throw new IllegalStateException("a separator is missing from its tree");
     }
 
-    private static void indexBlockMoved(MemoryTable table, long block, long copy) {
+    private void indexBlockMoved(MemoryTable table, long block, long copy) {
         int sizeClass = Block.sizeClass(block);
-        if (sizeClass == SizeClass.SEGMENT) {
+        if (!SizeClass.isIndex(sizeClass)) {
+            set.rosterMoved(block, copy);
+        } else if (sizeClass == SizeClass.SEGMENT) {
             table.hashIndex().segmentMoved(copy);
         } else if (sizeClass == SizeClass.OVERFLOW_LINE) {
             Bucket.overflowMoved(table.hashIndex().bucketOf(Bucket.anyHash(block)), block, copy);

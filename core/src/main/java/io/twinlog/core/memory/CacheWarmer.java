@@ -42,6 +42,12 @@ final class CacheWarmer {
         loadLines();
         for (int i = 0; i < blockCount; i++) {
             long block = blocks[i];
+            if (InlineEntry.is(block)) {
+                // The rest of its key lies at the start of its row.
+                add(InlineEntry.row(block));
+                add(InlineEntry.row(block) + LINE_BYTES / 2);
+                continue;
+            }
             int last = Math.max(0, Math.min(Block.bytes(block), MAX_BLOCK_BYTES) - 1);
             lastLine = lineOf(block + LINE_BYTES - 1);
             // Adding a line twice is cheaper than a branch on the size of a small block.

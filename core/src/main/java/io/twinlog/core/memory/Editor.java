@@ -31,35 +31,74 @@ final class Editor {
     }
 
     int put(MemoryTable table, int hash, RowKey key, byte[] value, int offset, int length, ByteSink old) {
-        long keyHash = RowHash.ofKey(key.array(), key.offset(), key.length());
-        long rowHash = RowHash.of(keyHash, value, offset, length);
         long oldRow = cursor.findRow(key.array(), key.offset(), key.length());
-        if (oldRow == 0) {
-            insert(table, hash, Rows.create(allocator, table.owner, key, value, offset, length));
-            allocator.tallies.addRows(table.owner, 1, rowHash);
-            return ABSENT;
+        int oldLength = oldRow == 0 ? ABSENT : Rows.appendValue(oldRow, old);
+        if (oldRow != 0 && Rows.keepsItsSize(oldRow, length)) {
+            overwrite(oldRow, value, offset, length);
+        } else {
+            replaceRow(table, hash, oldRow, Rows.create(allocator, table.owner, key, value, offset, length));
         }
-        int oldLength = Rows.appendValue(oldRow, old);
-        Latch.beginChange(cursor.latch);
-        if (!Rows.overwrite(oldRow, value, offset, length)) {
-            TaggedAddress.repoint(cellOf(oldRow), Rows.create(allocator, table.owner, key, value, offset, length));
-            Rows.free(allocator, oldRow);
-        }
-        Latch.endChange(cursor.latch);
-        allocator.tallies.addRows(table.owner, 0, rowHash - hashOfOld(keyHash, old, oldLength));
+        tally(table, key, value, offset, length, old, oldLength);
         return oldLength;
     }
 
     int remove(MemoryTable table, int hash, RowKey key, ByteSink old) {
-        long keyHash = RowHash.ofKey(key.array(), key.offset(), key.length());
         long row = cursor.findRow(key.array(), key.offset(), key.length());
         if (row == 0) {
             cursor.close();
             return ABSENT;
         }
-        int length = Rows.appendValue(row, old);
+        int oldLength = Rows.appendValue(row, old);
+        replaceRow(table, hash, row, 0);
+        tally(table, key, key.array(), 0, ABSENT, old, oldLength);
+        return oldLength;
+    }
+
+    void overwrite(long row, byte[] value, int offset, int length) {
+        long oldLease = allocator.rosters.leaseOf(row);
         Latch.beginChange(cursor.latch);
-        Rows.free(allocator, row);
+        Rows.overwrite(row, value, offset, length);
+        Latch.endChange(cursor.latch);
+        allocator.rosters.enrol(row, oldLease);
+    }
+
+    /** Puts a new row in the place of the one that the cursor found, and frees that. Either may be 0. */
+    void replaceRow(MemoryTable table, int hash, long oldRow, long row) {
+        swap(table, hash, oldRow, row);
+        if (oldRow != 0) {
+            Rows.free(allocator, oldRow);
+        }
+        if (row != 0) {
+            allocator.rosters.enrol(row, 0);
+        }
+    }
+
+    /** Makes the table point to a block in place of the one that the cursor found. Either may be 0. It frees neither. */
+    void swap(MemoryTable table, int hash, long found, long block) {
+        if (found == 0 && block == 0) {
+            cursor.close();
+        } else if (found == 0) {
+            insert(table, hash, block);
+        } else if (block == 0) {
+            takeOut(table, hash, found);
+        } else {
+            Latch.beginChange(cursor.latch);
+            TaggedAddress.repoint(cellOf(found), block);
+            Latch.endChange(cursor.latch);
+        }
+    }
+
+    /** Counts a write in the table's rows and checksum. The old value has just been appended to the sink. */
+    void tally(MemoryTable table, RowKey key, byte[] value, int offset, int length, ByteSink old, int oldLength) {
+        long keyHash = RowHash.ofKey(key.array(), key.offset(), key.length());
+        long added = length == ABSENT ? 0 : RowHash.of(keyHash, value, offset, length);
+        long removed = oldLength == ABSENT ? 0 : RowHash.of(keyHash, old.array(), old.size() - oldLength, oldLength);
+        allocator.tallies.addRows(
+                table.owner, (length == ABSENT ? 0 : 1) - (oldLength == ABSENT ? 0 : 1), added - removed);
+    }
+
+    private void takeOut(MemoryTable table, int hash, long row) {
+        Latch.beginChange(cursor.latch);
         if (cursor.root != 0) {
             removeFromTree(table, cursor.place);
         } else if (cursor.place == row) {
@@ -68,8 +107,6 @@ final class Editor {
             NodeEdits.removeEntry(cursor.place, cursor.found);
             replaceGroup(table, hash, cursor.latch, cursor.cell, shrink(cursor.place));
         }
-        allocator.tallies.addRows(table.owner, -1, -hashOfOld(keyHash, old, length));
-        return length;
     }
 
     /** The cell that points to the row which the cursor found. */
@@ -204,10 +241,5 @@ final class Editor {
         TreeNode.setParent(leaf, hash, 0);
         replaceGroup(table, hash, bucket, Bucket.find(bucket, hash), shrink(leaf));
         return true;
-    }
-
-    /** The hash of the row whose value was just appended to the sink. */
-    private static long hashOfOld(long keyHash, ByteSink old, int length) {
-        return RowHash.of(keyHash, old.array(), old.size() - length, length);
     }
 }

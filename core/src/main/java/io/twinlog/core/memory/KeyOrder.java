@@ -12,11 +12,63 @@ final class KeyOrder {
 
     private KeyOrder() {}
 
-    /** Compares a key with that of a row or separator. */
+    /** Compares a key with that of a row, separator or {@link InlineEntry}. */
     static int compare(byte[] key, int offset, int length, long block) {
-        int storedLength = Block.keyLength(block);
-        int order = compareBytes(key, offset, Block.keyAddress(block), Math.min(length, storedLength));
+        int storedLength = lengthOf(block);
+        int order = compareRange(key, offset, block, 0, Math.min(length, storedLength));
         return order != 0 ? order : length - storedLength;
+    }
+
+    static int lengthOf(long block) {
+        return InlineEntry.is(block) ? InlineEntry.keyLength(block) : Block.keyLength(block);
+    }
+
+    /** Compares the bytes at the same places of a key and of a block's key. */
+    static int compareRange(byte[] key, int offset, long block, int from, int to) {
+        return InlineEntry.is(block)
+                ? compareWithEntry(key, offset, block, from, to)
+                : compareBytes(key, offset + from, Block.keyAddress(block) + from, to - from);
+    }
+
+    private static int compareWithEntry(byte[] key, int offset, long entry, int from, int to) {
+        int columns = InlineEntry.columnsLength(entry);
+        int split = Math.max(from, Math.min(columns, to));
+        int order = compareBytes(key, offset + from, InlineEntry.columnsAddress(entry) + from, split - from);
+        return order != 0
+                ? order
+                : compareBytes(
+                        key, offset + split, Block.keyAddress(InlineEntry.row(entry)) + split - columns, to - split);
+    }
+
+    /** The eight bytes of a block's key from this place on, with zeros for those beyond its end. */
+    static long wordAt(long block, int at) {
+        if (!InlineEntry.is(block)) {
+            return wordOfOwnKey(block, at);
+        }
+        int inColumns = InlineEntry.columnsLength(block) - at;
+        if (inColumns <= 0) {
+            return wordOfOwnKey(InlineEntry.row(block), -inColumns);
+        }
+        long word = word(InlineEntry.columnsAddress(block) + at, inColumns);
+        return inColumns >= Long.BYTES
+                ? word
+                : word | wordOfOwnKey(InlineEntry.row(block), 0) >>> (inColumns * Byte.SIZE);
+    }
+
+    private static long wordOfOwnKey(long block, int at) {
+        int skipped = Math.min(at, Block.keyLength(block));
+        return word(Block.keyAddress(block) + skipped, Block.keyLength(block) - skipped);
+    }
+
+    /** Copies the first bytes of a block's key. */
+    static void copyStart(long block, int length, long target) {
+        if (InlineEntry.is(block)) {
+            int columns = Math.min(length, InlineEntry.columnsLength(block));
+            Memory.copy(InlineEntry.columnsAddress(block), target, columns);
+            Memory.copy(Block.keyAddress(InlineEntry.row(block)), target + columns, length - columns);
+        } else {
+            Memory.copy(Block.keyAddress(block), target, length);
+        }
     }
 
     /** The number of equal bytes at the start of a key, which starts its array, and of a bound. */
@@ -26,13 +78,19 @@ final class KeyOrder {
         return mismatch < 0 ? shorter : mismatch;
     }
 
-    /** The number of equal bytes at the start of the keys of two rows or separators. */
+    /** The number of equal bytes at the start of the keys of two blocks. */
     static int commonLength(long first, long second) {
-        int length = Math.min(Block.keyLength(first), Block.keyLength(second));
-        return commonLength(Block.keyAddress(first), Block.keyAddress(second), length);
+        int length = Math.min(lengthOf(first), lengthOf(second));
+        for (int at = 0; at < length; at += Long.BYTES) {
+            long difference = wordAt(first, at) ^ wordAt(second, at);
+            if (difference != 0) {
+                return Math.min(length, at + Long.numberOfLeadingZeros(difference) / Byte.SIZE);
+            }
+        }
+        return length;
     }
 
-    static int compareBytes(byte[] key, int offset, long address, int length) {
+    private static int compareBytes(byte[] key, int offset, long address, int length) {
         if (length < Long.BYTES) {
             return Long.compareUnsigned(word(key, offset, length), word(address, length));
         }
@@ -45,17 +103,6 @@ final class KeyOrder {
                 return Long.compareUnsigned(given, stored);
             }
         }
-    }
-
-    /** The number of equal bytes at the start of two stored ranges of this length. */
-    private static int commonLength(long first, long second, int length) {
-        for (int at = 0; at < length; at += Long.BYTES) {
-            long difference = Memory.getBigEndian(first + at) ^ Memory.getBigEndian(second + at);
-            if (difference != 0) {
-                return Math.min(length, at + Long.numberOfLeadingZeros(difference) / Byte.SIZE);
-            }
-        }
-        return length;
     }
 
     /** The next eight bytes as a big-endian number. */

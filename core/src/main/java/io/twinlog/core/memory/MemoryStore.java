@@ -1,5 +1,8 @@
 package io.twinlog.core.memory;
 
+import java.util.Arrays;
+import java.util.stream.Stream;
+
 /**
  * A set of memory tables and the memory that they share. Many threads may use the tables, each through a
  * {@link TableAccess} of its own. The methods that create, drop, maintain and close are for the sole owner: the one
@@ -15,12 +18,14 @@ public final class MemoryStore implements AutoCloseable {
     private final TableSet tables = new TableSet();
     private final KeyedHash hasher;
     private final TableAccess access;
+    private final RowTrimmer trimmer;
 
     /** @param hashSeed decides the order of hashed tables; keep it from users, who could else choose keys that collide */
     public MemoryStore(long hashSeed) {
         hasher = new KeyedHash(hashSeed);
         access = new TableAccess(this, tables, TableAccess.Mode.SOLE);
-        compactor = new Compactor(tables, tables.ownersAllocator, new BlockMover(access.cursor, access.editor));
+        trimmer = new RowTrimmer(access);
+        compactor = new Compactor(tables, tables.ownersAllocator, new BlockMover(tables, access));
     }
 
     public KeyedHash hasher() {
@@ -52,10 +57,55 @@ public final class MemoryStore implements AutoCloseable {
         return createHashed((key, offset, length) -> length);
     }
 
-    /** Ends the table's life at once. Its space comes back through {@link #maintain}. */
+    /**
+     * Makes an index, which is read like an ordered table and never written. From now on, a row that is put gets an entry
+     * whose key is its columns and then its own key. Older rows need {@link TableAccess#renewEntries}.
+     *
+     * @param maxEntryBytes a row whose entry would be longer gets none
+     */
+    public MemoryTable createIndex(MemoryTable table, IndexColumns columns, int maxEntryBytes) {
+        MemoryTable entries = createOrdered();
+        table.secondaries = Stream.concat(
+                        Arrays.stream(table.secondaries),
+                        Stream.of(new SecondaryIndex(entries, columns, maxEntryBytes)))
+                .toArray(SecondaryIndex[]::new);
+        entries.indexed = table;
+        return entries;
+    }
+
+    /**
+     * From now on, every value starts with the number of a lease or with zero, as a varint, and the store can find the rows
+     * of a lease. It must have no leased rows yet.
+     *
+     * @param host is charged the space that this takes, and must never be dropped
+     */
+    public void keepRosters(MemoryTable host) {
+        tables.rosterOwner = host.owner;
+    }
+
+    /** Whether the lease has had so many rows that only a search of the tables finds them all. For the sole owner. */
+    public boolean isUnlisted(long lease) {
+        return tables.isUnlisted(lease);
+    }
+
+    /**
+     * Visits the rows of a lease that is not {@link #isUnlisted unlisted}, some perhaps twice. Returns false if the visitor stopped it, or if it has done enough work for one step. Each call starts anew, so the caller gets further by deleting the rows. For the sole owner.
+     */
+    public boolean visitRowsOf(long lease, LeasedRowVisitor visitor) {
+        return tables.visitRowsOf(lease, visitor);
+    }
+
+    /** Ends the table's life at once. An index must not outlive its table. Its space comes back through {@link #maintain}. */
     public void drop(MemoryTable table) {
         access.checkWritable(table);
         tables.remove(table);
+        MemoryTable indexed = table.indexed;
+        if (indexed != null) {
+            trimmer.add(indexed);
+            indexed.secondaries = Arrays.stream(indexed.secondaries)
+                    .filter(index -> !index.entries().equals(table))
+                    .toArray(SecondaryIndex[]::new);
+        }
         compactor.tableDropped(tables.total(table.owner, Tallies.BYTES));
     }
 
@@ -66,7 +116,8 @@ public final class MemoryStore implements AutoCloseable {
 
     /** Whether {@link #maintain} has work to do. Any thread may ask at any time. */
     public boolean needsMaintenance() {
-        return (tables.hasOverdueSplits || compactor.hasWork()) && !tables.isClosed();
+        return (tables.hasOverdueSplits || trimmer.hasWork() || !tables.leasesToForget.isEmpty() || compactor.hasWork())
+                && !tables.isClosed();
     }
 
     /** Does a short step of growth, freeing or compaction, and returns true if more is left. */
@@ -78,6 +129,10 @@ public final class MemoryStore implements AutoCloseable {
         if (tables.hasOverdueSplits) {
             tables.hasOverdueSplits = splitOverdue();
         }
+        for (Long lease = tables.leasesToForget.poll(); lease != null; lease = tables.leasesToForget.poll()) {
+            tables.forgetLease(lease);
+        }
+        trimmer.step();
         compactor.step();
         return needsMaintenance();
     }

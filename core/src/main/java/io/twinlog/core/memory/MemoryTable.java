@@ -24,6 +24,13 @@ public final class MemoryTable {
     /** The table was dropped or its store closed, so its memory is no longer its own. */
     boolean retired;
 
+    /** The table that this one is an index of, if any. */
+    @Nullable
+    MemoryTable indexed;
+
+    /** Only the sole owner replaces it. */
+    SecondaryIndex[] secondaries = {};
+
     private final TableAccess sole;
     private final KeyedHash hasher;
     private final @Nullable GroupLength groupLength;
@@ -41,6 +48,10 @@ public final class MemoryTable {
             root = Reshaper.plant(leaf, set.ownersAllocator);
             Latch.endChange(TreeNode.latch(leaf));
         }
+    }
+
+    public boolean isIndex() {
+        return indexed != null;
     }
 
     /** Any thread may ask. It is exact while nobody writes. */

@@ -160,8 +160,7 @@ final class NodeEdits {
     }
 
     private static long wordAfterPrefix(long node, long block) {
-        int skipped = Math.min(prefixLength(node), Block.keyLength(block));
-        return KeyOrder.word(Block.keyAddress(block) + skipped, Block.keyLength(block) - skipped);
+        return KeyOrder.wordAt(block, prefixLength(node));
     }
 
     private static void markUnused(long node, int first, int end) {

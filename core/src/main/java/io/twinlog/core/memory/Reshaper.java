@@ -45,7 +45,8 @@ final class Reshaper {
         boolean appends = index >= ((holding & Latch.BY_KEY) == 0 ? CAPACITY : CAPACITY - MERGE_BELOW);
         int kept = appends ? KEPT_ON_APPEND : widestGapNearMiddle(leaf);
         int hash = TreeNode.hash(leaf);
-        long separator = Separator.between(TreeNode.row(leaf, kept - 1), TreeNode.row(leaf, kept), hash, allocator);
+        long separator =
+                Separator.between(TreeNode.row(leaf, kept - 1), TreeNode.row(leaf, kept), table.owner, hash, allocator);
         int separatorLength = Block.keyLength(separator);
         boolean goesRight = index > kept || (index == kept && isAtLeast(row, separator, separatorLength));
         long right = NodeEdits.create(allocator, table.owner, SizeClass.LEAF, hash);

@@ -199,12 +199,17 @@ final class RowScanner {
     }
 
     private boolean visit(long block, RowVisitor visitor) {
-        int keyLength = Block.keyLength(block);
-        int valueLength = Block.valueLength(block);
+        boolean inline = InlineEntry.is(block);
+        int keyLength = KeyOrder.lengthOf(block);
+        int valueLength = inline ? InlineEntry.VALUE.length : Block.valueLength(block);
         if (row.length < keyLength + valueLength) {
             row = new byte[Math.max(2 * row.length, keyLength + valueLength)];
         }
-        Rows.readRow(block, row);
+        if (inline) {
+            InlineEntry.read(block, row);
+        } else {
+            Rows.readRow(block, row);
+        }
         return visitor.visit(row, keyLength, valueLength);
     }
 }

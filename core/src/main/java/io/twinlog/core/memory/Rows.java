@@ -1,5 +1,6 @@
 package io.twinlog.core.memory;
 
+import io.twinlog.core.offheap.AddressSpace;
 import io.twinlog.core.offheap.Memory;
 import io.twinlog.protocol.ByteSink;
 
@@ -18,10 +19,21 @@ final class Rows {
     private Rows() {}
 
     static long create(Allocator allocator, int owner, RowKey key, byte[] value, int valueOffset, int valueLength) {
+        return create(allocator, owner, key, value, valueOffset, valueLength, 0);
+    }
+
+    /** @param spareBytes the room to leave from its {@link #end} on */
+    static long create(
+            Allocator allocator,
+            int owner,
+            RowKey key,
+            byte[] value,
+            int valueOffset,
+            int valueLength,
+            int spareBytes) {
         int keyLength = key.length();
         boolean inline = isInline(keyLength, valueLength);
-        int bytes = Block.HEADER_BYTES + keyLength + (inline ? valueLength : Long.BYTES);
-        long row = allocator.allocate(Block.ROW, owner, SizeClass.of(bytes));
+        long row = allocator.allocate(Block.ROW, owner, SizeClass.of(ownBytes(keyLength, valueLength) + spareBytes));
         Block.setLengths(row, keyLength, valueLength);
         Memory.write(Block.keyAddress(row), key.array(), key.offset(), keyLength);
         if (inline) {
@@ -30,6 +42,16 @@ final class Rows {
             writePieces(allocator, owner, valueAddress(row), value, valueOffset, valueLength);
         }
         return row;
+    }
+
+    /** Where the row's {@link InlineEntry entries} start. */
+    static long end(long row) {
+        return row + ownBytes(Block.keyLength(row), Block.valueLength(row));
+    }
+
+    private static int ownBytes(int keyLength, int valueLength) {
+        return Block.aligned(
+                Block.HEADER_BYTES + keyLength + (isInline(keyLength, valueLength) ? valueLength : Long.BYTES));
     }
 
     static void free(Allocator allocator, long row) {
@@ -41,17 +63,31 @@ final class Rows {
         allocator.free(row);
     }
 
-    /** Replaces the value in place, if the row would get a block of the same size anyway. */
-    static boolean overwrite(long row, byte[] value, int valueOffset, int valueLength) {
+    /** Whether the row would get a block of the same size with a value of this length. */
+    static boolean keepsItsSize(long row, int valueLength) {
         int keyLength = Block.keyLength(row);
-        if (!isInline(row)
-                || !isInline(keyLength, valueLength)
-                || SizeClass.of(Block.HEADER_BYTES + keyLength + valueLength) != Block.sizeClass(row)) {
-            return false;
-        }
-        Block.setLengths(row, keyLength, valueLength);
+        return isInline(row)
+                && isInline(keyLength, valueLength)
+                && SizeClass.of(Block.HEADER_BYTES + keyLength + valueLength) == Block.sizeClass(row);
+    }
+
+    /** Whether a value of this length would leave the row's {@link #end} where it is. */
+    static boolean keepsItsEnd(long row, int valueLength) {
+        int keyLength = Block.keyLength(row);
+        return isInline(row) && isInline(keyLength, valueLength) && row + ownBytes(keyLength, valueLength) == end(row);
+    }
+
+    /** Replaces the value of a row that keeps its size or its end. */
+    static void overwrite(long row, byte[] value, int valueOffset, int valueLength) {
+        Block.setLengths(row, Block.keyLength(row), valueLength);
         Memory.write(valueAddress(row), value, valueOffset, valueLength);
-        return true;
+    }
+
+    /** The first bytes of the value, as a big-endian number. It is safe while the row changes, though then it may be wrong. */
+    static long firstWordOfValue(long row) {
+        long address = valueAddress(row);
+        return Memory.getBigEndian(
+                isInline(row) ? address : (Memory.getLong(address) & (AddressSpace.BYTES - 1)) + PIECE_DATA);
     }
 
     /** Appends the row's value and returns its length. */

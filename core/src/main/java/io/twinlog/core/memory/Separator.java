@@ -10,13 +10,13 @@ final class Separator {
     private Separator() {}
 
     /** Makes the shortest key that is above one row and not above the next. */
-    static long between(long lowRow, long highRow, int hash, Allocator allocator) {
+    static long between(long lowRow, long highRow, int owner, int hash, Allocator allocator) {
         int length = KeyOrder.commonLength(lowRow, highRow) + 1;
         int sizeClass = SizeClass.of(Block.HEADER_BYTES + length + Integer.BYTES);
-        long separator = allocator.allocate(Block.SEPARATOR, Block.owner(highRow), sizeClass);
+        long separator = allocator.allocate(Block.SEPARATOR, owner, sizeClass);
         Block.setLengths(separator, length, 0);
         Memory.putInt(hashAddress(separator), hash);
-        Memory.copy(Block.keyAddress(highRow), Block.keyAddress(separator), length);
+        KeyOrder.copyStart(highRow, length, Block.keyAddress(separator));
         return separator;
     }
 

@@ -38,11 +38,13 @@ public final class TableAccess implements AutoCloseable {
     final HeldLatches latches;
     final Cursor cursor;
     final Editor editor;
+    final IndexKeeper keeper;
 
     private final MemoryStore store;
     private final TableSet set;
     private final Mode mode;
     private final Prefetcher prefetcher;
+    private final EntryPrefetcher entryPrefetcher = new EntryPrefetcher(this);
     /** One for each level of nesting, since a visitor may start another scan. */
     private RowScanner[] scanners = {};
 
@@ -57,6 +59,8 @@ public final class TableAccess implements AutoCloseable {
         latches = mode == Mode.LATCHING ? set.addHolder() : new HeldLatches(0, 0);
         cursor = new Cursor(latches, hints);
         editor = new Editor(set, set.allocatorOf(latches), latches, cursor);
+        Cursor entryCursor = new Cursor(latches, hints);
+        keeper = new IndexKeeper(cursor, editor, entryCursor, new Editor(set, editor.allocator, latches, entryCursor));
         prefetcher = new Prefetcher(hints);
     }
 
@@ -66,12 +70,13 @@ public final class TableAccess implements AutoCloseable {
             return BUSY;
         }
         long row = cursor.findRow(key.array(), key.offset(), key.length());
-        int length = row == 0 ? ABSENT : Rows.appendValue(row, out);
+        int length =
+                row == 0 ? ABSENT : InlineEntry.is(row) ? InlineEntry.appendValue(out) : Rows.appendValue(row, out);
         cursor.close();
         return length;
     }
 
-    /** Stores the row. Appends the old value to {@code old}, and returns as {@link #get} does. */
+    /** Stores the row, and keeps its index entries. Appends the old value to {@code old}, and returns as {@link #get} does. */
     public int put(MemoryTable table, RowKey key, byte[] value, int offset, int length, ByteSink old) {
         checkWritable(table);
         checkSlice("key", key.array(), key.offset(), key.length(), Block.MAX_KEY_LENGTH);
@@ -80,10 +85,10 @@ public final class TableAccess implements AutoCloseable {
         if (!open(table, hash, key, Cursor.WRITE)) {
             return BUSY;
         }
-        int oldLength = editor.put(table, hash, key, value, offset, length, old);
-        if (mode == Mode.SOLE && runningScans == 0) {
-            store.compactor.keepUp(1);
-        }
+        int oldLength = table.secondaries.length == 0
+                ? editor.put(table, hash, key, value, offset, length, old)
+                : keeper.write(table, hash, key, value, offset, length, old, true);
+        keepUp();
         return oldLength;
     }
 
@@ -91,7 +96,41 @@ public final class TableAccess implements AutoCloseable {
     public int remove(MemoryTable table, RowKey key, ByteSink old) {
         checkWritable(table);
         int hash = table.hashOf(key);
-        return open(table, hash, key, Cursor.WRITE) ? editor.remove(table, hash, key, old) : BUSY;
+        if (!open(table, hash, key, Cursor.WRITE)) {
+            return BUSY;
+        }
+        return table.secondaries.length == 0
+                ? editor.remove(table, hash, key, old)
+                : keeper.write(table, hash, key, key.array(), 0, ABSENT, old, true);
+    }
+
+    /** Gives a row exactly the entries of its table's present indexes, which an older row may lack. Returns as {@link #get} does. */
+    public int renewEntries(MemoryTable table, RowKey key) {
+        checkWritable(table);
+        ByteSink value = new ByteSink();
+        int length = get(table, key, true, value);
+        int hash = table.hashOf(key);
+        if (length < 0 || !open(table, hash, key, Cursor.WRITE)) {
+            return length < 0 ? length : BUSY;
+        }
+        int outcome = keeper.write(table, hash, key, value.array(), 0, length, value, false);
+        keepUp();
+        return outcome;
+    }
+
+    private void keepUp() {
+        if (mode == Mode.SOLE && runningScans == 0) {
+            store.compactor.keepUp(1);
+        }
+    }
+
+    /** Frees the {@link Rosters} of a lease that has no rows. Only the sole owner does so at once, and others' numbers must never be used again. */
+    public void forgetLease(long lease) {
+        if (mode == Mode.SOLE) {
+            set.forgetLease(lease);
+        } else {
+            set.leasesToForget.add(lease);
+        }
     }
 
     /**
@@ -159,17 +198,34 @@ public final class TableAccess implements AutoCloseable {
     }
 
     /**
+     * The same for a row that will be written, so that the index entries which it has now, and those of the new value, are fetched too.
+     *
+     * @param length {@link MemoryTable#ABSENT} for a delete, or if the new value is not known
+     */
+    public void willWrite(MemoryTable table, RowKey key, byte[] value, int offset, int length) {
+        willNeed(table, key);
+        if (table.secondaries.length > 0) {
+            entryPrefetcher.add(table, key, value, offset, length);
+        }
+    }
+
+    /**
      * Brings the rows of the noted keys into the processor's cache, together, and takes no latches. With 32 or more
      * keys, that takes a fraction of the time of missing them one by one.
      */
     public void prefetch() {
         prefetcher.run();
+        if (!entryPrefetcher.isEmpty()) {
+            entryPrefetcher.noteEntries();
+            prefetcher.run();
+        }
     }
 
     public void releaseLatches() {
         if (mode == Mode.LATCHING && !closed && !set.isClosed()) {
             latches.releaseAll();
             editor.retryMerges();
+            keeper.retryMerges();
             set.reportBytes(editor.allocator.tallies, false);
         }
     }

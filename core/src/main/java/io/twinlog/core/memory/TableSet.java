@@ -4,6 +4,8 @@ import io.twinlog.core.offheap.AddressSpace;
 import io.twinlog.core.offheap.ChunkSupply;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -14,11 +16,16 @@ final class TableSet {
     private static final int UNREPORTED_DIVISOR = 4096;
 
     final Heap heap = new Heap();
-    final Allocator ownersAllocator = new Allocator(heap, Heap.NO_CHUNK);
+    final Allocator ownersAllocator = new Allocator(this, Heap.NO_CHUNK);
     /** Rises when the sole owner moves or frees blocks behind their latches. Addresses kept from before are void. */
     long generation;
     /** Set by a writer that has left a split to maintenance. */
     volatile boolean hasOverdueSplits;
+
+    /** The table that the blocks of {@link Rosters} belong to, or -1 if values carry no leases. */
+    int rosterOwner = -1;
+
+    final Queue<Long> leasesToForget = new ConcurrentLinkedQueue<>();
 
     private final AtomicLong reportedBytes = new AtomicLong();
     /** By holder's bit. */
@@ -105,7 +112,7 @@ final class TableSet {
         }
         if (number + 1 == allocators.length) {
             Allocator[] more = Arrays.copyOf(allocators, number + 2);
-            more[number + 1] = new Allocator(heap, avoidedChunk);
+            more[number + 1] = new Allocator(this, avoidedChunk);
             more[number + 1].tallies.makeRoomFor(tables.length);
             allocators = more;
         }
@@ -143,6 +150,35 @@ final class TableSet {
             total += allocator.tallies.get(owner, which);
         }
         return total;
+    }
+
+    /** The rows of all tables but indexes. It is a guess while others write. */
+    long totalRows() {
+        long rows = 0;
+        for (MemoryTable table : tables) {
+            rows += table == null || table.indexed != null ? 0 : total(table.owner, Tallies.ROWS);
+        }
+        return rows;
+    }
+
+    boolean isUnlisted(long lease) {
+        return Arrays.stream(allocators).anyMatch(allocator -> allocator.rosters.isUnlisted(lease));
+    }
+
+    boolean visitRowsOf(long lease, LeasedRowVisitor visitor) {
+        return Arrays.stream(allocators).allMatch(allocator -> allocator.rosters.visit(lease, visitor));
+    }
+
+    void forgetLease(long lease) {
+        for (Allocator allocator : allocators) {
+            allocator.rosters.forget(lease, ownersAllocator);
+        }
+    }
+
+    void rosterMoved(long block, long copy) {
+        for (Allocator allocator : allocators) {
+            allocator.rosters.moved(block, copy);
+        }
     }
 
     long usedBytes() {

@@ -237,9 +237,8 @@ final class TreeNode {
         if (prefixLength == fenced) {
             return 0;
         }
-        int bytes = Math.min(length, prefixLength) - fenced;
-        long prefix = Block.keyAddress(keyBlock(node, 0));
-        int order = bytes <= 0 ? 0 : KeyOrder.compareBytes(key, offset + fenced, prefix + fenced, bytes);
+        int end = Math.min(length, prefixLength);
+        int order = end <= fenced ? 0 : KeyOrder.compareRange(key, offset, keyBlock(node, 0), fenced, end);
         return order == 0 && length < prefixLength ? -1 : order;
     }
 

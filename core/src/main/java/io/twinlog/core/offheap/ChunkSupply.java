@@ -16,7 +16,6 @@ import java.util.concurrent.atomic.AtomicInteger;
  * depends on that thread, and nobody waits for it. Once every chunk has come back, the stock goes too, and so does the thread.
  */
 public final class ChunkSupply {
-    public static final ChunkSupply SHARED = new ChunkSupply();
 
     private static final int CHUNK_LIMIT = AddressSpace.chunkOf(AddressSpace.BYTES);
     private static final int STOCK_CHUNKS = 8;
@@ -26,9 +25,12 @@ public final class ChunkSupply {
     /** Many stores opening and closing on many threads can outrun the pager, and would use up the addresses. */
     private static final int MOST_RETURNED = CHUNK_LIMIT / 16;
 
+    public static final ChunkSupply SHARED = new ChunkSupply();
+
     private final BlockingQueue<Integer> returned = new LinkedBlockingQueue<>();
     private final AtomicInteger lent = new AtomicInteger();
     private final BitSet taken = new BitSet();
+    private final int[] lives = new int[CHUNK_LIMIT];
     private final BlockingQueue<Integer> stock = new ArrayBlockingQueue<>(STOCK_CHUNKS);
     private final Executor pager = new ThreadPoolExecutor(
             0,
@@ -56,7 +58,15 @@ public final class ChunkSupply {
         return chunk;
     }
 
+    /** How often the chunk has been given back. An address that was kept from an earlier life means nothing. */
+    public int lifeOf(int chunk) {
+        return lives[chunk];
+    }
+
     public void giveBack(int... chunks) {
+        for (int chunk : chunks) {
+            lives[chunk]++;
+        }
         Arrays.stream(chunks).forEach(returned::add);
         lent.addAndGet(-chunks.length);
         pager.execute(() -> {

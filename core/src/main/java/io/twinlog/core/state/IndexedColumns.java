@@ -1,5 +1,6 @@
 package io.twinlog.core.state;
 
+import io.twinlog.core.memory.IndexColumns;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.Index;
 import io.twinlog.protocol.Keys;
@@ -8,7 +9,7 @@ import io.twinlog.protocol.Table;
 import io.twinlog.protocol.Values;
 
 /** The columns of a row that one index is sorted by. An entry's key is these, encoded as a key, and then the row's key. */
-public final class IndexedColumns {
+public final class IndexedColumns implements IndexColumns {
     private final int[] slots;
     private final int keyColumns;
 
@@ -19,6 +20,7 @@ public final class IndexedColumns {
     }
 
     /** Appends the columns of the row whose key and value start at these offsets. */
+    @Override
     public void append(byte[] key, int keyOffset, byte[] value, int valueOffset, ByteSink out) {
         for (int slot : slots) {
             if (slot < keyColumns) {

@@ -19,8 +19,12 @@ public final class MemoryCopy {
     private final ByteSink rows = new ByteSink();
     private byte @Nullable [] next;
 
-    /** Reads the rows at once, at the tail. */
-    public MemoryCopy(MemoryState state, byte[] cursor, int partBytes) {
+    /**
+     * Reads the rows at once, at the tail.
+     *
+     * @param withEntries whether the joiner may be of release 0.2, which does not derive its indexes from the rows
+     */
+    public MemoryCopy(MemoryState state, byte[] cursor, int partBytes, boolean withEntries) {
         this.state = state;
         this.first = cursor.length == 0;
         ByteSource in = new ByteSource(cursor);
@@ -29,7 +33,10 @@ public final class MemoryCopy {
         Set<TableRef> live = new HashSet<>(TableRef.allOf(state.schema()));
         for (int id : state.tables().ids()) {
             boolean exists = id < Schema.FIRST_TABLE_ID || live.contains(new TableRef(id, false));
-            if (id >= fromTable && exists && next == null) {
+            if (id >= fromTable
+                    && exists
+                    && next == null
+                    && (withEntries || !state.tables().table(id).isIndex())) {
                 readTable(id, id == fromTable ? after : null, partBytes);
             }
         }

@@ -7,9 +7,12 @@ import io.twinlog.core.memory.RowKey;
 import io.twinlog.core.memory.TableAccess;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
+import io.twinlog.protocol.Index;
 import io.twinlog.protocol.Keys;
+import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.Table;
+import io.twinlog.protocol.Values;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -17,6 +20,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The memory tables of one epoch, by id. Every write leaves the old row in an undo sink: a length, then the bytes. */
@@ -29,6 +33,13 @@ public final class MemoryTables {
     /** By id. Workers only ever set one, so they need not agree on who does. */
     private boolean[] withLeasedRows = new boolean[Schema.FIRST_TABLE_ID];
 
+    /** By the id of an index. */
+    private final Int2ObjectHashMap<Indexed> indexes = new Int2ObjectHashMap<>();
+
+    private record Indexed(MemoryTable rows, IndexedColumns columns) {}
+
+    private volatile boolean logsEntries = true;
+    private @Nullable TableAccess loopsLatching;
     private long leaseWrites;
 
     MemoryTables(Gate gate, long hashSeed) {
@@ -36,6 +47,7 @@ public final class MemoryTables {
         store = new MemoryStore(hashSeed);
         add(TableRef.LEASES.id(), store.createOrdered());
         add(TableRef.NOTES.id(), store.createOrdered());
+        store.keepRosters(table(TableRef.LEASES.id()));
     }
 
     public MemoryStore store() {
@@ -46,6 +58,25 @@ public final class MemoryTables {
     public TableAccess ownAccess() {
         gate.checkShut();
         return store.access();
+    }
+
+    /** For the loop to read with while the gate is open. It must release the latches before it does anything else. */
+    public TableAccess latchingAccess() {
+        if (loopsLatching == null) {
+            loopsLatching = store.newAccess(TableAccess.Mode.LATCHING);
+        }
+        return loopsLatching;
+    }
+
+    /** Whether the log must carry each change of an index, for nodes of release 0.2 that do not derive it from the row. */
+    public boolean logsEntries() {
+        return logsEntries;
+    }
+
+    public void stopLoggingEntries() {
+        if (logsEntries) {
+            logsEntries = false;
+        }
     }
 
     /** A table for the loop to use directly, while the gate is shut. */
@@ -84,8 +115,13 @@ public final class MemoryTables {
             leaseWrites++;
         }
         int oldLength;
-        if (length == Writes.NONE) {
+        if (table(id).isIndex()) {
+            oldLength = length == Writes.NONE ? Writes.NONE : addEntry(access, id, key);
+        } else if (length == Writes.NONE) {
             oldLength = access.remove(table(id), key, undo);
+            if (id == TableRef.LEASES.id() && oldLength >= 0) {
+                access.forgetLease(Values.bits(key.array(), key.offset()) ^ Long.MIN_VALUE);
+            }
         } else {
             if (value[offset] != 0 && !withLeasedRows[id]) {
                 withLeasedRows[id] = true;
@@ -94,6 +130,22 @@ public final class MemoryTables {
         }
         undo.setInt(lengthAt, oldLength);
         return oldLength;
+    }
+
+    /**
+     * A table keeps its own indexes, so the image of an entry matters only for a row that is older than the index. It makes
+     * sure that the row, if it still exists, has the entry that its columns now call for. That is never undone, and needs
+     * no order with any other write.
+     */
+    private int addEntry(TableAccess access, int id, RowKey entry) {
+        Indexed index = Objects.requireNonNull(indexes.get(id));
+        int rowKey = index.columns.rowKeyStart(entry.array(), entry.offset());
+        int outcome = access.get(table(id), entry, true, new ByteSink(1));
+        if (outcome == MemoryTable.ABSENT) {
+            outcome = access.renewEntries(
+                    index.rows, new RowKey(entry.array(), rowKey, entry.offset() + entry.length() - rowKey));
+        }
+        return outcome == TableAccess.BUSY ? outcome : Writes.NONE;
     }
 
     /** A write that nobody will undo, of a row that no other access can have latched. */
@@ -124,19 +176,30 @@ public final class MemoryTables {
     void createMissing(Schema schema) {
         gate.checkShut();
         for (Table table : schema.tables()) {
-            if (!table.definition().ordered() && find(table.id()) == null) {
-                add(
-                        table.id(),
-                        table.keyColumns() == 1
-                                ? store.createHashed()
-                                : store.createHashed((key, offset, _) -> Keys.columnEnd(key, offset) - offset));
+            if (!TableRef.of(table).onDisk()) {
+                if (find(table.id()) == null) {
+                    add(table.id(), create(table));
+                }
+                table.indexes().stream()
+                        .filter(index -> index.state() != Index.State.FAILED && find(index.id()) == null)
+                        .forEach(index -> addIndex(table, index));
             }
         }
-        for (TableRef table : TableRef.allOf(schema)) {
-            if (!table.onDisk() && find(table.id()) == null) {
-                add(table.id(), store.createOrdered());
-            }
+    }
+
+    private MemoryTable create(Table table) {
+        if (table.definition().ordered()) {
+            return store.createOrdered();
         }
+        return table.keyColumns() == 1
+                ? store.createHashed()
+                : store.createHashed((key, offset, _) -> Keys.columnEnd(key, offset) - offset);
+    }
+
+    private void addIndex(Table table, Index index) {
+        Indexed indexed = new Indexed(table(table.id()), new IndexedColumns(table, index));
+        indexes.put(index.id(), indexed);
+        add(index.id(), store.createIndex(indexed.rows, indexed.columns, Limits.KEY_BYTES));
     }
 
     /** Drops the tables below this id that the schema does not have. */
@@ -146,6 +209,7 @@ public final class MemoryTables {
             if (id >= Schema.FIRST_TABLE_ID && id < belowId && !kept.contains(new TableRef(id, false))) {
                 store.drop(owned(id));
                 tables[id] = null;
+                indexes.remove(id);
             }
         }
     }

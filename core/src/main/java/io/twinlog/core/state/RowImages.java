@@ -199,7 +199,8 @@ final class RowImages {
                     MemoryTable table = tables.table(images[image + TABLE]);
                     int key = images[image + KEY];
                     int length = images[image + KEY_LENGTH];
-                    access.willNeed(table, keys[i].set(source, key, length, table.hash(source, key, length)));
+                    keys[i].set(source, key, length, table.hash(source, key, length));
+                    access.willWrite(table, keys[i], source, images[image + VALUE], images[image + VALUE_LENGTH]);
                 }
                 access.prefetch();
                 for (int i = 0; i < count; i++) {

@@ -109,7 +109,7 @@ final class Compiler {
         ColumnValue[] keyColumns = new ColumnValue[table.keyColumns()];
         Arrays.setAll(keyColumns, slot -> required(table, table.columnAt(slot).name(), step.values(), "the key"));
         Key key = key(table, keyColumns);
-        hints.add(new KeyHints.Hint(number, rows, key));
+        hints.add(new KeyHints.Hint(number, rows, key, dropsEntries(table, step)));
         Step.RowOperation operation = step.operation();
         boolean setsColumns = step.writes() && operation != Step.RowOperation.DELETE;
         if (step.lease() != null && (!setsColumns || rows.onDisk())) {
@@ -132,6 +132,14 @@ final class Compiler {
             hintNewEntries(table, keyColumns, columns);
         }
         return new RowAction(number, operation, table, rows, indexesOf(table), key, newRow, expect, step.quiet());
+    }
+
+    private static boolean dropsEntries(Table table, Step.Row step) {
+        return step.writes()
+                && table.indexes().stream()
+                        .flatMap(index -> index.definition().columns().stream())
+                        .anyMatch(name -> RowAction.replaces(step.operation())
+                                || (step.values().containsKey(name) && table.slotOf(name) >= table.keyColumns()));
     }
 
     private Indexes indexesOf(Table table) {

@@ -25,9 +25,7 @@ public final class DirectWorkspace extends WritingWorkspace {
     private static final int REMEMBERED_LEASES = 4096;
 
     private final LockTable.Probe probe;
-    private final ByteSink replacedEntry = new ByteSink();
-    private final RowKey entryKey = new RowKey();
-    private final ByteSink entryValue = new ByteSink().writeRaw(Indexes.ENTRY_VALUE);
+
     private ByteSink records = new ByteSink(0);
     private ByteSink undo = records;
     private int recordStart;
@@ -70,12 +68,7 @@ public final class DirectWorkspace extends WritingWorkspace {
         if (table.onDisk()) {
             throw Suspended.NEEDS_LOCKS;
         }
-        checkLockSearch();
-        LockOwner holder = probe.holderOf(table.id(), key.array(), key.length());
-        locksSearched += probe.searched();
-        if (holder != null) {
-            throw blockedBy(holder);
-        }
+        checkUnlocked(table, key.array(), key.length());
         int imageAt = undo.size();
         int valueLength = value == null ? Writes.NONE : value.size();
         byte[] bytes = value == null ? key.array() : value.array();
@@ -96,14 +89,25 @@ public final class DirectWorkspace extends WritingWorkspace {
         return oldLength;
     }
 
+    /** The table has changed the entry already, and so will every node's. */
     @Override
     void followRow(TableRef index, ByteSink entry, boolean added) {
-        replacedEntry.clear();
-        write(
-                index,
-                entryKey.set(entry.array(), 0, entry.size(), RowKey.UNHASHED),
-                added ? entryValue : null,
-                replacedEntry);
+        checkUnlocked(index, entry.array(), entry.size());
+        int entryLength = Indexes.ENTRY_VALUE.length;
+        if (tables.logsEntries()) {
+            Writes.append(records, index, entry.toByteArray(), added ? Indexes.ENTRY_VALUE : null, null);
+            undo.writeInt(Writes.NONE);
+        }
+        countWrite(index, entry.size(), added ? entryLength : Writes.NONE, added ? Writes.NONE : entryLength);
+    }
+
+    private void checkUnlocked(TableRef table, byte[] key, int keyLength) {
+        checkLockSearch();
+        LockOwner holder = probe.holderOf(table.id(), key, keyLength);
+        locksSearched += probe.searched();
+        if (holder != null) {
+            throw blockedBy(holder);
+        }
     }
 
     /** Leases change only at the gate, so a worker needs no latch to rely on what it has seen. */

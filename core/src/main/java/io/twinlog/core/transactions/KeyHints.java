@@ -23,8 +23,16 @@ record KeyHints(Hint[] early, Hint[] sources, Hint[] dependent) {
     /** A long program overlaps no misses with its neighbours anyway. */
     private static final int MAX_HINTS = 16;
 
-    /** The key of a row step, or the prefix of a step on many rows. */
-    record Hint(int step, TableRef table, Key key) {
+    /**
+     * The key of a row step, the prefix of a step on many rows, or a new index entry.
+     *
+     * @param dropsEntries whether the step is likely to delete index entries of the row that it finds
+     */
+    record Hint(int step, TableRef table, Key key, boolean dropsEntries) {
+        Hint(int step, TableRef table, Key key) {
+            this(step, table, key, false);
+        }
+
         List<Operand> operands() {
             return Arrays.stream(key.columns()).map(column -> column.operand).toList();
         }
@@ -60,8 +68,9 @@ record KeyHints(Hint[] early, Hint[] sources, Hint[] dependent) {
 
     private static void addIfNew(List<Hint> hints, Hint hint) {
         if (hints.stream()
-                .noneMatch(other ->
-                        other.table.equals(hint.table) && other.operands().equals(hint.operands()))) {
+                .noneMatch(other -> other.table.equals(hint.table)
+                        && other.operands().equals(hint.operands())
+                        && (other.dropsEntries || !hint.dropsEntries))) {
             hints.add(hint);
         }
     }

@@ -2,13 +2,16 @@ package io.twinlog.core.transactions;
 
 import io.twinlog.core.memory.RowKey;
 import io.twinlog.core.state.TableRef;
+import io.twinlog.core.state.Writes;
+import io.twinlog.protocol.ByteSink;
+import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.LeaseId;
 import io.twinlog.protocol.Limits;
-import io.twinlog.protocol.StoredRow;
 import io.twinlog.protocol.Table;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -48,22 +51,31 @@ public final class LeaseOperations {
     }
 
     /** Deletes those of these rows that still belong to a closed lease: a reconnect may have taken some over. */
-    public static Operation deleteRows(Table found, List<byte[]> keys, LongPredicate isClosed) {
-        return (workspace, _) -> {
-            Table table = workspace.schema().find(found.name()).orElse(null);
-            if (table == null || table.id() != found.id()) {
-                return;
+    public static Operation deleteRows(Map<Table, List<byte[]>> keys, LongPredicate isClosed) {
+        return (workspace, _) -> keys.forEach((table, ofTable) -> deleteRows(workspace, table, ofTable, isClosed));
+    }
+
+    private static void deleteRows(Workspace workspace, Table found, List<byte[]> keys, LongPredicate isClosed) {
+        Table table = workspace.schema().find(found.name()).orElse(null);
+        if (table == null || table.id() != found.id()) {
+            return;
+        }
+        TableRef rows = TableRef.of(table);
+        Indexes indexes = new Indexes(table);
+        List<RowKey> rowKeys = keys.stream().map(RowKey::new).toList();
+        rowKeys.forEach(
+                key -> workspace.access.willWrite(workspace.tables.table(rows.id()), key, key.array(), 0, Writes.NONE));
+        workspace.access.prefetch();
+        ByteSink value = workspace.foundRow;
+        for (RowKey key : rowKeys) {
+            value.clear();
+            if (workspace.get(rows, key, true, value) != Writes.NONE
+                    && isClosed.test(new ByteSource(value.array()).readVarLong())) {
+                value.clear();
+                workspace.write(rows, key, null, value);
+                indexes.update(workspace, key, value.array(), 0, null);
             }
-            TableRef rows = TableRef.of(table);
-            Indexes indexes = new Indexes(table);
-            for (byte[] key : keys) {
-                byte[] value = workspace.get(rows, key, true);
-                if (value != null && isClosed.test(new StoredRow(key, value).leaseNumber())) {
-                    workspace.overwrite(rows, key, null, value);
-                    indexes.update(workspace, new RowKey(key), value, 0, null);
-                }
-            }
-        };
+        }
     }
 
     public static Operation remove(List<Long> numbers) {

@@ -1,6 +1,7 @@
 package io.twinlog.core.transactions;
 
 import io.twinlog.core.disk.DiskRows;
+import io.twinlog.core.memory.MemoryTable;
 import io.twinlog.core.memory.RowKey;
 import io.twinlog.core.memory.TableAccess;
 import io.twinlog.core.state.MemoryState;
@@ -70,6 +71,8 @@ public final class Lookahead {
             RowKey key = hint.key().build(frame);
             if (hint.table().onDisk()) {
                 diskRows.willNeed(hint.table().id(), key);
+            } else if (hint.dropsEntries()) {
+                access.willWrite(tables.table(hint.table().id()), key, key.array(), 0, MemoryTable.ABSENT);
             } else {
                 access.willNeed(tables.table(hint.table().id()), key);
             }

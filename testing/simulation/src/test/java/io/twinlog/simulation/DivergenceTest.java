@@ -18,10 +18,15 @@ import io.twinlog.client.Twinlog;
 import io.twinlog.core.integrity.IntegrityStatus;
 import io.twinlog.core.integrity.VerifyReport;
 import io.twinlog.core.integrity.VerifyReport.Outcome;
+import io.twinlog.core.memory.MemoryTable;
+import io.twinlog.core.memory.RowKey;
 import io.twinlog.core.state.DiskKeys;
 import io.twinlog.core.state.DiskState;
-import io.twinlog.core.state.MemoryState;
+import io.twinlog.core.state.MemoryTables;
+import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.IndexDefinition;
+import io.twinlog.protocol.Keys;
+import io.twinlog.protocol.StoredRow;
 import io.twinlog.protocol.Table;
 import io.twinlog.protocol.Version;
 import io.twinlog.simulation.checks.Agreement;
@@ -114,7 +119,7 @@ class DivergenceTest {
     @Test
     void aWrongMemoryIndexIsFoundByTheSlicesThatGoRound() {
         SimulatedNode victim = follower();
-        changeLastMemoryRow(victim, table(MEMORY).indexes().getFirst().id());
+        addStrayEntry(victim, table(MEMORY).indexes().getFirst().id());
         keepWriting();
         expectRebuildOf(victim);
     }
@@ -158,7 +163,7 @@ class DivergenceTest {
     @EnumSource
     void aFullComparisonFindsAWrongMemoryIndex(Victim who) {
         SimulatedNode victim = choose(who);
-        changeLastMemoryRow(victim, table(MEMORY).indexes().getFirst().id());
+        addStrayEntry(victim, table(MEMORY).indexes().getFirst().id());
 
         expectOnlyDiffering(cluster.verify(), victim);
         expectRebuildOf(victim);
@@ -265,15 +270,27 @@ class DivergenceTest {
     }
 
     private static void changeLastMemoryRow(SimulatedNode node, int tableId) {
-        MemoryState memory = node.node().engine().stillMemory();
-        List<byte[]> last = new ArrayList<>();
-        memory.tables().table(tableId).scan(new byte[0], null, null, (row, keyLength, valueLength) -> {
-            last.clear();
-            last.add(Arrays.copyOf(row, keyLength));
-            last.add(Arrays.copyOfRange(row, keyLength, keyLength + valueLength));
-            return true;
-        });
-        memory.tables().overwrite(memory.tables().ownAccess(), tableId, last.get(0), changed(last.get(1)));
+        MemoryTables tables = node.node().engine().stillMemory().tables();
+        StoredRow last = lastRow(tables.table(tableId));
+        tables.overwrite(tables.ownAccess(), tableId, last.key(), changed(last.value()));
+    }
+
+    /** An entry has no value of its own that could be changed, so this adds one for a row that does not exist. */
+    private static void addStrayEntry(SimulatedNode node, int indexId) {
+        MemoryTable index = node.node().engine().stillMemory().tables().table(indexId);
+        StoredRow last = lastRow(index);
+        index.put(new RowKey(Keys.successor(last.key())), last.value(), 0, last.value().length, new ByteSink());
+    }
+
+    private static StoredRow lastRow(MemoryTable table) {
+        List<StoredRow> rows = new ArrayList<>();
+        table.scan(
+                new byte[0],
+                null,
+                null,
+                (row, keyLength, valueLength) -> rows.add(new StoredRow(
+                        Arrays.copyOf(row, keyLength), Arrays.copyOfRange(row, keyLength, keyLength + valueLength))));
+        return rows.getLast();
     }
 
     private static Map.Entry<byte[], byte[]> lastDiskRow(SimulatedNode node, int tableId) {

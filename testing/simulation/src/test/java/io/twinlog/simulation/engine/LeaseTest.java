@@ -137,6 +137,27 @@ class LeaseTest extends EngineScenario {
     }
 
     @Test
+    void nodesThatGotTheRowsByACopyKnowTheirLeasesAndIndexEntries() {
+        await(db.tables().createIndexAsync(MEMORY, new IndexDefinition("by_count", List.of("count"), false)));
+        List<LeaseId> leases = many(3, _ -> grant(600_000));
+        load(
+                900,
+                (steps, number) ->
+                        steps.put(MEMORY, row(numbered(number), -number)).lease(leases.get(number % 3)));
+        for (SimulatedNode node : cluster.nodes()) {
+            node.kill();
+            node.start();
+            cluster.awaitReady(cluster.nodes());
+        }
+
+        await(db.leases().endAsync(leases.get(1)));
+        await(db.leases().endAsync(leases.get(2)));
+        awaitLeases(1);
+
+        assertThat(ids(Scan.of(MEMORY).index("by_count"))).isEqualTo(many(300, i -> numbered(897 - 3 * i)));
+    }
+
+    @Test
     void theNextManagerFinishesASweep() {
         LeaseId lease = grant(60_000);
         load(30_000, (steps, number) -> steps.put(MEMORY, id(numbered(number))).lease(lease));

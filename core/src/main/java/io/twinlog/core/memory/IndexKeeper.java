@@ -1,0 +1,190 @@
+package io.twinlog.core.memory;
+
+import static io.twinlog.core.memory.MemoryTable.ABSENT;
+
+import io.twinlog.protocol.ByteSink;
+
+/**
+ * Writes a row of an indexed table together with its entries, for one access. An entry is an {@link InlineEntry} in the
+ * row's block, or a row of the index if its columns are long. So a row that gets a new block takes all its entries along,
+ * and one that is overwritten in place touches no index.
+ *
+ * <p>The row's place stays open while the entries are changed through a second cursor. That cannot deadlock: a thread that
+ * has a leaf of an index open never opens anything else.
+ */
+final class IndexKeeper {
+    private final Cursor rowCursor;
+    private final Editor rowEditor;
+    private final Cursor cursor;
+    private final Editor editor;
+    private final Allocator allocator;
+    private final EntryKeys before = new EntryKeys();
+    private final EntryKeys after = new EntryKeys();
+
+    // A write has two steps for each index: the old entry goes, and the new one comes. These are by step.
+    private long[] incoming = {};
+    private long[] outgoing = {};
+
+    IndexKeeper(Cursor rowCursor, Editor rowEditor, Cursor cursor, Editor editor) {
+        this.rowCursor = rowCursor;
+        this.rowEditor = rowEditor;
+        this.cursor = cursor;
+        this.editor = editor;
+        this.allocator = editor.allocator;
+    }
+
+    /**
+     * Puts or deletes the row whose place is open. Returns as {@link TableAccess#put} does.
+     *
+     * @param length {@link MemoryTable#ABSENT} to delete
+     * @param mayStay false if the row must get its entries even though its columns stay the same
+     */
+    int write(
+            MemoryTable table,
+            int hash,
+            RowKey key,
+            byte[] value,
+            int offset,
+            int length,
+            ByteSink old,
+            boolean mayStay) {
+        long oldRow = rowCursor.findRow(key.array(), key.offset(), key.length());
+        if (oldRow == 0 && length == ABSENT) {
+            rowCursor.close();
+            return ABSENT;
+        }
+        int oldAt = old.size();
+        int oldLength = oldRow == 0 ? ABSENT : Rows.appendValue(oldRow, old);
+        SecondaryIndex[] indexes = table.secondaries;
+        before.derive(indexes, key, old.array(), oldAt, oldLength);
+        after.derive(indexes, key, value, offset, length);
+        if (mayStay
+                && oldRow != 0
+                && length != ABSENT
+                && Rows.keepsItsEnd(oldRow, length)
+                && before.isSame(after, indexes)) {
+            rowEditor.overwrite(oldRow, value, offset, length);
+        } else {
+            long row = length == ABSENT
+                    ? 0
+                    : Rows.create(allocator, table.owner, key, value, offset, length, inlineBytes(indexes, key));
+            makeEntries(indexes, key, row);
+            boolean swapped = swapEntries(indexes);
+            freeOwnBlocks(swapped ? outgoing : incoming, indexes);
+            if (!swapped) {
+                if (row != 0) {
+                    Rows.free(allocator, row);
+                }
+                rowCursor.close();
+                old.truncate(oldAt);
+                return TableAccess.BUSY;
+            }
+            rowEditor.replaceRow(table, hash, oldRow, row);
+        }
+        rowEditor.tally(table, key, value, offset, length, old, oldLength);
+        return oldLength;
+    }
+
+    /** Points the indexes to the entries in a copy of a row's block. For the sole owner. */
+    void rowMoved(MemoryTable table, RowKey key, long row, long copy) {
+        ByteSink value = new ByteSink(Block.valueLength(row));
+        int length = Rows.appendValue(row, value);
+        before.derive(table.secondaries, key, value.array(), 0, length);
+        for (int i = 0; i < table.secondaries.length; i++) {
+            long entry = before.has(i) ? find(table.secondaries[i].entries(), before.get(i)) : 0;
+            if (entry > 0 && InlineEntry.is(entry)) {
+                editor.swap(table.secondaries[i].entries(), 0, entry, entry - row + copy);
+            }
+        }
+    }
+
+    void retryMerges() {
+        editor.retryMerges();
+    }
+
+    private int inlineBytes(SecondaryIndex[] indexes, RowKey key) {
+        int bytes = 0;
+        for (int i = 0; i < indexes.length; i++) {
+            bytes += isInline(i, key) ? InlineEntry.bytes(after.get(i).length() - key.length()) : 0;
+        }
+        return bytes;
+    }
+
+    private boolean isInline(int index, RowKey key) {
+        return after.has(index)
+                && index < InlineEntry.MOST_IN_ROW
+                && InlineEntry.canHold(after.get(index).length() - key.length());
+    }
+
+    private void makeEntries(SecondaryIndex[] indexes, RowKey key, long row) {
+        if (incoming.length < 2 * indexes.length) {
+            incoming = new long[2 * indexes.length];
+            outgoing = new long[2 * indexes.length];
+        }
+        long next = row == 0 ? 0 : Rows.end(row);
+        for (int i = 0; i < indexes.length; i++) {
+            long entry = 0;
+            if (isInline(i, key)) {
+                RowKey entryKey = after.get(i);
+                int columnBytes = entryKey.length() - key.length();
+                entry = next;
+                next += InlineEntry.bytes(columnBytes);
+                InlineEntry.write(entry, row, entryKey.array(), entryKey.offset(), columnBytes);
+            } else if (after.has(i)) {
+                entry = Rows.create(
+                        allocator,
+                        indexes[i].entries().owner,
+                        after.get(i),
+                        InlineEntry.VALUE,
+                        0,
+                        InlineEntry.VALUE.length);
+            }
+            incoming[2 * i + 1] = entry;
+        }
+    }
+
+    /** Returns false, with every index as it was, if it meets another access's latch. */
+    private boolean swapEntries(SecondaryIndex[] indexes) {
+        for (int step = 0; step < 2 * indexes.length; step++) {
+            outgoing[step] = swap(indexes, step, incoming[step]);
+            if (outgoing[step] == TableAccess.BUSY) {
+                // It holds the latches of the earlier steps, so these cannot fail.
+                for (int done = step - 1; done >= 0; done--) {
+                    swap(indexes, done, outgoing[done]);
+                }
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Returns the entry that the step's key had, 0 or {@link TableAccess#BUSY}. */
+    private long swap(SecondaryIndex[] indexes, int step, long entry) {
+        int index = step / 2;
+        EntryKeys keys = step % 2 == 0 ? before : after;
+        if (!keys.has(index) || (step % 2 == 0 && before.isSameAt(index, after))) {
+            return 0;
+        }
+        MemoryTable entries = indexes[index].entries();
+        long found = find(entries, keys.get(index));
+        if (found != TableAccess.BUSY) {
+            editor.swap(entries, 0, found, entry);
+            allocator.tallies.addRows(entries.owner, Long.signum(entry) - Long.signum(found), 0);
+        }
+        return found;
+    }
+
+    private long find(MemoryTable entries, RowKey key) {
+        return cursor.open(entries, 0, key.array(), key.offset(), key.length(), Cursor.WRITE)
+                ? cursor.findRow(key.array(), key.offset(), key.length())
+                : TableAccess.BUSY;
+    }
+
+    private void freeOwnBlocks(long[] entries, SecondaryIndex[] indexes) {
+        for (int step = 0; step < 2 * indexes.length; step++) {
+            if (entries[step] != 0 && !InlineEntry.is(entries[step])) {
+                Rows.free(allocator, entries[step]);
+            }
+        }
+    }
+}
