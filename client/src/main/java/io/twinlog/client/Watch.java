@@ -61,6 +61,11 @@ public final class Watch implements AutoCloseable {
         return !closed && subscription.isFed(calls.timing().now());
     }
 
+    /** Whether it waits for listeners, its own or others, to finish with earlier changes. */
+    public boolean isPaused() {
+        return !closed && subscription.awaitsRoom();
+    }
+
     /** The listener gets no more events, except one that it may be handling now. */
     @Override
     public void close() {

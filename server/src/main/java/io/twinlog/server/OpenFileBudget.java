@@ -39,7 +39,12 @@ public record OpenFileBudget(int limit) {
     }
 
     public int httpConnections() {
-        return Math.min(MOST_HTTP, 3 * tenthOfConnections());
+        return Math.min(MOST_HTTP, 2 * tenthOfConnections());
+    }
+
+    /** From the clients that serve HTTP callers, or the application around the node, to other nodes. */
+    public int ownClientSockets() {
+        return tenthOfConnections();
     }
 
     public int clients() {

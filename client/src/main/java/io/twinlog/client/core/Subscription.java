@@ -48,7 +48,7 @@ public final class Subscription {
     /** Until when a node that has taken the watch vouches for it, by having been heard from. Zero if none has taken it. */
     volatile long fedUntil;
     /** The weight of the batch that there was no room for. Until there is, the watch holds nothing on any node. */
-    long declinedBytes;
+    volatile long declinedBytes;
 
     long retryAt;
     String trouble = "no node has answered";
@@ -60,6 +60,11 @@ public final class Subscription {
         this.after = after;
         this.terms = terms;
         this.listener = listener;
+    }
+
+    /** May be called on any thread. */
+    public boolean awaitsRoom() {
+        return declinedBytes > 0;
     }
 
     /** May be called on any thread. */

@@ -1,6 +1,8 @@
 package io.twinlog.server.http;
 
+import io.twinlog.protocol.Version;
 import io.twinlog.server.json.Json;
+import io.twinlog.server.json.Transactions;
 import io.twinlog.server.json.WatchLines;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -8,16 +10,32 @@ import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** What a route returns. */
 sealed interface Answer {
     Map<String, String> JSON_HEADERS = Map.of("content-type", "application/json");
 
-    record Whole(int status, Map<String, String> headers, Consumer<OutputStream> body) implements Answer {
+    /**
+     * @param body may be run more than once
+     * @param heldBytes what the body keeps in memory until it has been written
+     * @param wrote the version of the transaction that this answers, if that may have written
+     */
+    record Whole(
+            int status,
+            Map<String, String> headers,
+            Consumer<OutputStream> body,
+            long heldBytes,
+            @Nullable Version wrote)
+            implements Answer {
+        Whole(int status, Map<String, String> headers, Consumer<OutputStream> body) {
+            this(status, headers, body, 0, null);
+        }
+
         Whole withHeader(String name, String value) {
             Map<String, String> more = new HashMap<>(headers);
             more.put(name, value);
-            return new Whole(status, more, body);
+            return new Whole(status, more, body, heldBytes, wrote);
         }
     }
 
@@ -26,6 +44,12 @@ sealed interface Answer {
 
     static Answer json(Json.Output value) {
         return json(200, value);
+    }
+
+    static Answer of(Transactions.Answered answered) {
+        Json.Output json = answered.json();
+        Version wrote = answered.prepared().mayWrite() ? answered.result().version() : null;
+        return new Whole(200, JSON_HEADERS, out -> Json.writeLine(json, out), answered.heldBytes(), wrote);
     }
 
     static Whole json(int status, Json.Output value) {

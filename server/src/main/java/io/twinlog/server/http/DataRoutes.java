@@ -3,7 +3,6 @@ package io.twinlog.server.http;
 import io.twinlog.client.Tables;
 import io.twinlog.client.Twinlog;
 import io.twinlog.protocol.ErrorCode;
-import io.twinlog.protocol.IndexDefinition;
 import io.twinlog.protocol.LeaseId;
 import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.Schema;
@@ -11,6 +10,8 @@ import io.twinlog.protocol.Version;
 import io.twinlog.server.json.Json;
 import io.twinlog.server.json.ResultWriter;
 import io.twinlog.server.json.SchemaJson;
+import io.twinlog.server.json.Templates;
+import io.twinlog.server.json.Transactions;
 import io.twinlog.server.json.WatchLines;
 import java.time.Duration;
 import java.util.List;
@@ -19,11 +20,7 @@ import java.util.function.Function;
 
 /** The routes for tables, transactions, leases and watches. */
 final class DataRoutes {
-    private final Gateways gateways;
-
-    DataRoutes(Gateways gateways) {
-        this.gateways = gateways;
-    }
+    private final Templates templates = new Templates();
 
     void addTo(Router router) {
         router.add("POST", "/v1/tx", this::transact);
@@ -49,33 +46,41 @@ final class DataRoutes {
     }
 
     private CompletableFuture<Answer> transact(HttpCall call) {
-        return gateways.of(call).transactions().run(call.body()).thenApply(answered -> Answer.json(answered.json()));
+        Caller caller = call.caller();
+        return new Transactions(
+                        caller.untimedClient(), templates, call.content().parser(), caller.deadline())
+                .run(call.content().body())
+                .thenApply(Answer::of);
     }
 
+    /** It describes the schema that all callers share, which the read has brought up to date. */
     private CompletableFuture<Answer> describe(HttpCall call, Function<Schema, Json.Output> fields) {
         Twinlog client = client(call);
         return client.tables()
                 .schemaAsync()
-                .thenApply(schema -> Answer.json(ResultWriter.answer(client.epoch(), fields.apply(schema))));
+                .thenApply(_ -> Answer.json(ResultWriter.answer(
+                        client.epoch(), fields.apply(client.tables().lastKnownSchema()))));
     }
 
     private CompletableFuture<Answer> createTable(HttpCall call) {
-        return done(tables(call).createAsync(SchemaJson.readTable(call.variable(0), call.json())));
+        Tables tables = tables(call);
+        return done(call.withJson(json -> tables.createAsync(SchemaJson.readTable(call.variable(0), json))));
     }
 
     private CompletableFuture<Answer> createIndex(HttpCall call) {
         Tables tables = tables(call);
-        IndexDefinition index = SchemaJson.readIndex(call.variable(1), call.json());
-        return done(tables.startIndexAsync(call.variable(0), index));
+        return done(call.withJson(
+                json -> tables.startIndexAsync(call.variable(0), SchemaJson.readIndex(call.variable(1), json))));
     }
 
     private CompletableFuture<Answer> grantLease(HttpCall call) {
         Twinlog client = client(call);
-        Duration ttl = Duration.ofMillis(call.json()
-                .allowOnly(List.of("ttlMs"))
-                .field("ttlMs")
-                .integer(Limits.LEASE_MIN_TTL_MS, Limits.LEASE_MAX_TTL_MS));
-        return client.leases().grantAsync(ttl).thenApply(lease -> Answer.json(ResultWriter.lease(lease, ttl)));
+        return call.withJson(json -> {
+            Duration ttl = Duration.ofMillis(json.allowOnly(List.of("ttlMs"))
+                    .field("ttlMs")
+                    .integer(Limits.LEASE_MIN_TTL_MS, Limits.LEASE_MAX_TTL_MS));
+            return client.leases().grantAsync(ttl).thenApply(lease -> Answer.json(ResultWriter.lease(lease, ttl)));
+        });
     }
 
     private CompletableFuture<Answer> renewLease(HttpCall call) {
@@ -104,11 +109,11 @@ final class DataRoutes {
         return LeaseId.parse(call.variable(0));
     }
 
-    private Twinlog client(HttpCall call) {
-        return gateways.of(call).client();
+    private static Twinlog client(HttpCall call) {
+        return call.caller().client();
     }
 
-    private Tables tables(HttpCall call) {
+    private static Tables tables(HttpCall call) {
         return client(call).tables();
     }
 

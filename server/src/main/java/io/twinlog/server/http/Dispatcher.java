@@ -1,19 +1,21 @@
 package io.twinlog.server.http;
 
-import io.netty.buffer.ByteBufUtil;
-import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.prometheus.metrics.core.metrics.Histogram;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.prometheus.metrics.model.snapshots.Unit;
 import io.twinlog.client.TwinlogException;
+import io.twinlog.core.callers.Budget;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import io.twinlog.server.json.Problem;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.slf4j.Logger;
@@ -22,10 +24,9 @@ import org.slf4j.LoggerFactory;
 /** Takes a whole request to its route, and turns whatever goes wrong into an answer. */
 final class Dispatcher {
     private static final Logger LOG = LoggerFactory.getLogger(Dispatcher.class);
-    private static final String BEARER = "Bearer ";
 
     private final NodeHandle node;
-    private final Capacity capacity;
+    private final LargeBodies largeBodies;
     private final Router router = new Router();
     private final AtomicInteger unanswered = new AtomicInteger();
     private final Histogram latency = Histogram.builder()
@@ -38,12 +39,24 @@ final class Dispatcher {
             .build();
     private volatile boolean stopping;
 
-    Dispatcher(NodeHandle node, Gateways gateways, Capacity capacity) {
+    Dispatcher(NodeHandle node, LargeBodies largeBodies) {
         this.node = node;
-        this.capacity = capacity;
-        new DataRoutes(gateways).addTo(router);
-        new OperatorRoutes(node, gateways, () -> List.<MetricSnapshot>of(latency.collect())).addTo(router);
+        this.largeBodies = largeBodies;
+        new DataRoutes().addTo(router);
+        new OperatorRoutes(node, this::metrics).addTo(router);
         StaticFiles.addTo(router);
+    }
+
+    private List<MetricSnapshot> metrics() {
+        Budget.Http budget = node.workplace().budget().http();
+        GaugeSnapshot.Builder held =
+                GaugeSnapshot.builder().name("twinlog_http_held_bytes").help("Memory that HTTP callers hold");
+        Map.of("requests", budget.bodies(), "answers", budget.results())
+                .forEach((stage, pool) -> held.dataPoint(GaugeDataPointSnapshot.builder()
+                        .labels(Labels.of("stage", stage))
+                        .value((double) pool.usedBytes())
+                        .build()));
+        return List.of(latency.collect(), held.build());
     }
 
     /** A request that began now might be cut off with its outcome unknown. A refusal can be sent to another node. */
@@ -55,49 +68,44 @@ final class Dispatcher {
         return unanswered.get() == 0;
     }
 
-    /** Takes over the request's body. The result never fails. */
-    CompletableFuture<Answer> dispatch(RequestCollector.Complete request) {
-        long start = System.nanoTime();
+    /** On the connection's thread. The result never fails, and may complete on any thread. */
+    CompletableFuture<Answer> dispatch(RequestCollector.Complete request, Caller caller) {
         unanswered.incrementAndGet();
-        return capacity.run(request.body().readableBytes(), () -> route(request))
-                .exceptionallyCompose(this::explain)
-                .thenApply(answer -> {
-                    request.dropBody();
-                    unanswered.decrementAndGet();
-                    int status = answer instanceof Answer.Whole whole ? whole.status() : 200;
-                    latency.labelValues(Integer.toString(status))
-                            .observe(Unit.nanosToSeconds(System.nanoTime() - start));
-                    return answer;
-                });
+        long arrivedNanos = request.arrivedNanos();
+        return route(request, caller).handle((routed, error) -> {
+            Answer answer = error == null ? routed : explain(error);
+            unanswered.decrementAndGet();
+            int status = answer instanceof Answer.Whole whole ? whole.status() : 200;
+            latency.labelValues(Integer.toString(status))
+                    .observe(Unit.nanosToSeconds(System.nanoTime() - arrivedNanos));
+            return answer;
+        });
     }
 
-    private CompletableFuture<Answer> route(RequestCollector.Complete request) {
+    private CompletableFuture<Answer> route(RequestCollector.Complete request, Caller caller) {
         if (stopping) {
             return CompletableFuture.failedFuture(new Failure(ErrorCode.UNAVAILABLE, "this node is stopping"));
         }
         HttpRequest head = request.head();
         HttpMethod method = head.method().equals(HttpMethod.HEAD) ? HttpMethod.GET : head.method();
-        Router.Match match = router.match(method.name(), head.uri(), token(head), ByteBufUtil.getBytes(request.body()));
-        return match.route().handler().apply(match.call());
+        try {
+            var content = new HttpCall.Content(caller, request.body(), largeBodies.parserFor(request.body()));
+            Router.Match match = router.match(method.name(), head.uri(), content);
+            return match.route().handler().apply(match.call());
+        } catch (RuntimeException refusal) {
+            return CompletableFuture.failedFuture(refusal);
+        }
     }
 
-    static String token(HttpRequest request) {
-        String header = request.headers().get(HttpHeaderNames.AUTHORIZATION, "");
-        return header.regionMatches(true, 0, BEARER, 0, BEARER.length())
-                ? header.substring(BEARER.length()).strip()
-                : "";
-    }
-
-    /** An error that no node has put its epoch on gets this node's. */
-    CompletableFuture<Answer> explain(Throwable error) {
+    /** An error that no node has put its epoch on arose here, so this node counts it and gives it its own. */
+    Answer.Whole explain(Throwable error) {
         Throwable cause = TwinlogException.unwrap(error);
         Problem problem = Problem.of(cause).orElseGet(() -> problemOf(cause));
         if (problem.epoch() != 0) {
-            return CompletableFuture.completedFuture(refusal(problem, cause));
+            return refusal(problem, cause);
         }
-        return node.onLoop(running -> running.engine().epoch())
-                .orTimeout(1, TimeUnit.SECONDS)
-                .handleAsync((epoch, stuck) -> refusal(stuck == null ? problem.inEpoch(epoch) : problem, cause));
+        node.workplace().counters().countFailure(problem.code());
+        return refusal(problem.inEpoch(node.workplace().pong().epoch()), cause);
     }
 
     private static Problem problemOf(Throwable error) {
@@ -112,7 +120,7 @@ final class Dispatcher {
         };
     }
 
-    private static Answer refusal(Problem problem, Throwable cause) {
+    private static Answer.Whole refusal(Problem problem, Throwable cause) {
         if (cause instanceof Router.NoRoute missing) {
             return missing.allowed.isEmpty()
                     ? Answer.json(404, problem.json())

@@ -1,39 +1,59 @@
 package io.twinlog.server.http;
 
+import io.netty.channel.EventLoop;
 import io.twinlog.client.Twinlog;
+import io.twinlog.client.core.Holdings;
 import io.twinlog.core.port.Access;
+import io.twinlog.core.port.Authenticator;
 import io.twinlog.protocol.ErrorCode;
-import io.twinlog.server.admin.Operator;
-import io.twinlog.server.json.Transactions;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * One Java client for each credential in use. Requests reach the cluster with their caller's own token, so rights are
- * checked in one place for every protocol.
+ * The Java clients of one HTTP thread, one for each credential in use. Requests reach the cluster with their caller's
+ * own token, so rights are checked in one place for every protocol. Only that thread uses it.
  */
-final class Gateways implements AutoCloseable {
+final class Gateways {
     /** Long enough for a failover. */
     static final Duration TIMEOUT = Duration.ofSeconds(3);
 
-    private static final int CREDENTIALS = 256;
+    /** A client that nobody has used for this many calls of {@link #closeIdle} is closed. */
+    private static final int IDLE_LOOKS = 60;
 
-    record Gateway(Access access, Twinlog client, Transactions transactions, Operator operator) {
-        void close() {
-            access.close();
-            client.close();
+    static final class Gateway {
+        final Twinlog client;
+        private final String token;
+        private final Access access;
+        private int requests;
+        private int idleLooks;
+
+        private Gateway(String token, Access access, Twinlog client) {
+            this.token = token;
+            this.access = access;
+            this.client = client;
+        }
+
+        void leave() {
+            requests--;
         }
     }
 
     private final NodeHandle node;
+    private final EventLoop thread;
+    private final Holdings holdings;
+    private final int limit;
     private final boolean needsCredentials;
-    private final Map<String, Gateway> byToken = new ConcurrentHashMap<>();
+    /** The one that was used last comes last. */
+    private final Map<String, Gateway> byToken = new LinkedHashMap<>(16, 0.75f, true);
 
-    Gateways(NodeHandle node, boolean needsCredentials) {
+    Gateways(NodeHandle node, EventLoop thread, Holdings holdings, int limit) {
         this.node = node;
-        this.needsCredentials = needsCredentials;
+        this.thread = thread;
+        this.holdings = holdings;
+        this.limit = limit;
+        this.needsCredentials = node.authenticator() != Authenticator.OPEN;
     }
 
     /** Throws a {@link io.twinlog.protocol.Failure} unless the token is good. */
@@ -43,37 +63,58 @@ final class Gateways implements AutoCloseable {
         }
     }
 
-    Gateway of(HttpCall call) {
-        String token = needsCredentials ? call.token() : "";
-        Gateway known = byToken.get(token);
-        return known != null ? known : open(token);
-    }
-
-    private synchronized Gateway open(String token) {
+    /** The gateway stays open until the request leaves it, unless its credential is revoked. */
+    Gateway enter(String givenToken) {
+        String token = needsCredentials ? givenToken : "";
         Gateway gateway = byToken.get(token);
-        if (gateway == null) {
-            if (byToken.size() >= CREDENTIALS) {
-                authenticate(token);
-                throw ErrorCode.OVERLOADED.failure(
-                        "this node already serves " + CREDENTIALS + " credentials over HTTP");
-            }
-            Access access = node.authenticator().admit(token, () -> Thread.startVirtualThread(() -> forget(token)));
-            Twinlog client = node.clientOptions(token).timeout(TIMEOUT).connect();
-            gateway = new Gateway(access, client, new Transactions(client), new Operator(client));
-            byToken.put(token, gateway);
-        }
+        gateway = gateway != null ? gateway : open(token);
+        gateway.requests++;
+        gateway.idleLooks = 0;
         return gateway;
     }
 
-    private synchronized void forget(String token) {
-        Gateway gateway = byToken.remove(token);
+    private Gateway open(String token) {
+        if (byToken.size() >= limit) {
+            authenticate(token);
+            close(byToken.values().stream()
+                    .filter(gateway -> gateway.requests == 0)
+                    .findFirst()
+                    .orElseThrow(() -> ErrorCode.OVERLOADED.failure(
+                            "this node is serving as many credentials at once over HTTP as it can")));
+        }
+        Access access = node.authenticator().admit(token, () -> thread.execute(() -> onRevoked(token)));
+        Twinlog client = node.clients()
+                .options()
+                .token(token)
+                .timeout(TIMEOUT)
+                .connect(node.clients().driverOn(thread), holdings);
+        Gateway gateway = new Gateway(token, access, client);
+        byToken.put(token, gateway);
+        return gateway;
+    }
+
+    private void onRevoked(String token) {
+        Gateway gateway = byToken.get(token);
         if (gateway != null) {
-            gateway.close();
+            close(gateway);
         }
     }
 
-    @Override
-    public void close() {
-        List.copyOf(byToken.keySet()).forEach(this::forget);
+    void closeIdle() {
+        List.copyOf(byToken.values()).forEach(gateway -> {
+            if (gateway.requests == 0 && ++gateway.idleLooks >= IDLE_LOOKS) {
+                close(gateway);
+            }
+        });
+    }
+
+    void closeAll() {
+        List.copyOf(byToken.values()).forEach(this::close);
+    }
+
+    private void close(Gateway gateway) {
+        byToken.remove(gateway.token);
+        gateway.access.close();
+        gateway.client.close();
     }
 }

@@ -6,17 +6,28 @@ import io.twinlog.server.json.Input;
 import io.twinlog.server.json.Json;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A whole request, matched to its route.
  *
  * @param variables the parts of the path that stand where the route has braces
- * @param token the bearer token, or empty
  */
-record HttpCall(List<String> variables, Map<String, List<String>> query, String token, byte[] body) {
-    Input json() {
-        return Json.parse(body);
+record HttpCall(List<String> variables, Map<String, List<String>> query, Content content) {
+    /** @param parser where the body may be parsed */
+    record Content(Caller caller, byte[] body, Executor parser) {}
+
+    Caller caller() {
+        return content.caller;
+    }
+
+    /** Parses the body, and starts the work that it asks for. */
+    <T> CompletableFuture<T> withJson(Function<Input, CompletableFuture<T>> work) {
+        return CompletableFuture.completedFuture(content.body)
+                .thenComposeAsync(body -> work.apply(Json.parse(body)), content.parser);
     }
 
     String variable(int index) {

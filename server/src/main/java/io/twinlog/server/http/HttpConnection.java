@@ -1,130 +1,140 @@
 package io.twinlog.server.http;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.channel.ChannelFuture;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.channel.socket.ChannelInputShutdownEvent;
-import io.netty.handler.codec.http.DefaultFullHttpResponse;
-import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
-import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.timeout.IdleStateEvent;
+import io.twinlog.core.callers.Allowance;
 import io.twinlog.server.http.RequestCollector.Arrival;
-import io.twinlog.server.http.RequestCollector.AwaitsContinue;
 import io.twinlog.server.http.RequestCollector.Complete;
 import io.twinlog.server.http.RequestCollector.Refused;
-import java.util.ArrayDeque;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Serves one connection's requests one at a time, so that pipelined requests take effect in the order in which they
- * were sent and a connection holds at most one answer.
+ * were sent and a connection holds at most one answer. The decoder is paused from a request's end to its answer's.
  */
 final class HttpConnection extends SimpleChannelInboundHandler<Arrival> {
     private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
 
-    private final Dispatcher dispatcher;
-    private final Capacity capacity;
-    private final Queue<Arrival> waiting = new ArrayDeque<>();
-    private boolean busy;
-    private boolean inputEnded;
-    private volatile boolean streaming;
+    private enum Stage {
+        READING,
+        /** The request is whole, and starts once this pass has shown whether the caller has closed. */
+        ARRIVED,
+        RUNNING,
+        ANSWERING,
+        WATCHING
+    }
 
-    HttpConnection(Dispatcher dispatcher, Capacity capacity) {
+    /** What it works with. Each is this connection's own. */
+    record Parts(HalfClose halfClose, RequestDecoder decoder, Allowance room, AnswerWriter writer) {}
+
+    private final Channel channel;
+    private final Parts parts;
+    private final Dispatcher dispatcher;
+    private final Gateways gateways;
+    private Stage stage = Stage.READING;
+    private boolean inputEnded;
+
+    HttpConnection(Channel channel, Parts parts, Dispatcher dispatcher, Gateways gateways) {
+        this.channel = channel;
+        this.parts = parts;
         this.dispatcher = dispatcher;
-        this.capacity = capacity;
+        this.gateways = gateways;
+        parts.halfClose.onInputEnded(this::onInputEnded);
     }
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, Arrival arrival) {
-        waiting.add(arrival);
-        if (busy) {
-            context.channel().config().setAutoRead(false);
-        } else {
-            serveNext(context);
-        }
+        parts.decoder.pause();
+        stage = Stage.ARRIVED;
+        context.executor().execute(() -> {
+            switch (arrival) {
+                case Refused refused ->
+                    answer(refused.head(), dispatcher.explain(refused.why()), !refused.last(), () -> {});
+                case Complete request -> parts.halfClose.ifCallerWaits(() -> run(request));
+            }
+        });
     }
 
-    private void serveNext(ChannelHandlerContext context) {
-        Arrival next = waiting.poll();
-        busy = next != null;
-        switch (next) {
-            case null -> {
-                context.channel().config().setAutoRead(true);
-                if (inputEnded) {
-                    var _ = context.close();
+    private void run(Complete request) {
+        if (!channel.isActive()) {
+            return;
+        }
+        stage = Stage.RUNNING;
+        Caller caller = new Caller(gateways, request.head(), request.arrivedNanos(), channel::isActive);
+        CompletableFuture<Answer> coming = dispatcher.dispatch(request, caller);
+        HttpRequest head = request.head();
+        var _ = coming.thenAccept(answer -> {
+            if (channel.eventLoop().inEventLoop()) {
+                finish(head, answer, caller);
+            } else {
+                channel.eventLoop().execute(() -> finish(head, answer, caller));
+            }
+        });
+    }
+
+    private void finish(HttpRequest head, Answer answer, Caller caller) {
+        parts.room.release();
+        answer(head, answer, true, caller::leave);
+    }
+
+    private void answer(HttpRequest head, Answer answer, boolean reusable, Runnable onEnded) {
+        try {
+            switch (answer) {
+                case Answer.Whole whole -> {
+                    stage = Stage.ANSWERING;
+                    onEnded.run();
+                    boolean keepAlive = reusable && HttpUtil.isKeepAlive(head);
+                    parts.writer.send(head, whole, keepAlive, this::readNext);
+                }
+                case Answer.Lines lines -> {
+                    stage = Stage.WATCHING;
+                    channel.closeFuture().addListener(_ -> onEnded.run());
+                    parts.writer.stream(head, lines.source());
+                    if (inputEnded) {
+                        var _ = channel.close();
+                    }
                 }
             }
-            case AwaitsContinue _ ->
-                send(context, new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE), true);
-            case Refused refused -> await(context, refused.head(), dispatcher.explain(refused.why()), !refused.last());
-            case Complete request -> await(context, request.head(), dispatcher.dispatch(request), true);
+        } catch (RuntimeException bug) {
+            LOG.error("could not write an HTTP answer", bug);
+            var _ = channel.close();
         }
     }
 
-    /**
-     * The answer is encoded on the thread that brings it. That slows the source when answers are large, where a queue
-     * of them would fill the heap.
-     */
-    private void await(
-            ChannelHandlerContext context, HttpRequest request, CompletableFuture<Answer> coming, boolean reusable) {
-        var _ = coming.thenAccept(answer -> answer(context, request, answer, reusable))
-                .exceptionally(error -> {
-                    LOG.error("could not write an HTTP answer", error);
-                    var _ = context.close();
-                    return null;
-                });
+    private void readNext() {
+        stage = Stage.READING;
+        parts.decoder.resume();
     }
 
-    private void answer(ChannelHandlerContext context, HttpRequest request, Answer answer, boolean reusable) {
-        switch (answer) {
-            case Answer.Whole whole -> {
-                boolean keepAlive = reusable && HttpUtil.isKeepAlive(request);
-                send(context, Responses.whole(request, whole, keepAlive, context.alloc()), keepAlive);
-            }
-            case Answer.Lines lines -> {
-                streaming = true;
-                LineStream.start(context.channel(), request, lines.source());
-            }
+    private void onInputEnded() {
+        inputEnded = true;
+        parts.decoder.endInput();
+        if (stage == Stage.RUNNING) {
+            parts.halfClose.ifCallerWaits(() -> {});
+        } else if (stage == Stage.WATCHING) {
+            var _ = channel.close();
         }
-    }
-
-    private void send(ChannelHandlerContext context, FullHttpResponse response, boolean keepAlive) {
-        ByteBuf content = response.content();
-        int bytes = content.readableBytes();
-        capacity.hold(bytes);
-        // The listener is added first, so that the write and what follows it wake the connection's thread once.
-        ChannelFuture _ = context.writeAndFlush(response, context.newPromise().addListener(written -> {
-            capacity.release(bytes);
-            if (written.isSuccess() && keepAlive) {
-                serveNext(context);
-            } else {
-                var _ = context.close();
-            }
-        }));
     }
 
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
-        inputEnded |= event instanceof ChannelInputShutdownEvent;
-        if (event instanceof IdleStateEvent || (inputEnded && (streaming || !busy))) {
+        if (event instanceof IdleStateEvent) {
             var _ = context.close();
         }
         context.fireUserEventTriggered(event);
     }
 
+    /** A request that is running holds its memory until it ends. */
     @Override
     public void channelInactive(ChannelHandlerContext context) {
-        for (Arrival left = waiting.poll(); left != null; left = waiting.poll()) {
-            if (left instanceof Complete request) {
-                request.dropBody();
-            }
+        if (stage != Stage.RUNNING) {
+            parts.room.release();
         }
     }
 

@@ -5,26 +5,38 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
-import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpRequestDecoder;
-import io.netty.handler.codec.http.HttpResponseEncoder;
-import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.timeout.IdleStateHandler;
+import io.netty.util.concurrent.EventExecutor;
+import io.twinlog.client.core.Catalog;
+import io.twinlog.client.core.Holdings;
+import io.twinlog.core.callers.Budget;
 import io.twinlog.core.port.Authenticator;
 import io.twinlog.server.OpenFileBudget;
+import io.twinlog.server.clients.WatchRoom;
 import io.twinlog.server.transport.AcceptLimit;
+import io.twinlog.server.transport.ReadSizes;
 import io.twinlog.server.transport.Sockets;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
 /** A node's HTTP port. It has threads of its own, so that parsing JSON never delays the binary protocol. */
 public final class HttpServer implements AutoCloseable {
-    private static final int HEAD_BYTES = 16 << 10;
+    /** A socket that is read brings bytes which cannot be refused, so reads shrink with the node's room. */
+    private static final int LEAST_READ_BYTES = 1 << 10;
+
+    private static final int MOST_READ_BYTES = 64 << 10;
+    private static final int MOST_CLIENTS = 1024;
+    /** About 4 MiB of definitions. */
+    private static final int DROPPED_COLUMNS = 32_768;
+
     private static final int IDLE_SECONDS = 120;
     /** Longer than the default timeout of a request. */
     private static final int DRAIN_SECONDS = 5;
@@ -32,21 +44,30 @@ public final class HttpServer implements AutoCloseable {
     private static final int THREADS = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
 
     private final NodeHandle node;
-    private final BrowserGuard guard;
-    private final Gateways gateways;
+    private final Budget budget;
+    private final LargeBodies largeBodies;
     private final Dispatcher dispatcher;
-    private final Capacity capacity = new Capacity();
-    private final ConnectionPlaces places =
-            new ConnectionPlaces(OpenFileBudget.ofThisProcess().httpConnections());
     private final EventLoopGroup threads = Sockets.threads("http", THREADS);
+    private final Map<EventExecutor, HttpThread> byThread = new HashMap<>();
     private final ChannelFuture listening;
 
     private HttpServer(InetSocketAddress address, NodeHandle node) {
-        boolean needsCredentials = node.authenticator() != Authenticator.OPEN;
         this.node = node;
-        guard = new BrowserGuard(address, needsCredentials);
-        gateways = new Gateways(node, needsCredentials);
-        dispatcher = new Dispatcher(node, gateways, capacity);
+        budget = node.workplace().budget();
+        largeBodies = new LargeBodies(budget.largeRun());
+        dispatcher = new Dispatcher(node, largeBodies);
+        OpenFileBudget files = OpenFileBudget.ofThisProcess();
+        ConnectionPlaces places = new ConnectionPlaces(files.httpConnections());
+        BrowserGuard guard = new BrowserGuard(address, node.authenticator() != Authenticator.OPEN);
+        HttpThread.Shared shared = new HttpThread.Shared(budget.http(), guard, places, dispatcher);
+        Holdings holdings = new Holdings(
+                new Catalog(DROPPED_COLUMNS), new WatchRoom(budget.http().results()));
+        // A client has one socket, to the lock manager, and needs more only while it looks for the next.
+        int clients = Math.max(1, Math.min(MOST_CLIENTS, files.ownClientSockets() / 2) / THREADS);
+        for (EventExecutor each : threads) {
+            EventLoop thread = (EventLoop) each;
+            byThread.put(thread, new HttpThread(thread, shared, new Gateways(node, thread, holdings, clients)));
+        }
         listening = new ServerBootstrap()
                 .group(threads)
                 .channel(Sockets.serverChannel())
@@ -82,21 +103,10 @@ public final class HttpServer implements AutoCloseable {
         if (tls != null) {
             channel.pipeline().addLast(tls.newHandler(channel.alloc()));
         }
-        HttpDecoderConfig limits = new HttpDecoderConfig()
-                .setMaxInitialLineLength(HEAD_BYTES)
-                .setMaxHeaderSize(HEAD_BYTES)
-                .setMaxChunkSize(64 << 10);
-        channel.pipeline()
-                .addLast(new HttpRequestDecoder(limits), new HttpResponseEncoder(), places.watcherOf(channel))
-                .addLast(new RequestCollector(capacity, this::checkHead), new HttpConnection(dispatcher, capacity));
-    }
-
-    private void checkHead(HttpRequest head) {
-        guard.check(head);
-        // Only a caller with a credential may make the node hold a body.
-        if (HttpUtil.getContentLength(head, 0L) > 0 || HttpUtil.isTransferEncodingChunked(head)) {
-            gateways.authenticate(Dispatcher.token(head));
-        }
+        ReadSizes sizes = new ReadSizes();
+        sizes.follow(() -> Math.clamp(budget.http().bodies().freeBytes() / 64, LEAST_READ_BYTES, MOST_READ_BYTES));
+        channel.config().setRecvByteBufAllocator(sizes);
+        Objects.requireNonNull(byThread.get(channel.eventLoop())).serve(channel);
     }
 
     /** Refuses new requests, and gives those in flight some time to be answered. */
@@ -108,7 +118,8 @@ public final class HttpServer implements AutoCloseable {
         while (!dispatcher.idle() && System.nanoTime() < deadline) {
             LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(1));
         }
-        gateways.close();
+        byThread.values().forEach(thread -> thread.closeClients().awaitUninterruptibly());
+        largeBodies.close();
         Sockets.stop(threads);
     }
 }

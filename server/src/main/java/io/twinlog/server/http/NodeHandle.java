@@ -1,10 +1,11 @@
 package io.twinlog.server.http;
 
 import io.netty.handler.ssl.SslContext;
-import io.twinlog.client.Options;
 import io.twinlog.core.node.Node;
 import io.twinlog.core.port.Authenticator;
+import io.twinlog.core.worker.Workplace;
 import io.twinlog.server.admin.NodeStatus;
+import io.twinlog.server.clients.OwnClients;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,8 @@ public interface NodeHandle {
     /** {@link Authenticator#OPEN} if the node asks for no credentials. */
     Authenticator authenticator();
 
-    /** For a client of this cluster that holds the token and reads from this node. */
-    Options clientOptions(String token);
+    /** Its budget, its counters and its epoch. */
+    Workplace workplace();
+
+    OwnClients clients();
 }

@@ -6,6 +6,7 @@ import io.twinlog.protocol.ErrorCode;
 import io.twinlog.server.admin.Metrics;
 import io.twinlog.server.admin.NodeStatus;
 import io.twinlog.server.admin.Operator;
+import io.twinlog.server.json.Problem;
 import io.twinlog.server.json.Records;
 import io.twinlog.server.json.ResultWriter;
 import java.io.IOException;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** The routes for status, metrics and seats. A node's own status needs no other node, and no client. */
@@ -21,12 +23,10 @@ final class OperatorRoutes {
     private static final int LIVE_SECONDS = 10;
 
     private final NodeHandle node;
-    private final Gateways gateways;
     private final Supplier<List<MetricSnapshot>> httpMetrics;
 
-    OperatorRoutes(NodeHandle node, Gateways gateways, Supplier<List<MetricSnapshot>> httpMetrics) {
+    OperatorRoutes(NodeHandle node, Supplier<List<MetricSnapshot>> httpMetrics) {
         this.node = node;
-        this.gateways = gateways;
         this.httpMetrics = httpMetrics;
     }
 
@@ -41,22 +41,20 @@ final class OperatorRoutes {
                 call -> json(operator(call).lockManagerStatus().thenApply(NodeStatus::activity)));
         router.add("GET", "/v1/locks", call -> json(operator(call).locks()));
         router.add("GET", "/v1/leases", call -> json(operator(call).leases()));
-        router.add(
-                "PUT",
-                "/v1/seats",
-                call -> json(operator(call).changeSeats(call.json().node().toString())));
-        router.add(
-                "POST",
-                "/v1/seats/lost",
-                call -> json(operator(call).declareLost(call.json().node().toString())));
+        router.add("PUT", "/v1/seats", call -> order(call, operator(call)::changeSeats));
+        router.add("POST", "/v1/seats/lost", call -> order(call, operator(call)::declareLost));
     }
 
-    private Operator operator(HttpCall call) {
-        return gateways.of(call).operator();
+    private static <T> CompletableFuture<Answer> order(HttpCall call, Function<String, CompletableFuture<T>> order) {
+        return json(call.withJson(json -> order.apply(json.node().toString())));
+    }
+
+    private static Operator operator(HttpCall call) {
+        return new Operator(call.caller().client());
     }
 
     private CompletableFuture<NodeStatus> status(HttpCall call) {
-        gateways.authenticate(call.token());
+        call.caller().authenticate();
         return ownStatus();
     }
 
@@ -74,7 +72,8 @@ final class OperatorRoutes {
 
     private static Answer ready(NodeStatus status) {
         if (!status.ready()) {
-            throw ErrorCode.UNAVAILABLE.failure(status.waitingFor());
+            // This answers the question, and so does not count as a failure.
+            return Answer.json(503, new Problem(status.epoch(), ErrorCode.UNAVAILABLE, status.waitingFor()).json());
         }
         return Answer.json(ResultWriter.answer(status.epoch(), out -> out.writeBooleanField("ready", true)));
     }

@@ -1,55 +1,70 @@
 package io.twinlog.server.http;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.TooLongFrameException;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpExpectationFailedEvent;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.twinlog.core.callers.Allowance;
+import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Limits;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Joins a request's head and body. Netty's aggregator would answer a refusal itself, ahead of the answers to earlier
- * requests of the connection, and knows no limit across connections.
- */
+/** Joins a request's head and body. A body is read only once the node's budget has room for all that it will become. */
 final class RequestCollector extends SimpleChannelInboundHandler<HttpObject> {
+    private static final long RETRY_MILLIS = 2;
+
     sealed interface Arrival {
         HttpRequest head();
     }
 
-    /** The head of a request whose sender waits for leave to send the body. */
-    record AwaitsContinue(HttpRequest head) implements Arrival {}
-
     /** @param last the connection cannot be used again */
     record Refused(HttpRequest head, Failure why, boolean last) implements Arrival {}
 
-    /** Holds its body's share of the capacity until the body is dropped. */
-    record Complete(HttpRequest head, ByteBuf body, Capacity capacity) implements Arrival {
-        void dropBody() {
-            capacity.release(body.readableBytes());
-            body.release();
-        }
-    }
+    /**
+     * Whoever takes it releases the allowance, once the request has ended.
+     *
+     * @param arrivedNanos when its last byte would have come, had it not waited for room
+     */
+    record Complete(HttpRequest head, byte[] body, long arrivedNanos) implements Arrival {}
 
-    private final Capacity capacity;
+    private final RequestDecoder decoder;
+    private final Allowance room;
     private final Consumer<HttpRequest> checkHead;
-
     /** Null between requests, and while the body of a refused one is read and dropped. */
-    private @Nullable Complete current;
+    private @Nullable HttpRequest current;
+
+    private @Nullable ByteSink body;
+    private int declaredBytes;
+    private boolean awaitsContinue;
+    private long waitedNanos;
 
     /** @param checkHead throws a {@link Failure} for a request that is not worth reading */
-    RequestCollector(Capacity capacity, Consumer<HttpRequest> checkHead) {
-        this.capacity = capacity;
+    RequestCollector(RequestDecoder decoder, Allowance room, Consumer<HttpRequest> checkHead) {
+        this.decoder = decoder;
+        this.room = room;
         this.checkHead = checkHead;
+    }
+
+    /** The text, its values and the frame that carries them, and a program, whose size is limited. */
+    private static long weigh(long bodyBytes) {
+        return 3 * bodyBytes + Math.min(8 * bodyBytes, (2 << 20) + bodyBytes / 3);
+    }
+
+    /** Whether it holds much for a body that the caller has yet to send. */
+    boolean holdsMuch() {
+        return current != null && !decoder.isPaused() && room.isLarge();
     }
 
     @Override
@@ -58,61 +73,90 @@ final class RequestCollector extends SimpleChannelInboundHandler<HttpObject> {
             refuseMalformed(context, part);
             return;
         }
-        if (part instanceof HttpRequest head) {
-            begin(context, head);
-        }
-        if (part instanceof HttpContent content && current != null) {
-            append(context, current, content);
+        try {
+            if (part instanceof HttpRequest head) {
+                begin(context, head);
+            }
+            if (part instanceof HttpContent content && current != null) {
+                append(context, current, content);
+            }
+        } catch (Failure failure) {
+            refuse(context, failure);
         }
     }
 
     private void begin(ChannelHandlerContext context, HttpRequest head) {
-        boolean awaitsContinue = HttpUtil.is100ContinueExpected(head);
+        current = head;
+        awaitsContinue = HttpUtil.is100ContinueExpected(head);
+        waitedNanos = 0;
+        RequestTarget.makeRelative(head);
+        checkHead.accept(head);
         long length = HttpUtil.getContentLength(head, 0L);
-        try {
-            RequestTarget.makeRelative(head);
-            checkHead.accept(head);
-            Failure.checkLimit(length, Limits.REQUEST_BYTES, "bytes in a request");
-        } catch (Failure failure) {
-            if (awaitsContinue) {
-                context.pipeline().fireUserEventTriggered(HttpExpectationFailedEvent.INSTANCE);
-            }
-            context.fireChannelRead(new Refused(head, failure, awaitsContinue));
-            return;
-        }
-        boolean hasBody = length > 0 || HttpUtil.isTransferEncodingChunked(head);
-        ByteBuf body = hasBody
-                ? context.alloc().directBuffer((int) Math.min(length, Capacity.SMALL_BODY))
-                : Unpooled.EMPTY_BUFFER;
-        current = new Complete(head, body, capacity);
-        if (awaitsContinue) {
-            context.fireChannelRead(new AwaitsContinue(head));
+        Failure.checkLimit(length, Limits.REQUEST_BYTES, "bytes in a request");
+        declaredBytes = (int) length;
+        makeRoom(context, length);
+    }
+
+    private void append(ChannelHandlerContext context, HttpRequest head, HttpContent content) {
+        int more = content.content().readableBytes();
+        ByteSink text = body != null ? body : new ByteSink(declaredBytes);
+        body = text;
+        Failure.checkLimit((long) text.size() + more, Limits.REQUEST_BYTES, "or more bytes in a request");
+        int at = text.reserve(more);
+        content.content().readBytes(text.array(), at, more);
+        if (content instanceof LastHttpContent) {
+            current = null;
+            body = null;
+            byte[] whole = text.size() == text.array().length ? text.array() : text.toByteArray();
+            context.fireChannelRead(new Complete(head, whole, decoder.readAtNanos() - waitedNanos));
+        } else if (text.size() > declaredBytes) {
+            makeRoom(context, text.size());
         }
     }
 
-    private void append(ChannelHandlerContext context, Complete request, HttpContent content) {
-        int more = content.content().readableBytes();
-        int length = request.body().readableBytes() + more;
-        try {
-            Failure.checkLimit(length, Limits.REQUEST_BYTES, "or more bytes in a request");
-            capacity.checkRoom(length);
-        } catch (Failure failure) {
-            drop();
-            context.fireChannelRead(new Refused(request.head(), failure, false));
+    /** Returns false, with the decoder paused, if the request has to wait. */
+    private boolean makeRoom(ChannelHandlerContext context, long bodyBytes) {
+        if (room.cover(weigh(bodyBytes))) {
+            if (awaitsContinue) {
+                awaitsContinue = false;
+                var _ = context.writeAndFlush(
+                        new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+            }
+            return true;
+        }
+        decoder.pause();
+        long since = System.nanoTime();
+        var _ = context.executor()
+                .schedule(() -> tryAgain(context, bodyBytes, since), RETRY_MILLIS, TimeUnit.MILLISECONDS);
+        return false;
+    }
+
+    private void tryAgain(ChannelHandlerContext context, long bodyBytes, long since) {
+        if (current == null) {
             return;
         }
-        if (more > 0) {
-            capacity.hold(more);
-            request.body().writeBytes(content.content());
+        waitedNanos += System.nanoTime() - since;
+        if (waitedNanos >= Gateways.TIMEOUT.toNanos() || decoder.isFlooded()) {
+            refuse(context, ErrorCode.OVERLOADED.failure("this node has no room for more HTTP requests"));
+        } else if (makeRoom(context, bodyBytes)) {
+            decoder.resume();
         }
-        if (content instanceof LastHttpContent) {
-            current = null;
-            context.fireChannelRead(request);
+    }
+
+    /** The rest of its body is read and dropped, unless its sender still waits for leave to send it. */
+    private void refuse(ChannelHandlerContext context, Failure why) {
+        HttpRequest head = current;
+        drop();
+        if (awaitsContinue) {
+            context.pipeline().fireUserEventTriggered(HttpExpectationFailedEvent.INSTANCE);
+        }
+        if (head != null) {
+            context.fireChannelRead(new Refused(head, why, awaitsContinue));
         }
     }
 
     private void refuseMalformed(ChannelHandlerContext context, HttpObject part) {
-        HttpRequest head = part instanceof HttpRequest request ? request : current == null ? null : current.head();
+        HttpRequest head = part instanceof HttpRequest request ? request : current;
         drop();
         if (head == null) {
             var _ = context.close();
@@ -134,8 +178,9 @@ final class RequestCollector extends SimpleChannelInboundHandler<HttpObject> {
 
     private void drop() {
         if (current != null) {
-            current.dropBody();
             current = null;
+            body = null;
+            room.release();
         }
     }
 }

@@ -67,7 +67,7 @@ final class Router {
         return routes;
     }
 
-    Match match(String method, String uri, String token, byte[] body) {
+    Match match(String method, String uri, HttpCall.Content content) {
         QueryStringDecoder target =
                 QueryStringDecoder.builder().semicolonIsNormalChar(true).build(uri);
         String[] path = target.rawPath().split("/", -1);
@@ -76,7 +76,7 @@ final class Router {
             for (Route route : routes) {
                 List<String> variables = route.match(path);
                 if (variables != null && route.method().equals(method)) {
-                    HttpCall call = new HttpCall(variables, target.parameters(), token, body);
+                    HttpCall call = new HttpCall(variables, target.parameters(), content);
                     call.allowParameters(route.parameters());
                     return new Match(route, call);
                 } else if (variables != null) {

@@ -1,4 +1,8 @@
-/** HTTP on every node: a gateway that turns JSON requests into calls of the Java client. */
+/**
+ * HTTP on every node. A request passes {@link RequestDecoder}, {@link RequestCollector}, {@link HttpConnection} and
+ * {@link Dispatcher} to its route, which makes a call of the Java client on the same thread. {@link AnswerWriter}
+ * sends the answer.
+ */
 @NullMarked
 package io.twinlog.server.http;
 

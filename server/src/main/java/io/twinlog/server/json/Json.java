@@ -6,12 +6,14 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonLocation;
 import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonPointer;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.core.StreamWriteFeature;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
+import com.fasterxml.jackson.core.util.JsonRecyclerPools;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
@@ -24,7 +26,13 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.CharsetDecoder;
+import java.nio.charset.CoderResult;
+import java.util.HashMap;
 import java.util.Locale;
+import java.util.Map;
 
 /** Strict, bounded parsing, and the writing of whole documents. */
 public final class Json {
@@ -44,6 +52,9 @@ public final class Json {
                     .build())
             .build();
 
+    private static final JsonFactory UNBUFFERED =
+            FACTORY.rebuild().recyclerPool(JsonRecyclerPools.nonRecyclingPool()).build();
+
     /** Something that can write itself as one JSON value. */
     @FunctionalInterface
     public interface Output {
@@ -61,7 +72,7 @@ public final class Json {
         Failure.checkLimit(utf8.length, Limits.REQUEST_BYTES, "bytes of JSON");
         try (JsonParser parser = FACTORY.createParser(utf8)) {
             // Jackson would take overlong forms, and so two spellings of one key.
-            var _ = UTF_8.newDecoder().decode(ByteBuffer.wrap(utf8));
+            requireUtf8(utf8);
             if (parser.nextToken() == null) {
                 throw ErrorCode.BAD_REQUEST.failure("expected JSON, found nothing");
             }
@@ -77,6 +88,39 @@ public final class Json {
         } catch (IOException e) {
             throw ErrorCode.BAD_REQUEST.failure("the JSON is not valid UTF-8");
         }
+    }
+
+    private static void requireUtf8(byte[] bytes) throws CharacterCodingException {
+        CharsetDecoder decoder = UTF_8.newDecoder();
+        ByteBuffer in = ByteBuffer.wrap(bytes);
+        CharBuffer scratch = CharBuffer.allocate(Math.min(bytes.length + 2, 4096));
+        for (CoderResult step = CoderResult.OVERFLOW; !step.isUnderflow(); ) {
+            step = decoder.decode(in, scratch.clear(), true);
+            if (step.isError()) {
+                step.throwException();
+            }
+        }
+    }
+
+    /** Whether valid JSON is in UTF-8, with no byte order mark. */
+    static boolean isPlainUtf8(byte[] json) {
+        return json[0] > 0 && json[1] != 0;
+    }
+
+    /** Where each string, number and word of a {@link #isPlainUtf8 plain} and valid text starts. */
+    static Map<JsonPointer, Integer> scalarStarts(byte[] json) {
+        Map<JsonPointer, Integer> starts = new HashMap<>();
+        try (JsonParser parser = FACTORY.createParser(json)) {
+            for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
+                if (token.isScalarValue()) {
+                    starts.put(parser.getParsingContext().pathAsPointer(), (int)
+                            parser.currentTokenLocation().getByteOffset());
+                }
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return starts;
     }
 
     /** An ObjectMapper would do this too, but loading one takes longer than the rest of a short command. */
@@ -109,6 +153,11 @@ public final class Json {
             case VALUE_TRUE, VALUE_FALSE -> nodes.booleanNode(parser.getBooleanValue());
             default -> nodes.nullNode();
         };
+    }
+
+    /** For one of many threads that mostly wait, none of which should keep buffers meanwhile. */
+    static JsonGenerator passingGenerator(OutputStream to) throws IOException {
+        return UNBUFFERED.createGenerator(to);
     }
 
     /** Closing it leaves the stream open. */

@@ -1,6 +1,5 @@
 package io.twinlog.server.json;
 
-import io.twinlog.client.Arguments;
 import io.twinlog.client.Prepared;
 import io.twinlog.client.Result;
 import io.twinlog.client.Scan;
@@ -10,12 +9,10 @@ import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.StepResult;
-import io.twinlog.protocol.program.Program;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -26,86 +23,142 @@ import org.jspecify.annotations.Nullable;
 public final class Transactions {
     public static final int LONGEST_TIMEOUT_MS = 60_000;
 
-    private static final List<String> FIELDS = List.of("steps", "epoch", "timeoutMs", "read");
-    private static final int PREPARED_PROGRAMS = 256;
-    private static final int PREPARED_JSON_BYTES = 8 << 10;
     private static final int SCHEMA_READS = 4;
-
-    private enum Read {
-        LOCAL,
-        STALE
-    }
+    /** The objects around a decoded row. */
+    private static final int ROW_BYTES = 64;
 
     /** A transaction that has committed. It writes itself as the answer of {@code POST /v1/tx}. */
-    public record Answered(Program program, Result result) {
+    public record Answered(Prepared prepared, Result result) {
         public Json.Output json() {
-            return ResultWriter.transaction(program, result.version(), result.steps(), result::table);
+            return ResultWriter.transaction(prepared.program(), result.version(), result.steps(), result::table);
+        }
+
+        /** About what it takes to keep this until it has been written: the results as they came, and decoded. */
+        public long heldBytes() {
+            long bytes = 2L * result.encoded().length;
+            for (StepResult step : result.steps()) {
+                bytes += ROW_BYTES
+                        * (step instanceof StepResult.Rows page
+                                ? 1L + page.rows().size()
+                                : 1L);
+            }
+            return bytes;
         }
     }
 
-    private record Source(Supplier<Input> request, boolean worthPreparing) {}
-
     private final Twinlog client;
-    private final Map<Program, Prepared> prepared = new ConcurrentHashMap<>();
+    private final Templates templates;
+    private final Executor parser;
+    private final @Nullable Deadline deadline;
 
+    /** Each call takes the client's own timeout, unless the request names one. */
     public Transactions(Twinlog client) {
+        this(client, new Templates(), Runnable::run, null);
+    }
+
+    /** For one request that arrived a moment ago. */
+    public Transactions(Twinlog client, Templates templates, Executor parser, @Nullable Deadline deadline) {
         this.client = client;
+        this.templates = templates;
+        this.parser = parser;
+        this.deadline = deadline;
     }
 
     /** Fails, at once or later, with a {@link Failure} or a {@link TwinlogException}. */
     public CompletableFuture<Answered> run(byte[] json) {
         // Each attempt parses again, because the text is many times smaller to keep than its tree.
-        Source source = new Source(() -> Json.parse(json), json.length <= PREPARED_JSON_BYTES);
-        return attempt(source, client.tables().lastKnownSchema(), 0);
+        return new Attempt(json, () -> Json.parse(json), 0).start();
     }
 
     public CompletableFuture<Answered> runOnce(Input request) {
-        return attempt(new Source(() -> request, false), client.tables().lastKnownSchema(), 0);
+        return new Attempt(null, () -> request, 0).start();
     }
 
-    private CompletableFuture<Answered> attempt(Source source, Schema schema, int schemaReads) {
-        Input request = source.request().get().allowOnly(FIELDS);
-        Input timeoutMs = request.optional("timeoutMs");
-        Twinlog timed = timeoutMs == null
-                ? client
-                : client.withTimeout(Duration.ofMillis(timeoutMs.integer(1, LONGEST_TIMEOUT_MS)));
-        long epoch = request.optional("epoch", given -> given.integer(1, Long.MAX_VALUE), 0L);
-        Input readField = request.optional("read");
-        Read read = readField == null ? null : readField.choice(List.of(Read.values()));
-
-        ProgramReader.Parsed parsed;
-        try {
-            parsed = ProgramReader.read(request.field("steps"), schema);
-        } catch (Failure failure) {
-            if (schemaReads > 0 || !ProgramReader.dependsOnSchema(failure.code())) {
-                throw failure;
-            }
-            return timed.tables().schemaAsync().thenCompose(current -> attempt(source, current, 1));
+    private Twinlog timed(TransactionRequest.Terms terms) {
+        Duration timeout = terms.timeout();
+        if (deadline != null) {
+            return (timeout == null ? deadline : deadline.after(timeout)).applyTo(client);
         }
-        Prepared program = source.worthPreparing() ? prepare(parsed.program()) : Prepared.once(parsed.program());
-        Map<Integer, Scan.Origin> continued = parsed.continued();
-        long pagesEpoch =
-                continued.values().stream().mapToLong(Scan.Origin::epoch).max().orElse(0);
-        return send(timed.inEpoch(epoch != 0 ? epoch : pagesEpoch), read, program, Arguments.of(parsed.arguments()))
-                .thenApply(result -> new Answered(program.program(), checkPages(program.program(), continued, result)))
-                .exceptionallyCompose(error -> {
-                    if (!(TwinlogException.unwrap(error) instanceof TwinlogException refusal)
-                            || refusal.code() != ErrorCode.WRONG_TYPE) {
-                        return CompletableFuture.failedFuture(error);
-                    }
-                    return timed.tables().schemaAsync().thenCompose(current -> {
-                        if (current.revision() == schema.revision()) {
-                            throw refusal;
-                        } else if (schemaReads == SCHEMA_READS) {
-                            throw ErrorCode.CONFLICT.failure("the tables kept changing during this transaction");
-                        }
-                        return attempt(source, current, schemaReads + 1);
-                    });
-                });
+        return timeout == null ? client : client.withTimeout(timeout);
+    }
+
+    /** One try, under the newest schema that is known when it begins. */
+    private final class Attempt {
+        private final byte @Nullable [] text;
+        private final Supplier<Input> tree;
+        private final int schemaReads;
+
+        Attempt(byte @Nullable [] text, Supplier<Input> tree, int schemaReads) {
+            this.text = text;
+            this.tree = tree;
+            this.schemaReads = schemaReads;
+        }
+
+        CompletableFuture<Answered> start() {
+            Schema schema = client.tables().lastKnownSchema();
+            TransactionRequest known = text == null ? null : templates.find(text, schema);
+            return known != null
+                    ? send(known, schema.revision())
+                    : CompletableFuture.completedFuture(this).thenComposeAsync(Attempt::parseAndSend, parser);
+        }
+
+        private CompletableFuture<Answered> parseAndSend() {
+            Schema schema = client.tables().lastKnownSchema();
+            Input request = tree.get();
+            TransactionRequest.Terms terms = TransactionRequest.Terms.of(request);
+            ProgramReader.Parsed parsed;
+            try {
+                parsed = ProgramReader.read(request.field("steps"), schema);
+            } catch (Failure failure) {
+                if (schemaReads > 0 || !ProgramReader.dependsOnSchema(failure.code())) {
+                    throw failure;
+                }
+                return timed(terms).tables().schemaAsync().thenCompose(_ -> again());
+            }
+            return send(
+                    text == null
+                            ? TransactionRequest.once(terms, parsed)
+                            : templates.learn(text, schema, terms, parsed),
+                    schema.revision());
+        }
+
+        private CompletableFuture<Answered> again() {
+            return new Attempt(text, tree, schemaReads + 1).start();
+        }
+
+        private CompletableFuture<Answered> send(TransactionRequest request, long typedByRevision) {
+            TransactionRequest.Terms terms = request.terms();
+            Prepared program = request.program();
+            Map<Integer, Scan.Origin> continued = request.continued();
+            Twinlog view = timed(terms).inEpoch(request.epoch());
+            CompletableFuture<Result> result = switch (terms.read()) {
+                case null -> view.runAsync(program, request.arguments());
+                case LOCAL -> view.reads().runAsync(program, request.arguments());
+                case STALE -> view.staleReads().runAsync(program, request.arguments());
+            };
+            return result.thenApply(done -> new Answered(program, checkPages(program, continued, done)))
+                    .exceptionallyCompose(error -> retryIfMistyped(error, terms, typedByRevision));
+        }
+
+        private CompletableFuture<Answered> retryIfMistyped(
+                Throwable error, TransactionRequest.Terms terms, long typedByRevision) {
+            if (!(TwinlogException.unwrap(error) instanceof TwinlogException refusal)
+                    || refusal.code() != ErrorCode.WRONG_TYPE) {
+                return CompletableFuture.failedFuture(error);
+            }
+            return timed(terms).tables().schemaAsync().thenCompose(current -> {
+                if (current.revision() == typedByRevision) {
+                    throw refusal;
+                } else if (schemaReads == SCHEMA_READS) {
+                    throw ErrorCode.CONFLICT.failure("the tables kept changing during this transaction");
+                }
+                return again();
+            });
+        }
     }
 
     /** The table may have been replaced since the request was checked. A write has committed by now, and is not refused. */
-    private static Result checkPages(Program program, Map<Integer, Scan.Origin> continued, Result result) {
+    private static Result checkPages(Prepared program, Map<Integer, Scan.Origin> continued, Result result) {
         if (!continued.isEmpty() && !program.mayWrite()) {
             for (StepResult step : result.steps()) {
                 Scan.Origin origin = continued.get(step.step());
@@ -115,25 +168,5 @@ public final class Transactions {
             }
         }
         return result;
-    }
-
-    private static CompletableFuture<Result> send(
-            Twinlog client, @Nullable Read read, Prepared program, Arguments arguments) {
-        return switch (read) {
-            case null -> client.runAsync(program, arguments);
-            case LOCAL -> client.reads().runAsync(program, arguments);
-            case STALE -> client.staleReads().runAsync(program, arguments);
-        };
-    }
-
-    private Prepared prepare(Program program) {
-        Prepared known = prepared.get(program);
-        if (known != null) {
-            return known;
-        }
-        if (prepared.size() >= PREPARED_PROGRAMS) {
-            prepared.clear();
-        }
-        return prepared.computeIfAbsent(program, Prepared::of);
     }
 }

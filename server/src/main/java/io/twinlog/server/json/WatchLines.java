@@ -77,15 +77,19 @@ public final class WatchLines implements AutoCloseable {
 
     /** Waits at most a moment, and writes the lines that there are, if any. False after the last. */
     public boolean writeNext(OutputStream to) throws IOException, InterruptedException {
-        try (JsonGenerator out = Json.generator(to).setRootValueSeparator(null)) {
-            if (System.nanoTime() - progressDueAt >= 0 && watch.isFollowing()) {
+        boolean progressDue = System.nanoTime() - progressDueAt >= 0 && watch.isFollowing();
+        WatchEvent event = progressDue ? null : handOver.events.poll(CHECK_NANOS, TimeUnit.NANOSECONDS);
+        if (event == null && !progressDue && goesOnInSilence()) {
+            return true;
+        }
+        try (JsonGenerator out = Json.passingGenerator(to).setRootValueSeparator(null)) {
+            if (progressDue) {
                 progressDueAt = System.nanoTime() + QUIET_NANOS;
                 writeLine("progress", through, _ -> {}, out);
                 return true;
-            }
-            WatchEvent event = handOver.events.poll(CHECK_NANOS, TimeUnit.NANOSECONDS);
-            if (event == null) {
-                return goesOnInSilence(out);
+            } else if (event == null) {
+                writeCutOff(out);
+                return false;
             }
             write(event, out);
             followingAt = System.nanoTime();
@@ -97,13 +101,14 @@ public final class WatchLines implements AutoCloseable {
         }
     }
 
-    private boolean goesOnInSilence(JsonGenerator out) throws IOException {
-        if (watch.isFollowing()) {
+    private boolean goesOnInSilence() {
+        if (watch.isFollowing() || watch.isPaused()) {
             followingAt = System.nanoTime();
         }
-        if (!endsWhenCutOff || System.nanoTime() - followingAt < LONGEST_SEARCH_NANOS) {
-            return true;
-        }
+        return !endsWhenCutOff || System.nanoTime() - followingAt < LONGEST_SEARCH_NANOS;
+    }
+
+    private void writeCutOff(JsonGenerator out) throws IOException {
         String message = "no node that is in touch with a lock manager can be reached; watch again after this version";
         writeLine(
                 "error",
@@ -113,7 +118,6 @@ public final class WatchLines implements AutoCloseable {
                     out.writeBooleanField("retryable", true);
                 },
                 out);
-        return false;
     }
 
     private void write(WatchEvent event, JsonGenerator out) throws IOException {

@@ -1,9 +1,6 @@
 package io.twinlog.server.runtime;
 
 import io.netty.handler.ssl.SslContext;
-import io.twinlog.client.Options;
-import io.twinlog.client.Twinlog;
-import io.twinlog.core.cluster.ClusterSettings;
 import io.twinlog.core.cluster.Seat;
 import io.twinlog.core.manager.EngineSettings;
 import io.twinlog.core.node.Node;
@@ -11,19 +8,21 @@ import io.twinlog.core.node.NodeSettings;
 import io.twinlog.core.port.Authenticator;
 import io.twinlog.core.port.Ports;
 import io.twinlog.core.port.Store;
+import io.twinlog.core.worker.Workplace;
 import io.twinlog.server.OpenFileBudget;
 import io.twinlog.server.admin.AdminActions;
 import io.twinlog.server.admin.NodeStatus;
+import io.twinlog.server.clients.OwnClients;
 import io.twinlog.server.http.HttpServer;
 import io.twinlog.server.http.NodeHandle;
 import io.twinlog.server.security.CredentialReader;
 import io.twinlog.server.security.Credentials;
-import io.twinlog.server.security.Tls;
 import io.twinlog.server.storage.DataFolder;
 import io.twinlog.server.storage.RocksStore;
 import io.twinlog.server.storage.StoreKind;
 import io.twinlog.server.transport.Loop;
 import io.twinlog.server.transport.PeerAdmission;
+import io.twinlog.server.transport.SeatLinks;
 import io.twinlog.server.transport.SeatPort;
 import io.twinlog.server.transport.TcpPeerNetwork;
 import io.twinlog.server.transport.WorkerThreads;
@@ -55,6 +54,7 @@ public final class Server implements NodeHandle, AutoCloseable {
     private final Authenticator authenticator;
     private final SecurityWatch security;
     private final Node node;
+    private final OwnClients clients;
     private @Nullable HttpServer http;
 
     /**
@@ -105,6 +105,10 @@ public final class Server implements NodeHandle, AutoCloseable {
         authenticator = settings.rootHashes() == null ? Authenticator.OPEN : follow(credentials);
         SeatPort.Guard guard = new SeatPort.Guard(settings.tls(), authenticator, maxClients);
         workers.assignTo(node.workers());
+        int sockets = OpenFileBudget.ofThisProcess().ownClientSockets();
+        SeatLinks otherNodes =
+                own(new SeatLinks(settings.tls(), sockets, workplace().budget().http()));
+        clients = new OwnClients(settings.cluster(), node.workers(), authenticator, otherNodes);
         port = own(new SeatPort(loop, peers, workers, guard));
         port.listen(settings.listen());
         workers.start(() -> pass(peers));
@@ -211,13 +215,13 @@ public final class Server implements NodeHandle, AutoCloseable {
     }
 
     @Override
-    public Options clientOptions(String token) {
-        ClusterSettings cluster = settings.cluster();
-        Tls tls = settings.tls();
-        return Twinlog.options(cluster.seats().stream().map(Seat::address).toList())
-                .readFrom(List.of(address()))
-                .tls(tls == null ? null : tls.forClients())
-                .token(token);
+    public Workplace workplace() {
+        return node.workers().getFirst().place();
+    }
+
+    @Override
+    public OwnClients clients() {
+        return clients;
     }
 
     /** Stops as a crash would, with no hand-over, and frees everything. */

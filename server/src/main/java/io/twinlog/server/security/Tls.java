@@ -6,7 +6,6 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.security.GeneralSecurityException;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateExpiredException;
@@ -19,11 +18,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import javax.naming.InvalidNameException;
 import javax.naming.ldap.LdapName;
 import javax.naming.ldap.Rdn;
-import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
-import javax.net.ssl.TrustManager;
-import javax.net.ssl.X509TrustManager;
 
 /** A node's side of TLS. One certificate serves it as a server, and as a client of other nodes. */
 public final class Tls {
@@ -33,7 +29,6 @@ public final class Tls {
     private final Path certificate;
     private final Path key;
     private final Path authority;
-    private final SSLContext clients;
     private final Map<Channel, SSLSession> nodeConnections = new ConcurrentHashMap<>();
     private volatile TlsContexts current;
 
@@ -43,12 +38,6 @@ public final class Tls {
         this.key = key;
         this.authority = authority;
         current = TlsContexts.of(TlsContexts.Pem.read(certificate, key, authority));
-        try {
-            clients = SSLContext.getInstance("TLS");
-            clients.init(null, new TrustManager[] {new CurrentTrust()}, null);
-        } catch (GeneralSecurityException e) {
-            throw new IllegalStateException("every JDK has TLS", e);
-        }
     }
 
     /** Throws, with the cause, unless other nodes would accept this one at the host. */
@@ -85,10 +74,6 @@ public final class Tls {
     /** When the certificate that is in use stops being accepted. */
     public Instant expires() {
         return current.expires();
-    }
-
-    public SSLContext forClients() {
-        return clients;
     }
 
     public SslContext forHttp() {
@@ -137,24 +122,6 @@ public final class Tls {
         return cause instanceof CertificateExpiredException expired
                 ? "the certificate has expired (" + expired.getMessage() + ")"
                 : reason(cause);
-    }
-
-    /** Lets the node's own clients follow a change of authority. The JDK adds the check of the host's name. */
-    private final class CurrentTrust implements X509TrustManager {
-        @Override
-        public void checkClientTrusted(X509Certificate[] chain, String type) throws CertificateException {
-            current.trust().checkClientTrusted(chain, type);
-        }
-
-        @Override
-        public void checkServerTrusted(X509Certificate[] chain, String type) throws CertificateException {
-            current.trust().checkServerTrusted(chain, type);
-        }
-
-        @Override
-        public X509Certificate[] getAcceptedIssuers() {
-            return current.trust().getAcceptedIssuers();
-        }
     }
 
     /** Whether the other side proved that it holds a node's certificate. */

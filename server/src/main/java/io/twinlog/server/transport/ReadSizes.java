@@ -4,17 +4,17 @@ import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
 import java.util.function.IntSupplier;
 
 /** Says how much to read from one connection at a time. It is little until the other end has said who it is. */
-final class ReadSizes extends DefaultMaxMessagesRecvByteBufAllocator {
+public final class ReadSizes extends DefaultMaxMessagesRecvByteBufAllocator {
     private static final int STRANGER_BYTES = 2 << 10;
     private static final int READS_PER_TURN = 16;
 
     private volatile IntSupplier size = () -> STRANGER_BYTES;
 
-    ReadSizes() {
+    public ReadSizes() {
         super(READS_PER_TURN);
     }
 
-    void follow(IntSupplier newSize) {
+    public void follow(IntSupplier newSize) {
         size = newSize;
     }
 

@@ -28,8 +28,8 @@ class OpenApiTest {
     @Test
     void itDescribesExactlyTheRoutes() {
         Router router = new Router();
-        new DataRoutes(null).addTo(router);
-        new OperatorRoutes(null, null, List::of).addTo(router);
+        new DataRoutes().addTo(router);
+        new OperatorRoutes(null, List::of).addTo(router);
         List<String> described = new ArrayList<>();
         description
                 .get("paths")

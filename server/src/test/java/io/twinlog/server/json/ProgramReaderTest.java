@@ -130,6 +130,8 @@ class ProgramReaderTest {
         String nulls = ", \"lease\": null, \"then\": null, \"else\": null, \"reason\": null";
 
         assertThat(Samples.read(plain.formatted(nulls, ", \"all\": null, \"eq\": null", nulls)))
+                .usingRecursiveComparison()
+                .ignoringFields("literals")
                 .isEqualTo(Samples.read(plain.formatted("", "", "")));
     }
 }

@@ -1,0 +1,55 @@
+package io.twinlog.server.clients;
+
+import io.netty.channel.EventLoop;
+import io.twinlog.client.Options;
+import io.twinlog.client.Twinlog;
+import io.twinlog.client.port.Driver;
+import io.twinlog.client.port.Link;
+import io.twinlog.core.cluster.ClusterSettings;
+import io.twinlog.core.cluster.Seat;
+import io.twinlog.core.port.Authenticator;
+import io.twinlog.core.worker.Worker;
+import io.twinlog.server.transport.SeatLinks;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+
+/** Makes clients that open a session on one of this node's workers, and dial only the other nodes. Safe on any thread. */
+public final class OwnClients {
+    private final String ownAddress;
+    private final List<String> addresses;
+    private final List<Worker> workers;
+    private final Authenticator authenticator;
+    private final SeatLinks otherNodes;
+    private final AtomicInteger sessions = new AtomicInteger();
+
+    public OwnClients(
+            ClusterSettings cluster, List<Worker> workers, Authenticator authenticator, SeatLinks otherNodes) {
+        this.ownAddress = cluster.self().address();
+        this.addresses = Stream.concat(
+                        Stream.of(ownAddress), cluster.seats().stream().map(Seat::address))
+                .distinct()
+                .toList();
+        this.workers = workers;
+        this.authenticator = authenticator;
+        this.otherNodes = otherNodes;
+    }
+
+    /** For a client that reads from this node. Connect it with a {@link #driverOn driver} from here. */
+    public Options options() {
+        return Twinlog.options(addresses).readFrom(List.of(ownAddress));
+    }
+
+    /** For one client, whose event thread is then this one. */
+    public Driver driverOn(EventLoop thread) {
+        return new LoopDriver(thread, (address, listener) -> connect(address, thread, listener));
+    }
+
+    private Link connect(String address, EventLoop thread, Link.Listener listener) {
+        if (!address.equals(ownAddress)) {
+            return otherNodes.connect(address, thread, listener);
+        }
+        Worker worker = workers.get(Math.floorMod(sessions.getAndIncrement(), workers.size()));
+        return new SessionLink(worker, authenticator, thread, listener);
+    }
+}

@@ -1,0 +1,64 @@
+package io.twinlog.server.http;
+
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpRequest;
+import io.twinlog.client.Twinlog;
+import io.twinlog.server.json.Deadline;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Whoever made a request: with which credential, when, and whether they still wait. For the connection's thread only. */
+final class Caller {
+    private static final String BEARER = "Bearer ";
+
+    private final Gateways gateways;
+    private final String token;
+    private final Deadline deadline;
+    private final BooleanSupplier waits;
+    private Gateways.@Nullable Gateway gateway;
+
+    Caller(Gateways gateways, HttpRequest head, long arrivedNanos, BooleanSupplier waits) {
+        this.gateways = gateways;
+        this.token = token(head);
+        this.deadline = new Deadline(arrivedNanos, Gateways.TIMEOUT);
+        this.waits = waits;
+    }
+
+    /** The bearer token, or empty. */
+    static String token(HttpRequest head) {
+        String header = head.headers().get(HttpHeaderNames.AUTHORIZATION, "");
+        return header.regionMatches(true, 0, BEARER, 0, BEARER.length())
+                ? header.substring(BEARER.length()).strip()
+                : "";
+    }
+
+    /** Throws a {@link io.twinlog.protocol.Failure} unless the credential is good. */
+    void authenticate() {
+        gateways.authenticate(token);
+    }
+
+    Deadline deadline() {
+        return deadline;
+    }
+
+    /** A client with the caller's rights, which sends no write once the caller has gone or its time is up. */
+    Twinlog client() {
+        return deadline.applyTo(untimedClient());
+    }
+
+    /** For a request that may name its own timeout. */
+    Twinlog untimedClient() {
+        if (gateway == null) {
+            gateway = gateways.enter(token);
+        }
+        return gateway.client.onlyWhile(waits);
+    }
+
+    /** The request has ended. */
+    void leave() {
+        if (gateway != null) {
+            gateway.leave();
+            gateway = null;
+        }
+    }
+}

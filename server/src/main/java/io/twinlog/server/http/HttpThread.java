@@ -1,0 +1,63 @@
+package io.twinlog.server.http;
+
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseEncoder;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.util.concurrent.Future;
+import io.twinlog.core.callers.Allowance;
+import io.twinlog.core.callers.Budget;
+import java.util.concurrent.TimeUnit;
+
+/** One thread's connections and clients. A request is read, sent to the cluster and answered on that one thread. */
+final class HttpThread {
+    /** What all of a node's HTTP threads share. */
+    record Shared(Budget.Http budget, BrowserGuard guard, ConnectionPlaces places, Dispatcher dispatcher) {}
+
+    private final EventLoop thread;
+    private final Shared shared;
+    private final Gateways gateways;
+    private final Hoarders hoarders;
+
+    HttpThread(EventLoop thread, Shared shared, Gateways gateways) {
+        this.thread = thread;
+        this.shared = shared;
+        this.gateways = gateways;
+        this.hoarders = new Hoarders(shared.budget);
+        var _ = thread.scheduleWithFixedDelay(
+                this::tidy, Hoarders.LOOK_MILLIS, Hoarders.LOOK_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    private void tidy() {
+        hoarders.look();
+        gateways.closeIdle();
+    }
+
+    void serve(Channel channel) {
+        Budget.Http budget = shared.budget;
+        HalfClose halfClose = new HalfClose();
+        RequestDecoder decoder = new RequestDecoder(budget.bodies());
+        Allowance room = new Allowance(budget.bodies(), budget.largeBody());
+        RequestCollector collector = new RequestCollector(decoder, room, this::checkHead);
+        AnswerWriter writer = new AnswerWriter(channel, budget.results(), shared.dispatcher::explain);
+        HttpConnection.Parts parts = new HttpConnection.Parts(halfClose, decoder, room, writer);
+        channel.pipeline()
+                .addLast(halfClose, decoder, new HttpResponseEncoder(), shared.places.watcherOf(channel), collector)
+                .addLast(new HttpConnection(channel, parts, shared.dispatcher, gateways));
+        hoarders.add(channel, decoder, collector, writer);
+    }
+
+    private void checkHead(HttpRequest head) {
+        shared.guard.check(head);
+        // Only a caller with a credential may make the node hold a body.
+        if (HttpUtil.getContentLength(head, 0L) > 0 || HttpUtil.isTransferEncodingChunked(head)) {
+            gateways.authenticate(Caller.token(head));
+        }
+    }
+
+    /** From any thread. */
+    Future<?> closeClients() {
+        return thread.submit(gateways::closeAll);
+    }
+}

@@ -1,0 +1,44 @@
+package io.twinlog.server.http;
+
+import io.twinlog.core.callers.Permit;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * Parses large bodies on a thread of their own, so that they hold up no small request. Parsing one takes several times
+ * its size for a moment, so it needs the node's permit for large runs.
+ */
+final class LargeBodies implements AutoCloseable {
+    private static final int SMALL_BYTES = 64 << 10;
+
+    private final Permit.Place line;
+    private final ExecutorService thread = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("http-parser").daemon().factory());
+
+    LargeBodies(Permit largeRun) {
+        this.line = largeRun.newPlace();
+    }
+
+    Executor parserFor(byte[] body) {
+        return body.length <= SMALL_BYTES ? Runnable::run : task -> thread.execute(() -> runInTurn(task));
+    }
+
+    private void runInTurn(Runnable task) {
+        try {
+            while (!line.ask() && !thread.isShutdown()) {
+                LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(1));
+            }
+            task.run();
+        } finally {
+            line.leave();
+        }
+    }
+
+    @Override
+    public void close() {
+        thread.close();
+    }
+}
