@@ -14,6 +14,11 @@ public interface Threads {
 
     void onWorker(int worker, Runnable task);
 
+    /** Runs a share of the loop's work beside it, on a thread that is not the loop's. There is one for each worker. */
+    default void help(int helper, Runnable task) {
+        onWorker(helper, task);
+    }
+
     /** Has the loop polled soon. */
     default void wakeLoop() {
         onLoop(() -> {});

@@ -6,6 +6,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.EventLoop;
 import io.netty.channel.WriteBufferWaterMark;
 import io.twinlog.core.port.Authenticator;
 import io.twinlog.core.port.Outlet;
@@ -16,7 +17,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Joins a client's socket to its {@link Session}. The socket moves to the worker's thread, and stays there. */
+/** Joins a client's socket to its {@link Session}. The socket moves to its worker, and from then on with it. */
 final class ClientChannel extends ChannelInboundHandlerAdapter implements Outlet {
     /** Netty counts a buffer as unsent until all of it has gone, so a large reply is cut up to show its progress. */
     private static final int CHUNK_BYTES = 128 << 10;
@@ -25,14 +26,14 @@ final class ClientChannel extends ChannelInboundHandlerAdapter implements Outlet
     private static final long LAST_WORDS_SECONDS = 2;
 
     private final Channel channel;
-    private final WorkerThreads.Post post;
+    private final Post post;
 
     /** What was read before the move. */
     private final List<ByteBuf> early = new ArrayList<>(1);
 
     private @Nullable Session session;
 
-    ClientChannel(Channel channel, WorkerThreads.Post post) {
+    ClientChannel(Channel channel, Post post) {
         this.channel = channel;
         this.post = post;
     }
@@ -42,15 +43,20 @@ final class ClientChannel extends ChannelInboundHandlerAdapter implements Outlet
         channel.config().setAutoRead(false);
         // The session decides when too much is unsent, and learns how much that is from the distance to this mark.
         channel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(0, Integer.MAX_VALUE));
-        Sockets.move(channel, post.thread().events(), () -> post.thread().guard(() -> open(authenticator, sizes)));
+        EventLoop acceptor = channel.eventLoop();
+        channel.deregister().addListener(_ -> acceptor.execute(() -> post.execute(() -> open(authenticator, sizes))));
     }
 
     private void open(Authenticator authenticator, ReadSizes sizes) {
+        if (!post.adopt(channel)) {
+            releaseEarly();
+            return;
+        }
         Session opened = post.worker().open(this, authenticator);
         session = opened;
         sizes.follow(opened::readLimit);
         // As a task, since a write may close the channel in the middle of the worker's pass.
-        channel.closeFuture().addListener(_ -> post.thread().execute(opened::onClosed));
+        channel.closeFuture().addListener(_ -> post.execute(opened::onClosed));
         channel.config().setAutoRead(true);
         List<ByteBuf> before = List.copyOf(early);
         early.clear();
@@ -71,8 +77,7 @@ final class ClientChannel extends ChannelInboundHandlerAdapter implements Outlet
         bytes.release();
     }
 
-    @Override
-    public void handlerRemoved(ChannelHandlerContext context) {
+    private void releaseEarly() {
         early.forEach(ByteBuf::release);
         early.clear();
     }
@@ -113,6 +118,7 @@ final class ClientChannel extends ChannelInboundHandlerAdapter implements Outlet
 
     @Override
     public void close(boolean gently) {
+        post.forget(channel);
         channel.flush();
         // A closed session is charged nothing, so only a little may wait for a client that is slow to read it.
         if (gently && unsentBytes() < CHUNK_BYTES) {

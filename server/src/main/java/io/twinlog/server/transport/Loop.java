@@ -23,6 +23,11 @@ public final class Loop implements Executor, AutoCloseable {
     private LongSupplier pass = () -> Long.MAX_VALUE;
     private volatile boolean broken;
 
+    /** When it went to sleep, or zero if it is awake. */
+    private long asleepSinceNanos;
+
+    private long sleptNanos;
+
     /** @param onBug gets whatever the node throws; the node is never called again */
     public Loop(String name, Consumer<Throwable> onBug) {
         this.thread = new FastThreadLocalThread(this::run, name);
@@ -44,7 +49,9 @@ public final class Loop implements Executor, AutoCloseable {
                     sleepNanos = Math.min(sleepNanos, pass.getAsLong());
                 }
                 // To Netty, zero means for ever and a negative time means not at all.
+                asleepSinceNanos = sleepNanos > 0 ? System.nanoTime() : 0;
                 events.run(sleepNanos > 0 ? sleepNanos : -1, TASK_NANOS_PER_PASS);
+                noteAwake();
             } catch (Throwable bug) {
                 halt(bug);
             }
@@ -63,6 +70,7 @@ public final class Loop implements Executor, AutoCloseable {
 
     /** Calls the node from a Netty handler or timer, which would otherwise log a bug and carry on. */
     void guard(Runnable call) {
+        noteAwake();
         try {
             if (!broken && !events.isShuttingDown()) {
                 call.run();
@@ -75,6 +83,20 @@ public final class Loop implements Executor, AutoCloseable {
     private void halt(Throwable bug) {
         broken = true;
         onBug.accept(bug);
+    }
+
+    private void noteAwake() {
+        if (asleepSinceNanos != 0) {
+            sleptNanos += System.nanoTime() - asleepSinceNanos;
+            asleepSinceNanos = 0;
+        }
+    }
+
+    /** On its thread: for how long it has had nothing to do since this was last asked. */
+    long takeSleptNanos() {
+        long slept = sleptNanos;
+        sleptNanos = 0;
+        return slept;
     }
 
     boolean isBroken() {

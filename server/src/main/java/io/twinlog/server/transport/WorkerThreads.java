@@ -7,33 +7,32 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
-/** The threads of a node's workers. Each sleeps on its own clients' sockets. On a small machine the loop is the one worker. */
+/** The threads of a node's workers. Under light load the workers all run on the loop's; {@link Spread} decides. */
 public final class WorkerThreads implements Threads, AutoCloseable {
-    /** More than a batch has, so a pass ends in the middle of one only while its worker is held up. */
-    private static final int STEPS_PER_PASS = 4096;
-
+    private static final long REPORT_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
     private static final int SPINS = 2_000;
     private static final long NAP_NANOS = 20_000;
 
-    /** A worker, the thread that drives it, and how many connections it has. */
-    record Post(Worker worker, Loop thread, AtomicInteger connections) {}
+    private final Host loop;
+    private final List<Host> own;
+    private final List<Post> posts;
+    private final Spread spread;
 
-    private final Loop loop;
-    private final List<Loop> own;
-    private List<Post> posts = List.of();
-
-    /** @param count zero to have one worker, on the loop's thread */
-    public WorkerThreads(Loop loop, int count, Consumer<Throwable> onBug) {
-        this.loop = loop;
-        this.own = IntStream.range(0, count)
-                .mapToObj(number -> new Loop("worker-" + number, onBug))
+    /** @param count zero to have one worker, which never leaves the loop's thread */
+    public WorkerThreads(Loop loopThread, int count, Consumer<Throwable> onBug) {
+        loop = new Host(loopThread);
+        own = IntStream.range(0, count)
+                .mapToObj(number -> new Host(new Loop("worker-" + number, onBug)))
                 .toList();
+        posts = Stream.generate(() -> new Post(loop)).limit(Math.max(1, count)).toList();
+        posts.forEach(loop::add);
+        spread = new Spread(count, System.nanoTime());
     }
 
     /** The loop and the threads that send entries need cores too, and so may the application beside the node. */
@@ -43,27 +42,55 @@ public final class WorkerThreads implements Threads, AutoCloseable {
 
     /** Comes before the first connection. */
     public void assignTo(List<Worker> workers) {
-        posts = IntStream.range(0, workers())
-                .mapToObj(number -> new Post(workers.get(number), threadOf(number), new AtomicInteger()))
-                .toList();
+        for (int number = 0; number < posts.size(); number++) {
+            posts.get(number).setWorker(workers.get(number));
+        }
     }
 
     /** @param pass ends a pass of the loop, and returns the nanoseconds until it wants the next */
     public void start(LongSupplier pass) {
-        if (own.isEmpty()) {
-            // The worker comes second, since the gate is sure to be open only when the loop has ended its pass.
-            loop.start(() -> Math.min(pass.getAsLong(), posts.getFirst().worker.poll(STEPS_PER_PASS)));
-        } else {
-            posts.forEach(post -> post.thread.start(() -> post.worker.poll(STEPS_PER_PASS)));
-            loop.start(pass);
+        for (int number = 0; number < own.size(); number++) {
+            own.get(number).thread.start(reporting(number, own.get(number), own.get(number)::pass));
+        }
+        // The workers come second, since the gate is sure to be open only when the loop has ended its pass.
+        loop.thread.start(reporting(Spread.LOOP, loop, () -> Math.min(pass.getAsLong(), loop.pass())));
+    }
+
+    private LongSupplier reporting(int number, Host host, LongSupplier pass) {
+        return own.isEmpty()
+                ? pass
+                : new LongSupplier() {
+                    private long reportedNanos = System.nanoTime();
+
+                    @Override
+                    public long getAsLong() {
+                        long now = System.nanoTime();
+                        long elapsed = now - reportedNanos;
+                        if (elapsed >= REPORT_NANOS) {
+                            reportedNanos = now;
+                            report(number, elapsed - host.thread.takeSleptNanos(), elapsed, now);
+                        }
+                        return pass.getAsLong();
+                    }
+                };
+    }
+
+    private synchronized void report(int thread, long busyNanos, long elapsedNanos, long nowNanos) {
+        spreadOver(spread.report(thread, busyNanos, elapsedNanos, nowNanos));
+    }
+
+    /** @param threads zero for the loop's */
+    void spreadOver(int threads) {
+        for (int number = 0; number < posts.size(); number++) {
+            posts.get(number).moveTo(threads == 0 ? loop : own.get(number % threads));
         }
     }
 
-    /** Runs a task on the first worker's thread, from its start until its end. */
+    /** Runs a task on the first worker, from the start until the end. */
     public void repeatOnFirst(Runnable task, long periodMillis) {
-        Loop thread = threadOf(0);
-        var _ = thread.events()
-                .scheduleWithFixedDelay(() -> thread.guard(task), 0, periodMillis, TimeUnit.MILLISECONDS);
+        var _ = loop.thread
+                .events()
+                .scheduleWithFixedDelay(() -> onWorker(0, task), 0, periodMillis, TimeUnit.MILLISECONDS);
     }
 
     /** Gives a connection to the worker that has the fewest, until it closes. */
@@ -74,30 +101,36 @@ public final class WorkerThreads implements Threads, AutoCloseable {
         return post;
     }
 
-    private Loop threadOf(int worker) {
-        return own.isEmpty() ? loop : own.get(worker);
-    }
-
     @Override
     public int workers() {
-        return Math.max(1, own.size());
+        return posts.size();
     }
 
     @Override
     public void onLoop(Runnable task) {
-        loop.execute(task);
+        loop.thread.execute(task);
+    }
+
+    @Override
+    public void wakeLoop() {
+        loop.wake();
     }
 
     @Override
     public void onWorker(int worker, Runnable task) {
-        threadOf(worker).execute(task);
+        posts.get(worker).execute(task);
+    }
+
+    @Override
+    public void help(int helper, Runnable task) {
+        own.get(helper).thread.execute(task);
     }
 
     @Override
     public void awaitWorkers(int times) {
         if (times < SPINS) {
             Thread.onSpinWait();
-        } else if (own.isEmpty() || own.stream().anyMatch(Loop::isBroken)) {
+        } else if (own.isEmpty() || own.stream().anyMatch(host -> host.thread.isBroken())) {
             throw new IllegalStateException("a worker has stopped inside the gate");
         } else {
             LockSupport.parkNanos(NAP_NANOS);
@@ -107,6 +140,7 @@ public final class WorkerThreads implements Threads, AutoCloseable {
     /** The loop must have ended, or it might wait for a worker for ever. Every client's connection is closed. */
     @Override
     public void close() {
-        own.forEach(Loop::close);
+        own.forEach(host -> host.thread.close());
+        posts.forEach(Post::closeStranded);
     }
 }

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
@@ -75,6 +76,33 @@ class ClientsTest {
         for (long sequence = 1; sequence <= count; sequence++) {
             assertThat(((Reply.Done) client.next()).sequence()).isEqualTo(sequence);
         }
+    }
+
+    @Test
+    void nothingIsLostWhileWorkersMoveFromThreadToThread() throws Exception {
+        result = new byte[2 << 10];
+        List<RawClient> clients = new ArrayList<>();
+        var mover = Thread.startVirtualThread(() -> {
+            for (int turn = 0; !Thread.interrupted(); turn++) {
+                node.workers.spreadOver(turn % 3);
+                LockSupport.parkNanos(200_000);
+            }
+        });
+        // They do not read at first, so that replies are stuck in their sockets during many moves.
+        for (int i = 0; i < 6; i++) {
+            clients.add(connect());
+            sendInBackground(clients.getLast(), calls(1_000 * (i + 1), 100));
+            connect().close();
+        }
+
+        for (int i = 0; i < clients.size(); i++) {
+            assertAnsweredInOrder(clients.get(i), 1_000 * (i + 1));
+            clients.get(i).close();
+        }
+        for (int i = 0; i < 2 * clients.size(); i++) {
+            node.awaitEvent("client closed");
+        }
+        mover.interrupt();
     }
 
     private Semaphore freezeLoop() {

@@ -54,7 +54,7 @@ final class TestEndpoint implements PeerNetwork.Listener, Desk, AutoCloseable {
     volatile BiConsumer<ClientConnection, Request.Call> onCall = (_, _) -> {};
 
     private final BlockingQueue<LifelineEnd> lifelineEnds = new LinkedBlockingQueue<>();
-    private final WorkerThreads workers = new WorkerThreads(loop, 2, bugs::add);
+    final WorkerThreads workers = new WorkerThreads(loop, 2, bugs::add);
     private final DiskRows diskRows;
     private final TcpPeerNetwork peers;
     private final SeatPort seat;

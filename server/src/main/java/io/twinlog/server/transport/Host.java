@@ -1,0 +1,40 @@
+package io.twinlog.server.transport;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/** A thread, and the workers that are on it for now. */
+final class Host {
+    final Loop thread;
+    private final List<Post> posts = new ArrayList<>();
+    private final AtomicBoolean woken = new AtomicBoolean();
+
+    Host(Loop thread) {
+        this.thread = thread;
+    }
+
+    /** From any thread: has a pass begin after this call. */
+    void wake() {
+        if (!woken.getAndSet(true)) {
+            thread.execute(() -> woken.set(false));
+        }
+    }
+
+    /** On its thread, or before that starts. */
+    void add(Post post) {
+        posts.add(post);
+    }
+
+    /** Gives each worker a pass. Returns the nanoseconds until one wants another. */
+    long pass() {
+        long sleep = Long.MAX_VALUE;
+        for (int i = posts.size() - 1; i >= 0; i--) {
+            sleep = Math.min(sleep, posts.get(i).pass());
+            if (posts.get(i).wantsToMove()) {
+                posts.remove(i).move();
+            }
+        }
+        return sleep;
+    }
+}

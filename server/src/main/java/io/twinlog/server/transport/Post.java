@@ -1,0 +1,120 @@
+package io.twinlog.server.transport;
+
+import io.netty.channel.Channel;
+import io.netty.util.concurrent.Promise;
+import io.netty.util.concurrent.PromiseCombiner;
+import io.twinlog.core.worker.Worker;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jctools.queues.MpscUnboundedArrayQueue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A worker with its sockets and its tasks. They are all on one thread at a time, and move to another together, so the
+ * worker itself never knows of more than one.
+ */
+final class Post {
+    /** Then the worker gets its pass, however many more have come. */
+    private static final int TASKS_PER_PASS = 4096;
+
+    final AtomicInteger connections = new AtomicInteger();
+    private final Queue<Runnable> tasks = new MpscUnboundedArrayQueue<>(256);
+    private final Set<Channel> channels = new LinkedHashSet<>();
+    private @Nullable Worker worker;
+    private volatile Host host;
+    private volatile Host wanted;
+
+    Post(Host first) {
+        host = first;
+        wanted = first;
+    }
+
+    void setWorker(Worker made) {
+        worker = made;
+    }
+
+    Worker worker() {
+        return Objects.requireNonNull(worker);
+    }
+
+    Loop thread() {
+        return host.thread;
+    }
+
+    /** From any thread. */
+    void execute(Runnable task) {
+        tasks.add(task);
+        host.wake();
+    }
+
+    /** From any thread. It moves when its worker is next between batches. */
+    void moveTo(Host next) {
+        if (!next.equals(wanted)) {
+            wanted = next;
+            host.wake();
+        }
+    }
+
+    /** On its thread: takes a socket that belongs to no thread. Returns false if it has closed meanwhile. */
+    boolean adopt(Channel channel) {
+        boolean open = thread().events().register(channel).isSuccess();
+        if (open) {
+            channels.add(channel);
+        }
+        return open;
+    }
+
+    /** On its thread: leaves a socket that is closing where it is. */
+    void forget(Channel channel) {
+        channels.remove(channel);
+    }
+
+    /** Returns the nanoseconds until it wants another. No latch is held, and the gate is left, when it returns. */
+    long pass() {
+        for (int left = TASKS_PER_PASS; left > 0 && !tasks.isEmpty(); left--) {
+            tasks.remove().run();
+        }
+        long sleep = worker().poll(Integer.MAX_VALUE);
+        return tasks.isEmpty() ? sleep : 0;
+    }
+
+    boolean wantsToMove() {
+        return !wanted.equals(host) && !worker().isInBatch();
+    }
+
+    /** On its thread, which must have stopped giving it passes. Bytes may arrive here until the last socket has let go. */
+    void move() {
+        PromiseCombiner released = new PromiseCombiner(thread().events());
+        List.copyOf(channels).forEach(channel -> released.add(channel.deregister()));
+        Promise<Void> all = thread().events().newPromise();
+        // Netty ends a deregistration in a later task, which must be over before another thread has the socket.
+        all.addListener(_ -> thread().execute(() -> {
+            Host next = wanted;
+            host = next;
+            next.thread.execute(this::arrive);
+        }));
+        released.finish(all);
+    }
+
+    private void arrive() {
+        List<Channel> arriving = List.copyOf(channels);
+        channels.clear();
+        for (Channel channel : arriving) {
+            if (adopt(channel)) {
+                channel.flush();
+            }
+        }
+        host.add(this);
+    }
+
+    /** Once every thread has ended. Each has closed the sockets that it had, but not those that were between two. */
+    void closeStranded() {
+        channels.stream()
+                .filter(Channel::isOpen)
+                .forEach(channel -> channel.unsafe().closeForcibly());
+    }
+}
