@@ -3,12 +3,15 @@ package io.twinlog.cli;
 import io.twinlog.client.Twinlog;
 import io.twinlog.core.cluster.ClusterStatus;
 import io.twinlog.core.cluster.FeatureStatus;
+import io.twinlog.core.cluster.LinkStatus;
 import io.twinlog.core.integrity.IntegrityStatus;
 import io.twinlog.server.admin.NodeStatus;
 import io.twinlog.server.admin.Operator;
 import io.twinlog.server.json.Json;
 import io.twinlog.server.json.Records;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 
@@ -42,6 +45,9 @@ final class StatusCommand extends ClientCommand {
                                 status.seats().stream().filter(NodeStatus::isUp).count(),
                                 status.seats().size(),
                                 status.mayLoseOne() ? "one more node may go down" : "NO more nodes may go down"));
+        if (status.links() != null) {
+            addLinks(status.links(), text);
+        }
         if (status.restartObstacle() != null) {
             text.add("Do not restart", status.restartObstacle());
         }
@@ -91,6 +97,22 @@ final class StatusCommand extends ClientCommand {
                             .collect(Collectors.joining(", ", "MiB for tables: ", "; the smallest holds for all")));
         }
         return text.take();
+    }
+
+    private static void addLinks(LinkStatus links, TextTable text) {
+        Map<String, String> seatsByRack = new TreeMap<>();
+        new TreeMap<>(links.racks()).forEach((seat, rack) -> seatsByRack.merge(rack, seat, (all, next) -> all + " " + next));
+        if (!seatsByRack.isEmpty()) {
+            text.add(
+                    "Racks",
+                    seatsByRack.entrySet().stream()
+                                    .map(rack -> rack.getKey() + ": " + rack.getValue())
+                                    .collect(Collectors.joining(", "))
+                            + (links.mayLoseRack() ? "; any one rack may go down" : "; NOT every rack may go down"));
+        }
+        if (links.delivery() != null) {
+            text.add("Delivery", links.delivery());
+        }
     }
 
     private static String seats(NodeStatus status) {

@@ -31,7 +31,8 @@ public record ClusterStatus(
         List<String> outgoingSeats,
         boolean mayLoseOne,
         long windowBytes,
-        @Nullable String replicaSource) {
+        @Nullable String replicaSource,
+        LinkStatus links) {
 
     /** This node's view of one log. The leader is a seat's name. */
     public record Log(@Nullable String leader, long term, long lastIndex, long commitIndex, long appliedIndex) {}

@@ -3,6 +3,7 @@ package io.twinlog.core.cluster;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /** Where the seats stand, as each last said. The rack of a seat that has named none, or has never been heard, is empty. */
 final class Racks {
@@ -20,6 +21,12 @@ final class Racks {
 
     boolean isNear(String seat) {
         return of(seat).equals(own);
+    }
+
+    Map<String, String> named(Roster roster) {
+        Map<String, String> named = new TreeMap<>();
+        roster.allSeats().stream().filter(seat -> !of(seat).isEmpty()).forEach(seat -> named.put(seat, of(seat)));
+        return named;
     }
 
     void learn(String seat, String rack, Roster roster) {

@@ -116,7 +116,8 @@ final class ReadReplica implements Participant {
                 Seat.names(context.roster().outgoing()),
                 false,
                 tables.windowBytes(),
-                source());
+                source(),
+                LinkStatus.UNKNOWN);
     }
 
     @Override

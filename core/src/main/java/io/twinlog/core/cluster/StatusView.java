@@ -8,6 +8,7 @@ import io.twinlog.raft.Member;
 import io.twinlog.raft.RaftLog;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -99,7 +100,18 @@ final class StatusView {
                 Seat.names(roster.outgoing()),
                 mayLoseOne,
                 tables.windowBytes(),
-                null);
+                null,
+                links(voting));
+    }
+
+    private LinkStatus links(List<String> voting) {
+        Group memory = node.memoryGroup();
+        return new LinkStatus(
+                memory == null || !memory.raft.isLeader()
+                        ? null
+                        : memory.raft.flow().delivery().name().toLowerCase(Locale.ROOT),
+                context.racks.named(context.roster()),
+                node.led() && context.racks.mayLoseAny(context.roster(), voting));
     }
 
     private List<String> awaitedSeats() {

@@ -56,6 +56,10 @@ public final class Metrics {
         flag("lock_manager_known", "Whether this node knows one", manager != null);
         flag("may_lose_one", "Whether both groups would outlast one more node going down", status.mayLoseOne());
         flag(
+                "may_lose_rack",
+                "Whether both groups would outlast any one rack going down",
+                Objects.requireNonNull(status.links()).mayLoseRack());
+        flag(
                 "could_restart",
                 "Whether the certificates and root hashes would let a restarted node rejoin",
                 status.restartObstacle() == null);

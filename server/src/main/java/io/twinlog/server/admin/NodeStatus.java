@@ -3,6 +3,7 @@ package io.twinlog.server.admin;
 import io.twinlog.core.callers.Budget;
 import io.twinlog.core.cluster.ClusterStatus;
 import io.twinlog.core.cluster.FeatureStatus;
+import io.twinlog.core.cluster.LinkStatus;
 import io.twinlog.core.commit.Counters;
 import io.twinlog.core.commit.Latencies;
 import io.twinlog.core.engine.EngineStatus;
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param restartObstacle why a node that is up could not rejoin after a restart; null if nothing is known against it
  * @param integrity null only from a node of release 0.2
  * @param features null only from a node of release 0.2
+ * @param links null only from a node of release 0.2
  */
 public record NodeStatus(
         String node,
@@ -47,6 +49,7 @@ public record NodeStatus(
         Activity activity,
         @Nullable IntegrityStatus integrity,
         @Nullable FeatureStatus features,
+        @Nullable LinkStatus links,
         @Nullable String certificateExpiresAt,
         @Nullable String restartObstacle) {
 
@@ -103,6 +106,7 @@ public record NodeStatus(
         String waitingFor =
                 serving ? cluster.waitingFor() : security.explain(node.cluster().whyUnavailable());
         String restartObstacle = security.restartObstacle(cluster.seats());
+        LinkStatus links = cluster.links();
         Runtime jvm = Runtime.getRuntime();
         return new NodeStatus(
                 cluster.node(),
@@ -140,6 +144,7 @@ public record NodeStatus(
                 activity(engine),
                 node.integrity().status(),
                 node.cluster().features(),
+                new LinkStatus(links.delivery(), links.racks(), links.mayLoseRack() && restartObstacle.isEmpty()),
                 security.expires() == null ? null : security.expires().toString(),
                 restartObstacle.isEmpty() ? null : restartObstacle);
     }

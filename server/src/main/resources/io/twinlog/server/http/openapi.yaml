@@ -412,6 +412,7 @@ components:
         activity: {$ref: "#/components/schemas/Activity"}
         integrity: {$ref: "#/components/schemas/Integrity"}
         features: {$ref: "#/components/schemas/Features"}
+        links: {$ref: "#/components/schemas/Links"}
         certificateExpiresAt: {type: [string, "null"], format: date-time, description: Null without TLS}
         restartObstacle: {type: [string, "null"], description: Why a node that is up could not rejoin after a restart}
     Integrity:
@@ -422,6 +423,13 @@ components:
         divergences: {$ref: "#/components/schemas/Count"}
         lastDivergence: {type: string, description: What differed when this node was last rebuilt; empty if it never was}
         disputed: {type: boolean, description: It differs from another node and no majority settles it}
+    Links:
+      type: object
+      required: [delivery, racks, mayLoseRack]
+      properties:
+        delivery: {type: [string, "null"], description: "How this node sends the memory log: direct, paired or rotating. Null unless it leads"}
+        racks: {type: object, additionalProperties: {type: string}, description: The rack of each seat that has named one}
+        mayLoseRack: {type: boolean, description: Both groups would outlast any one rack going down}
     Features:
       type: object
       required: [level, highest, heldBackBy]

@@ -32,7 +32,7 @@ function seatRow(seat, status) {
   const row = document.createElement("tr");
   for (const [textContent, className] of [
     [seat.name + (seat.name === status.node ? " (this node)" : ""), ""],
-    [seat.address, ""],
+    [seat.address + (Object.hasOwn(status.links.racks, seat.name) ? ` in ${status.links.racks[seat.name]}` : ""), ""],
     [seat.contact, heard ? "" : "bad"],
     ...group(seat.disk, seat.diskLag),
     ...group(seat.memory, seat.memoryLag),
@@ -66,6 +66,8 @@ function showStatus(status) {
   show("epoch", status.epoch);
   show("reset", status.reset ? `since ${status.reset.at}: ${status.reset.cause}` : "");
   show("may-lose", status.mayLoseOne ? "yes" : "no", status.mayLoseOne ? "good" : "bad");
+  byId("racks").hidden = Object.keys(status.links.racks).length === 0;
+  show("may-lose-rack", status.links.mayLoseRack ? "yes" : "no", status.links.mayLoseRack ? "good" : "bad");
   const changing = status.outgoingSeats.length ? `; changing from ${status.outgoingSeats.join(", ")}` : "";
   show("seats-up", `${up} of ${status.seats.length} seats up${changing}`);
   show("memory", mebibytes(status.memory.tableBytes));

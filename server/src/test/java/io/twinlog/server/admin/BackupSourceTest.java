@@ -6,6 +6,7 @@ import io.twinlog.core.callers.Binding;
 import io.twinlog.core.callers.ClientConnection;
 import io.twinlog.core.callers.Pool;
 import io.twinlog.core.cluster.ClusterStatus;
+import io.twinlog.core.cluster.LinkStatus;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.Reply;
 import io.twinlog.server.storage.RocksStore;
@@ -68,7 +69,7 @@ class BackupSourceTest implements ClientConnection {
 
     private ClusterStatus status() {
         ClusterStatus.Log log = new ClusterStatus.Log("n1", 1, applied, applied, applied);
-        return new ClusterStatus("n1", 1, true, 1, 0, "", "", List.of(), log, log, List.of(), List.of(), true, 0, null);
+        return new ClusterStatus("n1", 1, true, 1, 0, "", "", List.of(), log, log, List.of(), List.of(), true, 0, null, LinkStatus.UNKNOWN);
     }
 
     @Override

@@ -17,6 +17,7 @@ public final class Catalogue {
             "dead-proxies",
             "new-addresses",
             "lost-replies",
+            "stale-relays",
             "hung-leader",
             "old-disk");
 
@@ -29,6 +30,7 @@ public final class Catalogue {
         groups.put("old-disks", OldDisks.ALL);
         groups.put("network", NetworkFaults.ALL);
         groups.put("middleboxes", MiddleboxFaults.ALL);
+        groups.put("relays", RelayFaults.ALL);
         groups.put("copies", CopyFaults.ALL);
         groups.put("seats", SeatChanges.ALL);
         groups.put("clocks", List.of(ClockJumps.with(libfaketime)));
