@@ -17,7 +17,6 @@ public final class Catalogue {
             "dead-proxies",
             "new-addresses",
             "lost-replies",
-            "stale-relays",
             "hung-leader",
             "old-disk");
 

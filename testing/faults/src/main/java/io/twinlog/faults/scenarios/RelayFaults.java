@@ -3,12 +3,14 @@ package io.twinlog.faults.scenarios;
 import static io.twinlog.faults.stage.BrokenExpectation.expect;
 
 import io.twinlog.faults.stage.Stage;
+import io.twinlog.launcher.NodeSpec;
 import java.util.List;
+import java.util.stream.Stream;
 import java.util.function.Consumer;
 
 /**
- * Followers fail while they pass the memory log on to each other. That takes a load for which the lock manager uses
- * relays, such as the usual one, or {@code --server-flag=--delivery=rotating}.
+ * Followers fail while they pass the memory log on to each other. If the load is too light for that, the nodes are
+ * first restarted with rotating delivery.
  */
 final class RelayFaults {
     private static final int ROUNDS = 5;
@@ -26,11 +28,25 @@ final class RelayFaults {
 
     private static Scenario of(String name, String summary, Consumer<Stage> script) {
         return Scenario.of(name, summary, stage -> {
-                    stage.await(() -> !delivery(stage).equals("direct"), "the load is too light for relays");
+                    if (delivery(stage).equals("direct")) {
+                        stage.seats().forEach(seat -> restartRotating(stage, seat));
+                    }
+                    stage.await(() -> !delivery(stage).equals("direct"), "the lock manager uses no relays");
                     stage.note(delivery(stage) + " delivery");
                     script.accept(stage);
                 })
                 .cutting();
+    }
+
+    private static void restartRotating(Stage stage, String seat) {
+        NodeSpec spec = stage.nodes().spec(seat);
+        Stream<String> flags = spec.flags().stream().filter(flag -> !flag.startsWith("--delivery"));
+        stage.nodes().stop(List.of(seat));
+        stage.nodes()
+                .define(spec.withFlags(
+                        Stream.concat(flags, Stream.of("--delivery=rotating")).toList()));
+        stage.nodes().start(List.of(seat));
+        stage.awaitReady(stage.seats());
     }
 
     private static String delivery(Stage stage) {

@@ -15,6 +15,8 @@ public enum FaultKind {
     /** A proxy or service router is put in front of some nodes, and later dies. */
     PROXY_DEATH,
     BLOCKED_LANE,
+    /** A follower fails when it has passed entries to only some of the others, and the leader may fail with it. */
+    FAILING_RELAY,
     DROPPED_CONNECTIONS,
     BAD_LINKS,
     SLOW_DISK,

@@ -127,6 +127,7 @@ public final class Nemesis {
             }
             case PROXY_DEATH -> network.interposeProxies(victims, () -> sometimesKillAnother(victims));
             case BLOCKED_LANE -> ifRunning(first, node -> network.blockLane(node, dice.pick(List.of(Lane.values()))));
+            case FAILING_RELAY -> victims.forEach(node -> ifRunning(node, this::failWhileRelaying));
             case DROPPED_CONNECTIONS -> victims.forEach(node -> ifRunning(node, network::dropConnections));
             case BAD_LINKS -> network.worsenLinks();
             case SLOW_DISK -> victims.forEach(disks::slowDown);
@@ -217,6 +218,27 @@ public final class Nemesis {
             network.mute(nodes);
         }
         then.run();
+    }
+
+    /** Only a leader or a relay sends on the memory log's lane. */
+    private void failWhileRelaying(SimulatedNode node) {
+        SimulatedNode.Life life = node.life();
+        life.peers().beforeSend(Lane.MEMORY_LOG, dice.nextInt(20), () -> {
+            if (stopped || life.node().cluster().leadership() != 0) {
+                return;
+            }
+            world.trace().note("* {} fails as it relays", node);
+            network.blockLane(node, Lane.MEMORY_LOG);
+            FaultKind end = dice.pick(List.of(FaultKind.KILL, FaultKind.POWER_LOSS, FaultKind.FREEZE));
+            if (dice.chance(0.7)) {
+                world.after(0, () -> strike(node, end));
+            }
+            if (dice.chance(0.4)) {
+                world.after(
+                        dice.spread(MICROSECOND, 10 * MILLISECOND),
+                        () -> cluster.findLeader().ifPresent(leader -> strike(leader, end)));
+            }
+        });
     }
 
     private void doom(SimulatedNode leader) {

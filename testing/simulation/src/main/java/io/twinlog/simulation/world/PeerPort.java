@@ -16,6 +16,8 @@ public final class PeerPort implements PeerNetwork {
     private static final long LATEST_STRAGGLER = 5 * Time.SECOND;
     private static final int LANES = Lane.values().length;
 
+    private record Trap(Lane lane, int sendsLeft, Runnable action) {}
+
     private final Network network;
     private final World world;
     private final Task task;
@@ -24,6 +26,7 @@ public final class PeerPort implements PeerNetwork {
     private final boolean[] blocked = new boolean[LANES];
     final Lifelines lifelines;
     private @Nullable Listener listener;
+    private @Nullable Trap trap;
 
     public PeerPort(Network network, Task task) {
         this.network = network;
@@ -66,8 +69,24 @@ public final class PeerPort implements PeerNetwork {
         blocked[lane.ordinal()] = isBlocked;
     }
 
+    /** Runs an action once, in the middle of the process's work, after it has sent this many more messages on a lane. */
+    public void beforeSend(Lane lane, int sendsBefore, Runnable action) {
+        trap = new Trap(lane, sendsBefore, action);
+    }
+
+    private void springTrap(Lane lane) {
+        Trap set = trap;
+        if (set != null && set.lane == lane) {
+            trap = set.sendsLeft == 0 ? null : new Trap(lane, set.sendsLeft - 1, set.action);
+            if (trap == null) {
+                set.action.run();
+            }
+        }
+    }
+
     @Override
     public void send(String address, Lane lane, byte[]... parts) {
+        springTrap(lane);
         Host target = network.host(address);
         if (target != null && task.alive() && !blocked[lane.ordinal()]) {
             links.computeIfAbsent(address, unused -> new Link(address, target)).send(lane, join(parts));
