@@ -101,7 +101,8 @@ final class StatusCommand extends ClientCommand {
 
     private static void addLinks(LinkStatus links, TextTable text) {
         Map<String, String> seatsByRack = new TreeMap<>();
-        new TreeMap<>(links.racks()).forEach((seat, rack) -> seatsByRack.merge(rack, seat, (all, next) -> all + " " + next));
+        new TreeMap<>(links.racks())
+                .forEach((seat, rack) -> seatsByRack.merge(rack, seat, (all, next) -> all + " " + next));
         if (!seatsByRack.isEmpty()) {
             text.add(
                     "Racks",

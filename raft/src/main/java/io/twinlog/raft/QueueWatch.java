@@ -1,7 +1,7 @@
 package io.twinlog.raft;
 
 /**
- * Finds a standing queue between a leader and its majority: a period in which even the quickest commit was slow. A burst
+ * Finds a standing queue between a leader and its majority: two periods in a row in which even the quickest commit was slow. A burst
  * or a pause is no such queue. It then limits the uncommitted bytes to what the link carries in a short time.
  */
 final class QueueWatch {
@@ -26,6 +26,7 @@ final class QueueWatch {
 
     private long limitBytes = Flow.UNLIMITED.uncommittedBytes();
     private double bytesPerNano;
+    private boolean wasSlow;
 
     QueueWatch(RaftLog log, Tuning tuning, long now) {
         this.log = log;
@@ -60,7 +61,9 @@ final class QueueWatch {
         // With next to nothing in flight, a slow commit means that the path itself has become longer.
         boolean drained = bytesPerNano * quickestInPeriod <= 2 * LEAST_LIMIT_BYTES;
         quickest = drained ? quickestInPeriod : Math.min(quickest, quickestInPeriod);
-        boolean queued = quickestInPeriod > quickest + quickest / 4 + toleratedNanos;
+        boolean slow = quickestInPeriod > quickest + quickest / 4 + toleratedNanos;
+        boolean queued = slow && wasSlow;
+        wasSlow = slow;
         limitBytes = Math.clamp(
                 queued ? (long) (bytesPerNano * (quickest + toleratedNanos)) : limitBytes + limitBytes / 4,
                 LEAST_LIMIT_BYTES,

@@ -59,9 +59,9 @@ final class Gossip {
             context.send(from, Lane.MEMORY_LOG, new WarmUp());
             context.send(from, Lane.DISK_LOG, new WarmUp());
         }
+        context.racks.learn(from, report.rack(), context.roster());
         if (peer.inOurCluster()) {
             context.learn(peer.report().roster());
-            context.racks.learn(from, report.rack(), context.roster());
             deathWatch.onBeacon(peer, beacon);
         }
         if (newProcess || !calm(peer.standing()) || !peer.standing().equals(stood)) {

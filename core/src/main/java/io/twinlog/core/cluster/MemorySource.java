@@ -53,7 +53,7 @@ final class MemorySource {
                 && tables.epoch() != 0
                 && pull.replica()
                 && pull.revision() < context.roster().revision()) {
-            context.send(from, Lane.BULK, new News(charter, context.roster()));
+            context.send(from, Lane.BULK, new News(charter, context.roster(), context.racks.named(context.roster())));
         } else if (!tables.whole() || pull.epoch() != tables.epoch() || streams.size() >= MAX_STREAMS) {
             decline(from, pull, null);
         } else if (!pull.replica() || admitReplica(from, pull)) {

@@ -18,6 +18,8 @@ import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.MalformedException;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * The wire format between nodes: the sender's feature level, the cluster's id, the sender's name, a kind, and that kind's
@@ -87,6 +89,8 @@ final class PeerCodec {
             case News m -> {
                 m.charter().write(out.writeByte(NEWS));
                 m.roster().write(out);
+                out.writeVarLong(m.racks().size());
+                m.racks().forEach((seat, rack) -> out.writeString(seat).writeString(rack));
             }
             case CheckpointPull m ->
                 out.writeByte(CHECKPOINT_PULL)
@@ -172,7 +176,7 @@ final class PeerCodec {
                         readAddedLevel(in));
             case PULLED -> readPulled(in);
             case DECLINED -> new Declined(in.readLong(), in.readBoolean(), Optionals.read(in, PeerCodec::readAddress));
-            case NEWS -> new News(Charter.read(in), Roster.read(in));
+            case NEWS -> new News(Charter.read(in), Roster.read(in), readRacks(in));
             case CHECKPOINT_PULL -> new CheckpointPull(in.readLong(), in.readVarLong(), in.readVarInt());
             case CHECKPOINT_PART ->
                 new CheckpointPart(in.readLong(), in.readVarInt(), in.readVarLong(), in.readOptionalBytes());
@@ -185,6 +189,14 @@ final class PeerCodec {
             case WARM_UP -> new WarmUp();
             default -> throw new MalformedException("no peer message " + kind);
         };
+    }
+
+    private static Map<String, String> readRacks(ByteSource in) {
+        Map<String, String> racks = new TreeMap<>();
+        for (int left = in.hasRemaining() ? in.readVarInt() : 0; left > 0; left--) {
+            racks.put(in.readString(), in.readString());
+        }
+        return racks;
     }
 
     private static void writePulled(Pulled pulled, PartsWriter parts) {

@@ -7,6 +7,7 @@ import io.twinlog.raft.Message;
 import io.twinlog.raft.Position;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** What nodes say to each other. {@link PeerCodec} adds the cluster's id and the sender's name to each. */
@@ -103,7 +104,8 @@ sealed interface PeerMessage {
     /** @param gone whether the entries asked for have left the source's window */
     record Declined(long stream, boolean gone, @Nullable String askInstead) implements PeerMessage {}
 
-    record News(Charter charter, Roster roster) implements PeerMessage {}
+    /** @param racks by seat; release 0.2 tells none */
+    record News(Charter charter, Roster roster, Map<String, String> racks) implements PeerMessage {}
 
     /** Part zero of an unknown id makes a checkpoint, which must have applied at least the given entry. */
     record CheckpointPull(long id, long atLeast, int part) implements PeerMessage {}

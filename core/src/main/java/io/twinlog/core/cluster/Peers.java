@@ -80,7 +80,17 @@ final class Peers {
                 .filter(able)
                 .toList();
         List<Peer> choices = narrowed(narrowed(all, preferred), peer -> context.racks.isNear(peer.seat));
-        return choices.isEmpty() ? null : choices.get(context.ports.random().nextInt(choices.size()));
+        if (choices.isEmpty() || nearerMayAnswer(choices.getFirst())) {
+            return null;
+        }
+        return choices.get(context.ports.random().nextInt(choices.size()));
+    }
+
+    /** A node that has just started hears the others one by one, and the first may be in another rack. */
+    private boolean nearerMayAnswer(Peer found) {
+        return !context.racks.isNear(found.seat)
+                && context.now() - found.firstHeardAt() < context.pace.heartbeat()
+                && seated().stream().anyMatch(peer -> !peer.inTouch());
     }
 
     private static List<Peer> narrowed(List<Peer> all, Predicate<Peer> preferred) {

@@ -22,6 +22,9 @@ final class ReadReplica implements Participant {
     /** Whether it has been level with its source since its tables were last dropped. */
     private boolean caughtUp;
 
+    /** Seats that were chosen since anything last came. */
+    private int vainChoices;
+
     ReadReplica(Context context, EpochTables tables) {
         this.context = context;
         this.tables = tables;
@@ -43,6 +46,7 @@ final class ReadReplica implements Participant {
                 if (fetch.onPulled(pulled)) {
                     last = new Upstream(pulled.applied(), pulled.lockManager(), pulled.upstream());
                     pulledAt = context.now();
+                    vainChoices = 0;
                     caughtUp = !fetch.copying() && (caughtUp || tables.applied() >= pulled.applied());
                 }
             }
@@ -143,6 +147,8 @@ final class ReadReplica implements Participant {
     private void onNews(News news) {
         context.join(news.charter());
         context.learn(news.roster());
+        news.racks().forEach((seat, rack) -> context.racks.learn(seat, rack, context.roster()));
+        vainChoices = 0;
         if (context.roster().epoch().number() > tables.epoch()) {
             caughtUp = false;
             tables.beginEpoch(context.roster().epoch());
@@ -156,8 +162,11 @@ final class ReadReplica implements Participant {
         return new MemoryFetch(context, tables, this::anySeat, new Place(0, null), 0);
     }
 
+    /** Those in this replica's rack are tried first. */
     private String anySeat() {
-        List<String> seats = context.roster().allSeats();
+        List<String> all = context.roster().allSeats();
+        List<String> near = all.stream().filter(context.racks::isNear).toList();
+        List<String> seats = vainChoices++ < 2 * near.size() ? near : all;
         return context.addressOf(seats.get(context.ports.random().nextInt(seats.size())));
     }
 }

@@ -28,6 +28,7 @@ import io.twinlog.raft.Position;
 import io.twinlog.raft.Route;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -71,8 +72,14 @@ class PeerCodecTest {
         for (PeerMessage message : messages()) {
             byte[] whole = encode(message);
             int added = message instanceof Pull ? 1 : 0;
+            int withoutRacks = message instanceof News ? encode(new News(CHARTER, ROSTER, Map.of())).length - 1 : -1;
             for (int length = 0; length < whole.length - added; length++) {
                 byte[] cut = Arrays.copyOf(whole, length);
+                if (length == withoutRacks) {
+                    assertThat(((News) PeerCodec.decode(cut, LEVEL).message()).racks())
+                            .isEmpty();
+                    continue;
+                }
                 assertThatExceptionOfType(MalformedException.class).isThrownBy(() -> PeerCodec.decode(cut, LEVEL));
             }
         }
@@ -173,7 +180,7 @@ class PeerCodecTest {
                         ENTRIES,
                         new PeerMessage.Part(POSITION, JOINT, new byte[2500], new byte[] {1})),
                 new Declined(1, true, "b:2"),
-                new News(CHARTER, ROSTER),
+                new News(CHARTER, ROSTER, Map.of("n1", "east-1")),
                 new CheckpointPull(1, 2, 3),
                 new CheckpointPart(1, 2, 3, null),
                 new DeclareLost(1, 2, List.of("n1")),

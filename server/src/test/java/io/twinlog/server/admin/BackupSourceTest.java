@@ -69,7 +69,23 @@ class BackupSourceTest implements ClientConnection {
 
     private ClusterStatus status() {
         ClusterStatus.Log log = new ClusterStatus.Log("n1", 1, applied, applied, applied);
-        return new ClusterStatus("n1", 1, true, 1, 0, "", "", List.of(), log, log, List.of(), List.of(), true, 0, null, LinkStatus.UNKNOWN);
+        return new ClusterStatus(
+                "n1",
+                1,
+                true,
+                1,
+                0,
+                "",
+                "",
+                List.of(),
+                log,
+                log,
+                List.of(),
+                List.of(),
+                true,
+                0,
+                null,
+                LinkStatus.UNKNOWN);
     }
 
     @Override

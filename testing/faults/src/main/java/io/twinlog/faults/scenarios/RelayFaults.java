@@ -5,8 +5,8 @@ import static io.twinlog.faults.stage.BrokenExpectation.expect;
 import io.twinlog.faults.stage.Stage;
 import io.twinlog.launcher.NodeSpec;
 import java.util.List;
-import java.util.stream.Stream;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Followers fail while they pass the memory log on to each other. If the load is too light for that, the nodes are

@@ -56,6 +56,23 @@ class RacksTest {
     }
 
     @Test
+    void aReplicaIsFedFromItsOwnRackWhileThatCanBe() {
+        ToyCluster all = inRacks("aaabbbccc");
+        int first = (all.nodes.indexOf(all.leader()) / 3 + 1) % 3 * 3;
+        List<ToyNode> rack = all.nodes.subList(first, first + 3);
+        ToyNode replica = all.addReplica("r1");
+        replica.kill();
+        replica.settings = replica.settings.with(rack.getFirst().settings.links());
+        replica.start();
+        all.awaitReady(List.of(replica));
+        assertThat(rack).anyMatch(node -> node.seat().address().equals(replica.cluster.replicaSource()));
+
+        rack.forEach(ToyNode::kill);
+        all.world.runFor(3 * SECOND);
+        assertThat(replica.ready()).isTrue();
+    }
+
+    @Test
     void aCopyComesFromTheSameRack() {
         ToyCluster all = inRacks("aaabbbccc");
         for (ToyNode node : all.followers()) {
