@@ -31,6 +31,8 @@
         <include>examples/http/**</include>
         <include>examples/standalone/pom.xml</include>
         <include>examples/standalone/src/**</include>
+        <include>examples/standalone/embedded/pom.xml</include>
+        <include>examples/standalone/embedded/src/**</include>
       </includes>
     </fileSet>
     <fileSet>
@@ -38,7 +40,7 @@
       <outputDirectory>conf</outputDirectory>
     </fileSet>
   </fileSets>
-  <!-- The client in the layout of a Maven repository. -->
+  <!-- The client and the server in the layout of a Maven repository. -->
   <files>
     <file>
       <source>${project.basedir}/../pom.xml</source>
@@ -64,6 +66,36 @@
       <source>${project.basedir}/../client/target/twinlog-client-${project.version}.jar</source>
       <outputDirectory>maven/io/twinlog/twinlog-client/${project.version}</outputDirectory>
       <destName>twinlog-client-${project.version}.jar</destName>
+    </file>
+    <file>
+      <source>${project.basedir}/../raft/pom.xml</source>
+      <outputDirectory>maven/io/twinlog/twinlog-raft/${project.version}</outputDirectory>
+      <destName>twinlog-raft-${project.version}.pom</destName>
+    </file>
+    <file>
+      <source>${project.basedir}/../raft/target/twinlog-raft-${project.version}.jar</source>
+      <outputDirectory>maven/io/twinlog/twinlog-raft/${project.version}</outputDirectory>
+      <destName>twinlog-raft-${project.version}.jar</destName>
+    </file>
+    <file>
+      <source>${project.basedir}/../core/pom.xml</source>
+      <outputDirectory>maven/io/twinlog/twinlog-core/${project.version}</outputDirectory>
+      <destName>twinlog-core-${project.version}.pom</destName>
+    </file>
+    <file>
+      <source>${project.basedir}/../core/target/twinlog-core-${project.version}.jar</source>
+      <outputDirectory>maven/io/twinlog/twinlog-core/${project.version}</outputDirectory>
+      <destName>twinlog-core-${project.version}.jar</destName>
+    </file>
+    <file>
+      <source>${project.basedir}/../server/pom.xml</source>
+      <outputDirectory>maven/io/twinlog/twinlog-server/${project.version}</outputDirectory>
+      <destName>twinlog-server-${project.version}.pom</destName>
+    </file>
+    <file>
+      <source>${project.basedir}/../server/target/twinlog-server-${project.version}.jar</source>
+      <outputDirectory>maven/io/twinlog/twinlog-server/${project.version}</outputDirectory>
+      <destName>twinlog-server-${project.version}.jar</destName>
     </file>
   </files>
 </assembly>

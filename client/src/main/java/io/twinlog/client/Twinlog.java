@@ -220,6 +220,10 @@ public final class Twinlog implements AutoCloseable {
                 .thenApply(result -> new String(result.encoded(), StandardCharsets.UTF_8));
     }
 
+    public boolean isClosed() {
+        return calls.core().isClosed();
+    }
+
     /** Closes the client and all its views. Calls in flight fail, watches end, and leases are left to expire. */
     @Override
     public void close() {

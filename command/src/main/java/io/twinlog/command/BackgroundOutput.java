@@ -1,7 +1,6 @@
 package io.twinlog.command;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
-import io.twinlog.server.rehearsal.Rehearsal;
 import java.io.OutputStream;
 import java.io.PrintStream;
 import java.util.Arrays;
@@ -37,9 +36,6 @@ final class BackgroundOutput extends OutputStream {
 
     @Override
     public void write(byte[] bytes, int offset, int length) {
-        if (Rehearsal.playing()) {
-            return;
-        }
         byte[] copy = Arrays.copyOfRange(bytes, offset, offset + length);
         writer.execute(() -> target.writeBytes(copy));
     }

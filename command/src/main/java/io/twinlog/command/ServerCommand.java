@@ -9,6 +9,7 @@ import io.twinlog.server.transport.Address;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.security.Security;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import org.slf4j.Logger;
@@ -52,7 +53,7 @@ public final class ServerCommand implements Callable<Integer> {
                 "{} listens on {}, and for HTTP on {}",
                 server.name(),
                 Address.of(settings.listen()),
-                Address.of(settings.http()));
+                Address.of(Objects.requireNonNull(settings.http())));
         if (!settings.cluster().replica()) {
             Rehearsal.warmUp();
         }

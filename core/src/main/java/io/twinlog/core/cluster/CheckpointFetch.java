@@ -3,15 +3,15 @@ package io.twinlog.core.cluster;
 import io.twinlog.core.cluster.PeerMessage.CheckpointPart;
 import io.twinlog.core.cluster.PeerMessage.CheckpointPull;
 import io.twinlog.core.port.Lane;
+import io.twinlog.core.port.NodeLog;
 import io.twinlog.core.port.Store;
 import java.util.HashMap;
 import java.util.Map;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** One attempt to fetch a checkpoint of the disk tables from one node, at a limited rate. */
 final class CheckpointFetch {
-    private static final Logger LOG = LoggerFactory.getLogger(CheckpointFetch.class);
+    private static final Logger LOG = NodeLog.of(CheckpointFetch.class);
     private static final int PARTS_AHEAD = 4;
     private static final int MAX_REPEATS = 10;
 

@@ -10,6 +10,7 @@ import io.twinlog.core.cluster.PeerMessage.Order;
 import io.twinlog.core.cluster.PeerMessage.Pull;
 import io.twinlog.core.port.Lane;
 import io.twinlog.core.port.LifelineEnd;
+import io.twinlog.core.port.NodeLog;
 import io.twinlog.core.port.PeerNetwork;
 import io.twinlog.core.port.Ports;
 import io.twinlog.core.port.Store;
@@ -21,14 +22,13 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * One node's part in its cluster: it runs the two logs for the transaction engine, and keeps the cluster whole. The
  * constructor calls nothing back; the first {@link #poll} opens the disk.
  */
 public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener, AutoCloseable {
-    private static final Logger LOG = LoggerFactory.getLogger(Cluster.class);
+    private static final Logger LOG = NodeLog.of(Cluster.class);
     private static final Duration DECLARE_LOST_LIMIT = Duration.ofSeconds(5);
     private static final Duration CHANGE_SEATS_LIMIT = Duration.ofSeconds(60);
     private static final long WARNING_INTERVAL_NANOS = Duration.ofSeconds(10).toNanos();

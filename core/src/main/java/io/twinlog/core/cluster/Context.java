@@ -1,6 +1,7 @@
 package io.twinlog.core.cluster;
 
 import io.twinlog.core.port.Lane;
+import io.twinlog.core.port.NodeLog;
 import io.twinlog.core.port.Ports;
 import io.twinlog.raft.Member;
 import java.util.HashMap;
@@ -10,11 +11,10 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** What every part of the cluster layer shares: who this node is, what it knows of its cluster, and how to reach others. */
 final class Context {
-    private static final Logger LOG = LoggerFactory.getLogger(Context.class);
+    private static final Logger LOG = NodeLog.of(Context.class);
     /** Nodes without a seat whose addresses are kept, for replies. */
     private static final int MAX_VISITORS = 256;
 

@@ -3,17 +3,17 @@ package io.twinlog.core.cluster;
 import io.twinlog.core.cluster.PeerMessage.Beacon;
 import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.core.port.LifelineEnd;
+import io.twinlog.core.port.NodeLog;
 import io.twinlog.raft.Configuration;
 import io.twinlog.raft.Member;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Keeps a lifeline to the process in each other seat, and gives this node's {@link Testimony}. */
 final class DeathWatch {
-    private static final Logger LOG = LoggerFactory.getLogger(DeathWatch.class);
+    private static final Logger LOG = NodeLog.of(DeathWatch.class);
     private static final int MAX_DEATHS = 4 * Seat.MAX_SEATS;
 
     private final Context context;

@@ -1,5 +1,6 @@
 package io.twinlog.core.cluster;
 
+import io.twinlog.core.port.NodeLog;
 import io.twinlog.core.port.Store;
 import io.twinlog.core.port.WriteBatch;
 import io.twinlog.protocol.ByteSink;
@@ -16,11 +17,10 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The disk log's entries and ballot in the log store. */
 final class DiskLog implements LogStorage {
-    private static final Logger LOG = LoggerFactory.getLogger(DiskLog.class);
+    private static final Logger LOG = NodeLog.of(DiskLog.class);
     private static final int ARCHIVE_ROWS = 10_000;
     private static final int SLOW_FOR_STALLS = 10;
 

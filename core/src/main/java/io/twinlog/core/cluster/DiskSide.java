@@ -2,6 +2,7 @@ package io.twinlog.core.cluster;
 
 import io.twinlog.core.cluster.PeerMessage.CheckpointPart;
 import io.twinlog.core.cluster.PeerMessage.CheckpointPull;
+import io.twinlog.core.port.NodeLog;
 import io.twinlog.core.port.Store;
 import io.twinlog.core.port.WriteBatch;
 import io.twinlog.protocol.ByteSink;
@@ -19,14 +20,13 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Takes a node's disk through its {@link DiskPhase phases}: reads it, finds its cluster, has it checked, runs its member
  * of the disk group, replaces its tables with a checkpoint, and gives up its id if it is old or damaged.
  */
 final class DiskSide {
-    private static final Logger LOG = LoggerFactory.getLogger(DiskSide.class);
+    private static final Logger LOG = NodeLog.of(DiskSide.class);
 
     private record SettingAside(Store store, Runnable done) {}
 

@@ -1,5 +1,6 @@
 package io.twinlog.core.cluster;
 
+import io.twinlog.core.port.NodeLog;
 import io.twinlog.core.port.StoreKeys;
 import io.twinlog.core.port.WriteBatch;
 import io.twinlog.protocol.ByteSink;
@@ -13,14 +14,13 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Applies committed entries of the disk log: the engine's to its machine, and the cluster's own to the roster. */
 final class DiskTables {
     static final byte[] APPLIED = {StoreKeys.CLUSTER, 'a'};
     static final byte[] HEADER = {StoreKeys.CLUSTER, 'h'};
 
-    private static final Logger LOG = LoggerFactory.getLogger(DiskTables.class);
+    private static final Logger LOG = NodeLog.of(DiskTables.class);
     private static final int ENGINE_COMMAND = 0;
     /** The next roster. It is void unless it follows the very revision that its proposer saw. */
     private static final int AMENDMENT = 1;

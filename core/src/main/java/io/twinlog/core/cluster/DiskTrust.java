@@ -1,6 +1,7 @@
 package io.twinlog.core.cluster;
 
 import io.twinlog.core.cluster.DiskTestimony.Trust;
+import io.twinlog.core.port.NodeLog;
 import io.twinlog.raft.Position;
 import io.twinlog.raft.Raft;
 import io.twinlog.raft.RaftLog;
@@ -8,14 +9,13 @@ import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * How far this node trusts its own disk. The disk is current, or in {@link Doubt}, or <em>barred</em> because it is known
  * to be old or forked. A barred disk takes no part, and keeps its files and its id until it is clear what should follow.
  */
 final class DiskTrust {
-    private static final Logger LOG = LoggerFactory.getLogger(DiskTrust.class);
+    private static final Logger LOG = NodeLog.of(DiskTrust.class);
 
     /** What a barred disk should do. */
     enum Fate {

@@ -1,18 +1,18 @@
 package io.twinlog.core.cluster;
 
+import io.twinlog.core.port.NodeLog;
 import io.twinlog.raft.Position;
 import io.twinlog.raft.Raft;
 import io.twinlog.raft.RaftLog;
 import java.util.List;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Restrains a member whose disk may be an old copy. It takes no part until a {@link Hearing} gives it a floor. From then
  * on it votes only in new terms and for no log behind the floor. The doubt ends when its own log has reached the floor.
  */
 final class Doubt {
-    private static final Logger LOG = LoggerFactory.getLogger(Doubt.class);
+    private static final Logger LOG = NodeLog.of(Doubt.class);
     private static final Position NO_FLOOR = new Position(Long.MAX_VALUE, Long.MAX_VALUE);
 
     private final Context context;

@@ -3,6 +3,7 @@ package io.twinlog.core.cluster;
 import io.twinlog.core.cluster.PeerMessage.Consensus;
 import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.core.port.Lane;
+import io.twinlog.core.port.NodeLog;
 import io.twinlog.raft.Ballot;
 import io.twinlog.raft.Configuration;
 import io.twinlog.raft.Delivery;
@@ -20,7 +21,6 @@ import java.util.Optional;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** This node's member of one Raft group, joined to the network. */
 final class Group implements Host {
@@ -29,7 +29,7 @@ final class Group implements Host {
     private static final long UNKNOWN = -1;
     private static final long NOT_WAITING = Long.MAX_VALUE;
     private static final LinkPolicy NO_RELAYS = LinkPolicy.always(Delivery.DIRECT);
-    private static final Logger LOG = LoggerFactory.getLogger(Group.class);
+    private static final Logger LOG = NodeLog.of(Group.class);
 
     final Raft raft;
     private final Context context;

@@ -1,18 +1,18 @@
 package io.twinlog.core.cluster;
 
 import io.twinlog.core.port.FeatureLevel;
+import io.twinlog.core.port.NodeLog;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The cluster's feature level, as far as this node knows. Every message begins with its sender's level, and a node adopts
  * that level before it reads on. So nothing of a higher level reaches a node, or its disk, before the level itself does.
  */
 final class Levels {
-    private static final Logger LOG = LoggerFactory.getLogger(Levels.class);
+    private static final Logger LOG = NodeLog.of(Levels.class);
     private static final int MAX_PULLERS = 256;
 
     private record Puller(int level, long seenAt) {}

@@ -5,18 +5,18 @@ import io.twinlog.core.cluster.PeerMessage.Place;
 import io.twinlog.core.cluster.PeerMessage.Pull;
 import io.twinlog.core.cluster.PeerMessage.Pulled;
 import io.twinlog.core.port.Lane;
+import io.twinlog.core.port.NodeLog;
 import java.time.Duration;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Pulls from another node into the memory tables. A copy comes in parts, each with the entries that were applied since the
  * last, so it finishes under any churn that the node could follow, and can change source half way.
  */
 final class MemoryFetch {
-    private static final Logger LOG = LoggerFactory.getLogger(MemoryFetch.class);
+    private static final Logger LOG = NodeLog.of(MemoryFetch.class);
 
     private final Context context;
     private final EpochTables tables;

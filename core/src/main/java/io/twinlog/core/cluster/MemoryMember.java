@@ -1,6 +1,7 @@
 package io.twinlog.core.cluster;
 
 import io.twinlog.core.cluster.PeerMessage.Place;
+import io.twinlog.core.port.NodeLog;
 import io.twinlog.raft.Ballot;
 import io.twinlog.raft.Configuration;
 import io.twinlog.raft.Entry;
@@ -10,11 +11,10 @@ import io.twinlog.raft.RaftLog;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** This process's member of the memory group, for one epoch. */
 final class MemoryMember {
-    private static final Logger LOG = LoggerFactory.getLogger(MemoryMember.class);
+    private static final Logger LOG = NodeLog.of(MemoryMember.class);
 
     final Group group;
     private final Context context;

@@ -6,20 +6,20 @@ import io.twinlog.core.cluster.PeerMessage.Place;
 import io.twinlog.core.cluster.PeerMessage.Pull;
 import io.twinlog.core.cluster.PeerMessage.Pulled;
 import io.twinlog.core.port.Lane;
+import io.twinlog.core.port.NodeLog;
 import io.twinlog.raft.Entry;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The replies to one asker's pulls. A copy runs a few parts ahead of its acknowledgements, so that the source reads while
  * the joiner installs. Losing a stream loses nothing: the next pull says where to go on.
  */
 final class PullStream {
-    private static final Logger LOG = LoggerFactory.getLogger(PullStream.class);
+    private static final Logger LOG = NodeLog.of(PullStream.class);
     private static final int REPLIES_AHEAD = 8;
     private static final long NO_WORK = Long.MAX_VALUE;
 

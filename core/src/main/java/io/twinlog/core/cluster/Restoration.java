@@ -1,12 +1,12 @@
 package io.twinlog.core.cluster;
 
+import io.twinlog.core.port.NodeLog;
 import io.twinlog.core.port.WriteBatch;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Turns a folder with a {@link RestoreMark} into a blank one that keeps its tables. A crash half way only repeats it. */
 final class Restoration {
-    private static final Logger LOG = LoggerFactory.getLogger(Restoration.class);
+    private static final Logger LOG = NodeLog.of(Restoration.class);
 
     private final Context context;
     private final DiskMachine machine;

@@ -4,6 +4,7 @@ import io.twinlog.core.cluster.PeerMessage.ChangeSeats;
 import io.twinlog.core.cluster.PeerMessage.DeclareLost;
 import io.twinlog.core.cluster.PeerMessage.Order;
 import io.twinlog.core.cluster.PeerMessage.OrderReply;
+import io.twinlog.core.port.NodeLog;
 import io.twinlog.raft.Configuration;
 import io.twinlog.raft.Member;
 import io.twinlog.raft.Position;
@@ -12,11 +13,10 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The disk leader's changes to the roster: it starts epochs, and carries out the operator's orders. */
 final class Steward {
-    private static final Logger LOG = LoggerFactory.getLogger(Steward.class);
+    private static final Logger LOG = NodeLog.of(Steward.class);
 
     private final Context context;
     private final Peers peers;

@@ -1,5 +1,6 @@
 package io.twinlog.core.cluster;
 
+import io.twinlog.core.port.NodeLog;
 import io.twinlog.raft.Configuration;
 import io.twinlog.raft.Member;
 import io.twinlog.raft.Raft;
@@ -8,11 +9,10 @@ import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** A leader's care of its group: it feeds strangers as learners, and gives each its seat's vote once it has caught up. */
 final class Voters {
-    private static final Logger LOG = LoggerFactory.getLogger(Voters.class);
+    private static final Logger LOG = NodeLog.of(Voters.class);
 
     private final Context context;
     private final Peers peers;

@@ -1,14 +1,14 @@
 package io.twinlog.core.cluster;
 
+import io.twinlog.core.port.NodeLog;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * A write that the disk refused, until the disk takes writes again. The failed files are never tried again: after a
  * failed flush, the next may succeed without writing what the first one lost.
  */
 final class WriteFailure {
-    private static final Logger LOG = LoggerFactory.getLogger(WriteFailure.class);
+    private static final Logger LOG = NodeLog.of(WriteFailure.class);
     private static final int LONGEST_PAUSE_PATIENCES = 8;
     /** Recovery writes out what the write-ahead log holds, so with less room than this it would only fail again. */
     private static final long ROOM_TO_RECOVER_BYTES = 64 << 20;

@@ -4,17 +4,17 @@ import io.twinlog.core.cluster.Logs;
 import io.twinlog.core.port.Clock;
 import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.core.port.Lane;
+import io.twinlog.core.port.NodeLog;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
 import java.util.LinkedHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Questions from one node's engine to another's. An answer may never come. */
 final class PeerCalls {
-    private static final Logger LOG = LoggerFactory.getLogger(PeerCalls.class);
+    private static final Logger LOG = NodeLog.of(PeerCalls.class);
     private static final Question[] QUESTIONS = Question.values();
     private static final int ANSWER = 0;
     private static final long FORGET_NANOS = TimeUnit.SECONDS.toNanos(5);

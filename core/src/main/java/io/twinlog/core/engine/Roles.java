@@ -3,15 +3,15 @@ package io.twinlog.core.engine;
 import io.twinlog.core.cluster.Logs;
 import io.twinlog.core.manager.Link;
 import io.twinlog.core.manager.LockManager;
+import io.twinlog.core.port.NodeLog;
 import io.twinlog.core.state.DiskState;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Request;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Moves a node from role to role as its leadership comes and goes, and tells clients where to attach. */
 final class Roles {
-    private static final Logger LOG = LoggerFactory.getLogger(Roles.class);
+    private static final Logger LOG = NodeLog.of(Roles.class);
 
     private final Logs logs;
     private final DiskState disk;

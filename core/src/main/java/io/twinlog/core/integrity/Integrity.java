@@ -3,6 +3,7 @@ package io.twinlog.core.integrity;
 import io.twinlog.core.cluster.Logs;
 import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.core.port.Lane;
+import io.twinlog.core.port.NodeLog;
 import io.twinlog.core.port.Ports;
 import io.twinlog.core.state.MemoryState;
 import io.twinlog.core.state.TableRef;
@@ -18,11 +19,10 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** One node's part in finding divergence. It passes marks, notes and time to the classes that act on them. */
 public final class Integrity {
-    private static final Logger LOG = LoggerFactory.getLogger(Integrity.class);
+    private static final Logger LOG = NodeLog.of(Integrity.class);
     private static final long REPORT_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     /** A node that replays its disk log meets the marks of comparisons that are long over. */

@@ -3,17 +3,17 @@ package io.twinlog.core.integrity;
 import io.twinlog.core.cluster.Logs;
 import io.twinlog.core.port.Clock;
 import io.twinlog.core.port.Lane;
+import io.twinlog.core.port.NodeLog;
 import io.twinlog.protocol.Storage;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Compares other nodes' checksums with this node's, and has this node rebuilt when a majority is against it. */
 final class Judge {
-    private static final Logger LOG = LoggerFactory.getLogger(Judge.class);
+    private static final Logger LOG = NodeLog.of(Judge.class);
     private static final long DISPUTE_NANOS = TimeUnit.MINUTES.toNanos(10);
 
     private final Logs logs;

@@ -1,6 +1,7 @@
 package io.twinlog.core.manager;
 
 import io.twinlog.core.port.FeatureLevel;
+import io.twinlog.core.port.NodeLog;
 import io.twinlog.core.transactions.IndexBackfill;
 import io.twinlog.core.transactions.SchemaChanges;
 import io.twinlog.protocol.ErrorCode;
@@ -12,11 +13,10 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Fills the indexes that are being built, one at a time and a page at a time. A new lock manager goes on from the last note. */
 final class IndexBuilder {
-    private static final Logger LOG = LoggerFactory.getLogger(IndexBuilder.class);
+    private static final Logger LOG = NodeLog.of(IndexBuilder.class);
     private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     private final EngineContext context;

@@ -1,5 +1,6 @@
 package io.twinlog.core.manager;
 
+import io.twinlog.core.port.NodeLog;
 import io.twinlog.core.state.CallId;
 import io.twinlog.core.state.ClientRecord;
 import io.twinlog.core.state.DiskState;
@@ -12,11 +13,10 @@ import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.Version;
 import java.util.Objects;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Finds out what became of a call that may have reached a lock manager before. */
 final class Resends {
-    private static final Logger LOG = LoggerFactory.getLogger(Resends.class);
+    private static final Logger LOG = NodeLog.of(Resends.class);
 
     private final EngineContext context;
     private final Sequencer sequencer;

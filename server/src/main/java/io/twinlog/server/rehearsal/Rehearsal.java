@@ -10,6 +10,7 @@ import io.twinlog.client.RowStep;
 import io.twinlog.client.Steps;
 import io.twinlog.client.TableBuilder;
 import io.twinlog.client.Terms;
+import io.twinlog.core.port.NodeLog;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.LeaseId;
 import io.twinlog.protocol.Reply;
@@ -18,6 +19,7 @@ import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Values;
 import io.twinlog.protocol.Version;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,7 +30,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class Rehearsal {
     private static final Logger LOG = LoggerFactory.getLogger(Rehearsal.class);
-    private static final ScopedValue<Boolean> PLAYING = ScopedValue.newInstance();
+    private static final AtomicBoolean PLAYED = new AtomicBoolean();
     private static final int TIMEOUT_MS = 60_000;
     private static final int CLAIM = 0;
     private static final int GRANT = 1;
@@ -47,23 +49,20 @@ public final class Rehearsal {
         attached = caller.attach(1);
     }
 
-    /** Takes about a second. Nothing depends on it but speed, so a failure is only logged. */
+    /** Takes about a second, once in a JVM. Nothing depends on it but speed, so a failure is only logged. */
     public static void warmUp() {
         try {
-            play();
+            if (!PLAYED.getAndSet(true)) {
+                play();
+            }
         } catch (RuntimeException failure) {
             LOG.warn("The rehearsal of a failover failed, so the first real one may be slower", failure);
         }
     }
 
-    /** Whether this thread is playing, so that what it logs is not about the real node. */
-    public static boolean playing() {
-        return PLAYING.isBound();
-    }
-
     /** Returns the epoch that it ends in. */
     static long play() {
-        return ScopedValue.where(PLAYING, true).call(() -> {
+        return NodeLog.muted(() -> {
             try (Stage stage = new Stage()) {
                 return new Rehearsal(stage).perform();
             }

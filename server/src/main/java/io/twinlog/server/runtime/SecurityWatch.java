@@ -51,7 +51,8 @@ final class SecurityWatch implements AutoCloseable {
     record Hooks(
             NodeHandle handle,
             Function<String, CompletableFuture<Finding>> probe,
-            Consumer<List<String>> onRootHashes) {}
+            Consumer<List<String>> onRootHashes,
+            Consumer<Throwable> onBug) {}
 
     SecurityWatch(ServerSettings settings) {
         this.settings = settings;
@@ -60,7 +61,7 @@ final class SecurityWatch implements AutoCloseable {
     }
 
     void start(Hooks node) {
-        var _ = thread.scheduleWithFixedDelay(() -> look(node), 0, 1, TimeUnit.SECONDS);
+        var _ = thread.scheduleWithFixedDelay(() -> lookOrReport(node), 0, 1, TimeUnit.SECONDS);
     }
 
     List<String> rootHashes() {
@@ -73,6 +74,15 @@ final class SecurityWatch implements AutoCloseable {
 
     boolean couldRestart() {
         return fileProblem.isEmpty() && !status().hasExpired();
+    }
+
+    /** The executor would keep the error to itself, and never look again. */
+    private void lookOrReport(Hooks node) {
+        try {
+            look(node);
+        } catch (RuntimeException | Error bug) {
+            node.onBug.accept(bug);
+        }
     }
 
     private void look(Hooks node) {

@@ -27,6 +27,7 @@ import io.twinlog.server.transport.SeatPort;
 import io.twinlog.server.transport.TcpPeerNetwork;
 import io.twinlog.server.transport.WorkerThreads;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
@@ -66,7 +67,10 @@ public final class Server implements NodeHandle, AutoCloseable {
         Deque<AutoCloseable> parts = new ArrayDeque<>();
         try {
             Server server = new Server(settings, onBug, parts);
-            server.http = server.own(HttpServer.start(settings.http(), server));
+            InetSocketAddress http = settings.http();
+            if (http != null) {
+                server.http = server.own(HttpServer.start(http, server));
+            }
             return server;
         } catch (IOException | RuntimeException e) {
             closeAll(parts);
@@ -112,7 +116,8 @@ public final class Server implements NodeHandle, AutoCloseable {
         port = own(new SeatPort(loop, peers, workers, guard));
         port.listen(settings.listen());
         workers.start(() -> pass(peers));
-        own(security).start(new SecurityWatch.Hooks(this, peers::probe, credentials::replaceRoot));
+        own(security).start(new SecurityWatch.Hooks(this, peers::probe, credentials::replaceRoot, onBug));
+        own(this::stopWorking);
     }
 
     private static int clientLimit(ServerSettings settings) throws IOException {
@@ -175,9 +180,14 @@ public final class Server implements NodeHandle, AutoCloseable {
             parts.remove(http);
             http.close();
         }
+        stopWorking();
+        port.close();
+    }
+
+    /** It comes before any socket closes, since the other nodes take a close for the end of this one. */
+    private void stopWorking() {
         loop.close();
         workers.close();
-        port.close();
     }
 
     @Override
@@ -227,6 +237,7 @@ public final class Server implements NodeHandle, AutoCloseable {
     /** Stops as a crash would, with no hand-over, and frees everything. */
     @Override
     public void close() {
+        stopWorking();
         closeAll(parts);
     }
 

@@ -8,9 +8,10 @@ import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The settings of one process, checked.
+ * The settings of one node, checked.
  *
  * @param data null on a read replica
+ * @param http null if the node serves no HTTP
  * @param workers zero to run calls on the loop's thread
  * @param rootHashes null if clients need no credentials
  */
@@ -18,7 +19,7 @@ public record ServerSettings(
         ClusterSettings cluster,
         @Nullable Path data,
         InetSocketAddress listen,
-        InetSocketAddress http,
+        @Nullable InetSocketAddress http,
         MemoryBudget memory,
         int maxClients,
         int workers,

@@ -3,7 +3,6 @@ package io.twinlog.server.storage;
 import io.twinlog.protocol.Failure;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
-import java.nio.channels.OverlappingFileLockException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
@@ -11,6 +10,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,10 +27,14 @@ public final class DataFolder implements AutoCloseable {
     private static final String SEAT_FILE = "seat";
     private static final String RESTORING_FILE = "restoring";
 
+    private static final Set<Path> LOCKED_HERE = ConcurrentHashMap.newKeySet();
+
     private final Path path;
+    private final Path realPath;
     private final FileChannel lock;
 
-    private DataFolder(Path path, FileChannel lock) {
+    private DataFolder(Path path, Path realPath, FileChannel lock) {
+        this.realPath = realPath;
         this.path = path;
         this.lock = lock;
     }
@@ -42,14 +47,28 @@ public final class DataFolder implements AutoCloseable {
         RocksLibrary.load();
         Folders.createPrivate(path);
         checkFormat(path);
+        Path real = path.toRealPath();
+        // Closing a second channel to the file would give up the lock that this process holds through the first.
+        if (!LOCKED_HERE.add(real)) {
+            throw new IOException("the data folder " + path + " is in use by another node of this process");
+        }
+        try {
+            return new DataFolder(path, real, lockFile(path));
+        } catch (IOException e) {
+            LOCKED_HERE.remove(real);
+            throw e;
+        }
+    }
+
+    private static FileChannel lockFile(Path path) throws IOException {
         FileChannel lock =
                 FileChannel.open(path.resolve(FORMAT_FILE), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-        if (!tryLock(lock)) {
+        Folders.sync(path);
+        if (lock.tryLock() == null) {
             lock.close();
             throw new IOException("the data folder " + path + " is in use by another process");
         }
-        Folders.sync(path);
-        return new DataFolder(path, lock);
+        return lock;
     }
 
     private static void checkFormat(Path path) throws IOException {
@@ -65,14 +84,6 @@ public final class DataFolder implements AutoCloseable {
         }
         if (!names.isEmpty() && !names.contains(FORMAT_FILE)) {
             throw new IOException(path + " is neither empty nor a Twinlog data folder: it holds " + names.getFirst());
-        }
-    }
-
-    private static boolean tryLock(FileChannel file) throws IOException {
-        try {
-            return file.tryLock() != null;
-        } catch (OverlappingFileLockException heldByThisProcess) {
-            return false;
         }
     }
 
@@ -152,6 +163,9 @@ public final class DataFolder implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
-        lock.close();
+        if (lock.isOpen()) {
+            lock.close();
+            LOCKED_HERE.remove(realPath);
+        }
     }
 }

@@ -8,6 +8,5 @@ class RehearsalTest {
     @Test
     void playsThroughAFailoverAndAReset() {
         assertThat(Rehearsal.play()).isEqualTo(2);
-        assertThat(Rehearsal.playing()).isFalse();
     }
 }

@@ -1,0 +1,208 @@
+package io.twinlog.server.embedded;
+
+import io.netty.channel.EventLoopGroup;
+import io.twinlog.client.Options;
+import io.twinlog.client.Twinlog;
+import io.twinlog.server.admin.NodeStatus;
+import io.twinlog.server.rehearsal.Rehearsal;
+import io.twinlog.server.runtime.Server;
+import io.twinlog.server.runtime.ServerSettings;
+import io.twinlog.server.runtime.SettingsBuilder;
+import io.twinlog.server.transport.Sockets;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One node, inside an application's JVM. It changes no setting of the JVM and never ends it. Safe on any thread.
+ *
+ * <p>To the rest of its cluster it is a node like any other: closing it is that node's stop, and empties its copy of the
+ * memory tables.
+ */
+public final class TwinlogServer implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(TwinlogServer.class);
+    private static final long STATUS_SECONDS = 5;
+    private static final long LOOK_MILLIS = 10;
+
+    private enum Ending {
+        PLANNED,
+        AT_ONCE
+    }
+
+    private final ServerSettings settings;
+    private final CompletableFuture<Server> started = new CompletableFuture<>();
+    private final CompletableFuture<Ending> told = new CompletableFuture<>();
+    private final CompletableFuture<Throwable> bug = new CompletableFuture<>();
+    private final CompletableFuture<@Nullable Void> ended = new CompletableFuture<>();
+    /** Its thread starts with the first client, and so outside the node's group: a callback's error halts nothing. */
+    private final EventLoopGroup clientThread = Sockets.threads("twinlog-client", 1);
+
+    private final List<Twinlog> clients = new ArrayList<>();
+
+    private TwinlogServer(ServerSettings settings) {
+        this.settings = settings;
+    }
+
+    /** @param seats the seats to found a cluster with, or to ask for it, as {@code n1=HOST:PORT,...} */
+    public static SettingsBuilder settings(String name, String seats) {
+        return new SettingsBuilder(name, seats);
+    }
+
+    /** Returns once the node listens, which is before it is ready. Its threads keep the JVM alive until it is closed. */
+    public static TwinlogServer start(ServerSettings settings) throws IOException {
+        TwinlogServer node = new TwinlogServer(settings);
+        // A thread joins the group of the one that starts it, so this group hears of a bug on any of the node's
+        // threads.
+        ThreadGroup threads = new ThreadGroup("twinlog-" + settings.cluster().name()) {
+            @Override
+            public void uncaughtException(Thread thread, Throwable error) {
+                node.onBug(error);
+            }
+        };
+        Thread.ofPlatform().group(threads).name(threads.getName()).daemon(false).start(node::live);
+        try {
+            node.started.join();
+        } catch (CompletionException failure) {
+            if (failure.getCause() instanceof IOException refusal) {
+                throw new IOException(refusal.getMessage(), refusal);
+            }
+            throw failure;
+        }
+        return node;
+    }
+
+    /** The node's whole life, on a thread of its own, since none of its other threads could wait for itself to end. */
+    private void live() {
+        try (Server server = Server.start(settings, this::onBug)) {
+            started.complete(server);
+            if (!settings.cluster().replica() && settings.cluster().seats().size() > 1) {
+                Thread.ofPlatform().name("twinlog-rehearsal").daemon().start(Rehearsal::warmUp);
+            }
+            if (told.join() == Ending.PLANNED) {
+                closeClients();
+                server.leave();
+            }
+        } catch (IOException | RuntimeException | Error failure) {
+            if (started.isDone()) {
+                onBug(failure);
+            } else {
+                bug.complete(failure);
+            }
+        } finally {
+            closeClients();
+            Sockets.stop(clientThread);
+            if (bug.isDone()) {
+                started.completeExceptionally(bug.join());
+                ended.completeExceptionally(bug.join());
+            } else {
+                ended.complete(null);
+            }
+        }
+    }
+
+    /** A node that has found itself wrong must not vote or answer again. A restart makes it a sound one. */
+    private void onBug(Throwable error) {
+        bug.complete(error);
+        told.complete(Ending.AT_ONCE);
+        LOG.error("The node {} stops", settings.cluster().name(), error);
+    }
+
+    /**
+     * Waits until the node is caught up and knows a lock manager.
+     *
+     * @throws TimeoutException with what the node is waiting for
+     */
+    public void awaitReady(Duration limit) throws InterruptedException, TimeoutException {
+        long start = System.nanoTime();
+        for (NodeStatus status = status(); !status.ready(); status = status()) {
+            if (System.nanoTime() - start > limit.toNanos()) {
+                throw new TimeoutException("the node is not ready: " + status.waitingFor());
+            }
+            Thread.sleep(LOOK_MILLIS);
+        }
+    }
+
+    /** What {@code /v1/status} shows. Throws an {@link IllegalStateException} once the node has ended. */
+    public NodeStatus status() {
+        try {
+            return running()
+                    .status()
+                    .orTimeout(STATUS_SECONDS, TimeUnit.SECONDS)
+                    .join();
+        } catch (CompletionException silent) {
+            running();
+            throw silent;
+        }
+    }
+
+    private Server running() {
+        if (told.isDone()) {
+            throw new IllegalStateException("the node has ended", bug.getNow(null));
+        }
+        return started.join();
+    }
+
+    /** A client that reaches this node with no socket, and the others as any client does. It closes with the node. */
+    public Twinlog connect() {
+        return connect(options -> options);
+    }
+
+    /** The same with other options, such as a token. It trusts whom the node trusts, whatever the options say of TLS. */
+    public synchronized Twinlog connect(UnaryOperator<Options> changes) {
+        Server server = running();
+        Twinlog client = changes.apply(server.clients().options())
+                .connect(server.clients().driverOn(clientThread.next()));
+        clients.removeIf(Twinlog::isClosed);
+        clients.add(client);
+        return client;
+    }
+
+    private void closeClients() {
+        List<Twinlog> open;
+        synchronized (this) {
+            open = List.copyOf(clients);
+            clients.clear();
+        }
+        open.forEach(Twinlog::close);
+    }
+
+    /**
+     * Completes once the node has ended and freed everything. If it halted by itself, as it does after an internal error,
+     * this fails with the cause. The application may then start it again.
+     */
+    public CompletionStage<@Nullable Void> ended() {
+        return ended.minimalCompletionStage();
+    }
+
+    /**
+     * A planned stop. The node hands over any leadership, and frees its threads, sockets, files and memory. If its going
+     * would empty the memory tables, it first waits a while for another seat to rejoin.
+     */
+    @Override
+    public void close() {
+        end(Ending.PLANNED);
+    }
+
+    /** Stops at once, as a crash would, and frees everything. */
+    public void kill() {
+        end(Ending.AT_ONCE);
+    }
+
+    private void end(Ending how) {
+        if (clientThread.next().inEventLoop()) {
+            throw new IllegalStateException("a client's callback must not wait for the node to end");
+        }
+        told.complete(how);
+        ended.exceptionally(_ -> null).join();
+    }
+}

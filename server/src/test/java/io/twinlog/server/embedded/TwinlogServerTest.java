@@ -1,0 +1,163 @@
+package io.twinlog.server.embedded;
+
+import static io.twinlog.client.Columns.with;
+import static io.twinlog.client.TableBuilder.memoryTable;
+import static io.twinlog.protocol.ColumnType.INT64;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.twinlog.client.Steps;
+import io.twinlog.client.Twinlog;
+import io.twinlog.client.TwinlogException;
+import io.twinlog.server.runtime.ServerSettings;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class TwinlogServerTest {
+    private static final Duration PATIENCE = Duration.ofMinutes(1);
+
+    @TempDir
+    Path folder;
+
+    private final List<ServerSettings> settings = new ArrayList<>();
+    private final List<TwinlogServer> nodes = new ArrayList<>();
+
+    private void startCluster(int size) throws Exception {
+        List<String> addresses = FreeAddresses.take(size);
+        String seats = IntStream.range(0, size)
+                .mapToObj(i -> "n" + i + "=" + addresses.get(i))
+                .collect(Collectors.joining(","));
+        for (int i = 0; i < size; i++) {
+            settings.add(TwinlogServer.settings("n" + i, seats)
+                    .data(folder.resolve("n" + i))
+                    .workers(1)
+                    .build());
+            nodes.add(TwinlogServer.start(settings.get(i)));
+        }
+        for (TwinlogServer node : nodes) {
+            node.awaitReady(PATIENCE);
+        }
+    }
+
+    @AfterEach
+    void stop() {
+        nodes.forEach(TwinlogServer::kill);
+    }
+
+    private int lockManager() {
+        return Integer.parseInt(Objects.requireNonNull(nodes.getFirst().status().lockManager())
+                .node()
+                .substring(1));
+    }
+
+    private Twinlog connect(int node) {
+        Twinlog db = nodes.get(node % nodes.size()).connect(options -> options.timeout(PATIENCE));
+        db.tables().create(memoryTable("rows").key("id", INT64));
+        return db;
+    }
+
+    @Test
+    void writesThroughAFollowerRunOnceAcrossAFailover() throws Exception {
+        startCluster(3);
+        int manager = lockManager();
+        Twinlog db = connect(manager + 1);
+        List<CompletableFuture<?>> inserts = new ArrayList<>();
+        for (int id = 0; id < 2000; id++) {
+            Steps steps = new Steps();
+            steps.insert("rows", with("id", id));
+            inserts.add(db.runAsync(steps));
+            if (id == 1000) {
+                nodes.get(manager).kill();
+            }
+        }
+        inserts.forEach(CompletableFuture::join);
+
+        nodes.set(manager, TwinlogServer.start(settings.get(manager)));
+        nodes.get(manager).awaitReady(PATIENCE);
+        Twinlog back = connect(manager);
+        assertThat(IntStream.range(0, 2000))
+                .allMatch(id -> back.get("rows", with("id", id)).isPresent());
+    }
+
+    @Test
+    void aBugOnAnyThreadHaltsTheWholeNodeAndIsReported() throws Exception {
+        startCluster(3);
+        int manager = lockManager();
+        Twinlog own = connect(manager);
+        Twinlog other = connect(manager + 1);
+        own.put("rows", with("id", 1));
+        ThreadGroup group = Thread.getAllStackTraces().keySet().stream()
+                .filter(thread -> thread.getName().equals("twinlog-n" + manager))
+                .findAny()
+                .orElseThrow()
+                .getThreadGroup();
+        assertThat(Thread.getAllStackTraces().keySet())
+                .filteredOn(thread -> group.equals(thread.getThreadGroup()))
+                .map(Thread::getName)
+                .anyMatch(name -> name.contains("writer"))
+                .contains("loop", "security");
+        IllegalStateException bug = new IllegalStateException("planted");
+        Thread.ofPlatform().group(group).start(() -> {
+            throw bug;
+        });
+
+        assertThatThrownBy(nodes.get(manager).ended().toCompletableFuture()::join)
+                .hasRootCause(bug);
+        assertThatThrownBy(nodes.get(manager)::status).hasCause(bug);
+        assertThatThrownBy(() -> own.put("rows", with("id", 2))).isInstanceOf(TwinlogException.class);
+        assertThat(other.delete("rows", with("id", 1))).isPresent();
+    }
+
+    @Test
+    void aSecondStartOnTheSameFolderIsRefusedAndHarmsNothing() throws Exception {
+        startCluster(1);
+        assertThatThrownBy(() -> TwinlogServer.start(settings.getFirst()))
+                .isInstanceOf(IOException.class)
+                .hasMessageContaining("n0");
+        ServerSettings samePort = TwinlogServer.settings(
+                        "n0", "n0=" + settings.getFirst().cluster().self().address())
+                .data(folder.resolve("other"))
+                .build();
+        assertThatThrownBy(() -> TwinlogServer.start(samePort)).hasMessageContaining("cannot listen");
+        assertThat(connect(0).put("rows", with("id", 1))).isEmpty();
+    }
+
+    @Test
+    void manyLivesInAJvmWithNoFlagsLeaveNothingBehind() throws Exception {
+        Path output = folder.resolve("output");
+        ProcessBuilder command = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        ManyLives.class.getName(),
+                        folder.resolve("data").toString())
+                .redirectErrorStream(true)
+                .redirectOutput(output.toFile());
+        // Otherwise the C library keeps freed memory in an arena for each of many threads, which would hide a leak.
+        command.environment().putAll(Map.of("MALLOC_ARENA_MAX", "1", "MALLOC_MMAP_THRESHOLD_", "65536"));
+        Process java = command.start();
+        try {
+            boolean ended = java.waitFor(4, TimeUnit.MINUTES);
+            assertThat(ended && java.exitValue() == 0)
+                    .as(Files.readString(output))
+                    .isTrue();
+        } finally {
+            java.destroyForcibly();
+        }
+    }
+}
