@@ -30,6 +30,9 @@ public sealed interface Reply {
     /** The same, as an edit of the last schema that this connection was sent. */
     record SchemaEdited(SchemaEdit edit) implements Reply {}
 
+    /** The node had no room for this prepared program. Calls that name it are refused, and should send it whole. */
+    record Unprepared(int id) implements Reply {}
+
     /** The position is the transaction's own if it wrote; otherwise that of the last write before it. */
     record Done(long sequence, long epoch, long position, byte[] result) implements Reply {}
 

@@ -16,13 +16,13 @@ import java.util.concurrent.TimeUnit;
 final class Bystander implements AutoCloseable {
     private static final List<String> TABLES = List.of("bystander_memory", "bystander_disk");
 
-    private final Venue venue;
+    private final List<Twinlog> readers;
     private final Twinlog db;
     private final Map<String, List<Long>> millis = new TreeMap<>();
     private int rounds;
 
     Bystander(Venue venue) {
-        this.venue = venue;
+        readers = venue.cluster.seatAddresses().stream().map(node -> venue.options(venue.rootToken()).readFrom(List.of(node)).timeout(Venue.PATIENCE).connect()).toList();
         db = venue.options(venue.rootToken()).timeout(Venue.PATIENCE).connect();
         db.tables().create(Stock.plain(memoryTable(TABLES.getFirst())));
         db.tables().create(Stock.plain(diskTable(TABLES.getLast())));
@@ -38,8 +38,7 @@ final class Bystander implements AutoCloseable {
     void takeTurn() {
         String before = value(rounds);
         String after = value(++rounds);
-        List<String> nodes = venue.cluster.seatAddresses();
-        Twinlog reader = db.onNode(nodes.get(rounds % nodes.size()));
+        Twinlog reader = readers.get(rounds % readers.size());
         for (String table : TABLES) {
             timed("write " + table, () -> assertThat(db.put(table, with("k", "row").and("v", after)).orElseThrow().getString("v")).isEqualTo(before));
             timed("read " + table, () -> assertThat(reader.reads().get(table, with("k", "row")).orElseThrow().getString("v")).isEqualTo(after));
@@ -64,5 +63,6 @@ final class Bystander implements AutoCloseable {
     @Override
     public void close() {
         db.close();
+ readers.forEach(Twinlog::close);
     }
 }

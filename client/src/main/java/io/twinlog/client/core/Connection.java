@@ -216,6 +216,9 @@ final class Connection implements Link.Listener {
         }
         if (reply instanceof Reply.Clock reading) {
             clock.onReading(reading.nodeMicros(), timing.now());
+        } else if (reply instanceof Reply.Unprepared refused) {
+            prepared.replaceAll(
+                    (statement, program) -> program.preparedId() == refused.id() ? statement.inline() : program);
         } else {
             listener.onReply(this, withWholeSchema(reply));
         }

@@ -7,7 +7,7 @@ import java.util.concurrent.atomic.AtomicLong;
  * first, and however many are greedy, as much as each of them holds is left for a newcomer. Safe on any thread.
  */
 public final class Pool {
-    private static final int LARGEST_GRAIN_BITS = 12;
+    private static final int LARGEST_GRAIN_BITS = 10;
 
     private final long capacity;
 

@@ -65,7 +65,9 @@ final class MemoryShares {
         long spare = Math.max(least, settings.sharedBytes() - tablesReserved);
         long cache = Math.min(settings.cacheBytes(), spare * 2 / 5);
 
-        long rings = Math.max(least / 2, spare - Math.max(cache, diskRows.cacheBytes()));
+        // A sixth of the cache's share is left for the holes between its rows.
+        diskRows.setBudget(Math.min(settings.cacheBytes(), spare / 3));
+        long rings = Math.max(least / 2, spare - Math.max(cache, diskRows.reservedBytes()));
         logs.resizeWindow(rings * 2 / 3);
         watches.resizeHistory(rings / 3);
     }

@@ -67,7 +67,7 @@ final class WatchStarts {
 
     private void refuse(Start start, Failure failure) {
         end(start);
-        applier.context().counters().countFailure(failure.code());
+
         start.link.accept(new Reply.Failed(
                 start.call.request().sequence(), applier.memory().epoch(), failure.code(), failure.getMessage()));
     }

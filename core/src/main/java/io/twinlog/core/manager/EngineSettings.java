@@ -36,7 +36,7 @@ public record EngineSettings(
 
     /** The other parts have whatever the tables do not use. */
     public static EngineSettings sharing(long sharedBytes, long tableBytes) {
-        return of(sharedBytes, tableBytes, 96L << 20, sharedBytes);
+        return of(sharedBytes, tableBytes, sharedBytes, sharedBytes);
     }
 
     private static EngineSettings of(long sharedBytes, long tableBytes, long cacheBytes, long historyBytes) {

@@ -341,7 +341,7 @@ final class Scheduler {
 
     /** A failure that says something about the data is a read, and is held like one. Others go at once. */
     void refuse(Consumer<Reply> caller, long sequence, Failure failure) {
-        context.counters().countFailure(failure.code());
+
         Reply reply = new Reply.Failed(sequence, context.memory().epoch(), failure.code(), failure.getMessage());
         switch (failure.code()) {
             case OVERLOADED, TIMED_OUT, CONFLICT -> caller.accept(reply);

@@ -23,6 +23,7 @@ final class SessionKeeper {
     private static final Logger LOG = LoggerFactory.getLogger(SessionKeeper.class);
     private static final int MAX_SESSIONS = 100_000;
     private static final int CONFIRM_EXCEPTIONS = 4_096;
+    private static final int EXCEPTIONS_WHEN_SHORT = 16;
     private static final long SWEEP_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
     /** When room is short, a client with no connection keeps its record only this long. It is enough to reconnect. */
     private static final long HURRIED_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -39,6 +40,9 @@ final class SessionKeeper {
 
     /** The clients with no connection and since when, the longest gone first. */
     private final SequencedMap<Client, Long> unboundSince = new LinkedHashMap<>();
+
+    /** The latest confirmation of each client that came while the log was full. */
+    private final Map<Long, Request.Confirm> unlogged = new LinkedHashMap<>();
 
     private final Silences silences;
     private final long startNanos;
@@ -151,6 +155,7 @@ final class SessionKeeper {
             link.connection().close();
         }
         clients.remove(client.id);
+        unlogged.remove(client.id);
         unboundSince.remove(client);
         diskCommits.forget(client.id);
         silences.ended(client.id);
@@ -170,17 +175,29 @@ final class SessionKeeper {
     void confirm(Client client, Request.Confirm confirm) {
         long below = confirm.below();
         long[] except = confirm.except();
-        if (except.length > CONFIRM_EXCEPTIONS) {
+        boolean full = sequencer.isFull();
+        int most = full || room.isShortOfOutcomes() ? EXCEPTIONS_WHEN_SHORT : CONFIRM_EXCEPTIONS;
+        if (except.length > most) {
             long[] sorted = Arrays.stream(except).sorted().toArray();
-            below = Math.min(below, sorted[CONFIRM_EXCEPTIONS]);
-            except = Arrays.copyOf(sorted, CONFIRM_EXCEPTIONS);
+            below = Math.min(below, sorted[most]);
+            except = Arrays.copyOf(sorted, most);
         }
-        MemoryEntry.confirm(sequencer.entry(), client.id, below, except);
-        sequencer.proposeIfLarge();
+        unlogged.put(client.id, new Request.Confirm(below, except));
+        logConfirmations();
+    }
+
+    private void logConfirmations() {
+        if (!unlogged.isEmpty() && !sequencer.isFull()) {
+            unlogged.forEach(
+                    (id, confirm) -> MemoryEntry.confirm(sequencer.entry(), id, confirm.below(), confirm.except()));
+            unlogged.clear();
+            sequencer.proposeIfLarge();
+        }
     }
 
     /** Returns the nanoseconds until it has more to do. */
     long poll(long nowNanos) {
+        logConfirmations();
         if (nowNanos >= nextSweepNanos) {
             nextSweepNanos = nowNanos + SWEEP_PERIOD_NANOS;
             clients.values().stream()

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * one for each commit and almost none is ever read, so they are only appended to a byte log, and indexed when asked for.
  */
 public final class ClientRecord {
-    private static final int SHRINK_ABOVE_BYTES = 256 << 10;
+
     private static final int TOUCH_STRIDE_BYTES = 64;
 
     public record Committed(long position, byte[] result) {}
@@ -21,7 +21,7 @@ public final class ClientRecord {
     private final long openedAt;
     private final String principal;
     /** For each outcome: its sequence number, its length, then its position and result. */
-    private ByteSink log = new ByteSink();
+    private ByteSink log = new ByteSink(0);
 
     private int count;
     private long highestSequence;
@@ -48,7 +48,7 @@ public final class ClientRecord {
 
     /** It may count some confirmed outcomes too, but never more of them than of unconfirmed ones. */
     public long unconfirmedBytes() {
-        return log.size();
+        return log.size() + (long) Long.BYTES * unconfirmed.length;
     }
 
     /** No call with a higher number has left an outcome here. */
@@ -124,12 +124,19 @@ public final class ClientRecord {
             }
         }
         log.truncate(kept);
-        if (array.length > SHRINK_ABOVE_BYTES && array.length > 8L * kept) {
-            log = new ByteSink().writeRaw(array, 0, kept);
-        }
+
         confirmedSinceCompaction = 0;
         index = null;
         indexedBytes = 0;
+    }
+
+    /** The room that its log keeps for further outcomes. */
+    long spareBytes() {
+        return (long) log.array().length - log.size();
+    }
+
+    void dropSpareRoom() {
+        log = new ByteSink(log.size()).writeRaw(log.array(), 0, log.size());
     }
 
     private ByteSource from(int offset) {

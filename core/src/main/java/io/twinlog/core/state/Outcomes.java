@@ -16,9 +16,13 @@ import org.jspecify.annotations.Nullable;
  * commits were published. Unlike the tables, it takes only committed entries, even on the lock manager.
  */
 public final class Outcomes {
+    /** Busy clients fill their records again at once, so this much of the room that confirmations free is kept. */
+    private static final long MOST_SPARE_BYTES = 8 << 20;
+
     private final Long2ObjectHashMap<ClientRecord> sessions = new Long2ObjectHashMap<>();
     private final NavigableMap<Long, Long> publishedPositions = new TreeMap<>();
     private long unconfirmedBytes;
+    private long spareBytes;
 
     /** The same as of the last whole entry. Workers read it, so it is written far less often. */
     private volatile long publishedBytes;
@@ -70,6 +74,7 @@ public final class Outcomes {
             return;
         }
         unconfirmedBytes -= session.unconfirmedBytes();
+        spareBytes -= session.spareBytes();
         if (record.kind() == MemoryEntry.Kind.CLOSE_SESSION) {
             sessions.remove(record.clientId());
             return;
@@ -81,7 +86,12 @@ public final class Outcomes {
             long[] except = new long[payload.length / Long.BYTES];
             ByteBuffer.wrap(payload).asLongBuffer().get(except);
             session.confirm(record.sequence(), except);
+            if (spareBytes + session.spareBytes() > MOST_SPARE_BYTES
+                    && session.spareBytes() > session.unconfirmedBytes()) {
+                session.dropSpareRoom();
+            }
         }
+        spareBytes += session.spareBytes();
         unconfirmedBytes += session.unconfirmedBytes();
     }
 
@@ -98,6 +108,7 @@ public final class Outcomes {
             long clientId = in.readLong();
             ClientRecord session = ClientRecord.read(in);
             sessions.put(clientId, session);
+            spareBytes += session.spareBytes();
             unconfirmedBytes += session.unconfirmedBytes();
         }
         for (int left = in.readVarInt(); left > 0; left--) {

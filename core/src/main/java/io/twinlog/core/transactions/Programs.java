@@ -1,13 +1,13 @@
 package io.twinlog.core.transactions;
 
 import io.twinlog.core.callers.Pool;
-import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.program.Program;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The programs that a node's sessions have prepared, and their plans. Clients mostly run the same few, so each is kept
@@ -38,17 +38,16 @@ public final class Programs {
     }
 
     /**
-     * Throws a {@link Failure} if the program is new and there is no room for it. It keeps none of the buffer.
+     * Returns null if the program is new and there is no room for it. It keeps none of the buffer.
      *
      * @param heldBytes what the session has prepared already
      */
-    public synchronized PreparedProgram acquire(ByteBuffer encoded, Program decoded, long heldBytes) {
+    public synchronized @Nullable PreparedProgram acquire(ByteBuffer encoded, Program decoded, long heldBytes) {
         PreparedProgram program = byBytes.get(encoded);
         if (program == null) {
             long bytes = (long) PROGRAM_BYTES + encoded.remaining();
             if (!Pool.admits(heldBytes, bytes, pool.usedBytes(), capacity)) {
-                throw ErrorCode.TOO_LARGE.failure("this node holds its limit of " + capacity
-                        + " bytes of prepared programs; send the program whole, or prepare fewer");
+                return null;
             }
             account.add(bytes);
             ByteBuffer own = ByteBuffer.allocate(encoded.remaining())

@@ -9,6 +9,8 @@ import java.util.List;
 
 /** One client's stream of one table's changes. */
 final class Watch {
+    private static final long HEAP_BYTES = 512;
+
     final ClientConnection connection;
     final long sequence;
     final Table table;
@@ -31,6 +33,11 @@ final class Watch {
         this.epoch = after.epoch();
         this.position = after.position();
         this.sentThrough = position;
+    }
+
+    /** What it takes to keep it, with its entry among those of its prefix. */
+    long heapBytes() {
+        return HEAP_BYTES + prefix.length;
     }
 
     /** Sends the changes of the next entry that has any. A watch that resumed inside it has some of them already. */

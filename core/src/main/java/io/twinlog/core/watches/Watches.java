@@ -32,6 +32,9 @@ public final class Watches implements AutoCloseable {
     private static final long CONGESTED_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
     private static final int CATCH_UP_BYTES_PER_PASS = 512 << 10;
 
+    /** The most watches fit while their prefixes average 128 bytes. */
+    private static final long MOST_HEAP_BYTES = 20 << 20;
+
     private final Freshness freshness;
     private final History history;
     private final Audience live = new Audience();
@@ -39,6 +42,7 @@ public final class Watches implements AutoCloseable {
     private final Map<ClientConnection, Map<Long, Watch>> byConnection = new LinkedHashMap<>();
 
     private Version applied = Version.ZERO;
+    private long heapBytes;
     private long nextProgressNanos;
     private long nextCatchUpNanos;
 
@@ -76,6 +80,10 @@ public final class Watches implements AutoCloseable {
         Failure.checkLimit(siblings.size() + 1L, Limits.WATCHES_PER_CONNECTION, "watches on a connection");
         cancel(connection, sequence);
         Watch watch = new Watch(connection, protocolVersion, sequence, table, prefix, after);
+        if (heapBytes + watch.heapBytes() > MOST_HEAP_BYTES) {
+            throw ErrorCode.OVERLOADED.failure("the prefixes of this node's watches are too long for it to take more");
+        }
+        heapBytes += watch.heapBytes();
         siblings.put(sequence, watch);
         connection.send(new Reply.Done(sequence, after.epoch(), after.position(), new byte[0]));
         if (after.epoch() < applied.epoch()) {
@@ -108,6 +116,7 @@ public final class Watches implements AutoCloseable {
         Map<Long, Watch> siblings = byConnection.get(connection);
         Watch watch = siblings == null ? null : siblings.remove(sequence);
         if (watch != null) {
+            heapBytes -= watch.heapBytes();
             live.remove(watch);
             behind.remove(watch);
         }

@@ -14,6 +14,7 @@ import io.twinlog.protocol.program.Program;
 import io.twinlog.protocol.wire.EncodedCall;
 import io.twinlog.protocol.wire.EncodedProgram;
 import io.twinlog.protocol.wire.RequestDecoder;
+import io.twinlog.protocol.wire.Wire;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
@@ -61,7 +62,8 @@ final class Intake {
         this.place = worker.place;
         this.share = worker.queue.newShare(this);
         this.permit = place.budget.largeRun().newPlace();
-        this.programs = new SessionPrograms(place.programs);
+        this.programs =
+                new SessionPrograms(place.programs, place.budget.programs().newAccount());
     }
 
     void bind(Binding newBinding, Version record) {
@@ -73,9 +75,12 @@ final class Intake {
     /** A confirmation may name calls that their client has given up on, and that are still in the inbox. */
     void noteConfirmed(Request.Confirm confirm) {
         if (confirm.below() >= confirmedBelow) {
-            confirmedBelow = confirm.below();
-            unconfirmed = confirm.except().clone();
-            Arrays.sort(unconfirmed);
+            long[] except = confirm.except().clone();
+            Arrays.sort(except);
+            session.waiting.add(-(long) Long.BYTES * unconfirmed.length);
+            boolean room = except.length == 0 || session.waiting.take((long) Long.BYTES * except.length);
+            unconfirmed = room ? except : NONE;
+            confirmedBelow = room ? confirm.below() : Math.min(confirm.below(), except[0]);
         }
     }
 
@@ -150,16 +155,16 @@ final class Intake {
         return null;
     }
 
-    /** Returns false, leaving it unread, if the message has to wait. */
+    /** Returns false if the turn is over: the message was long, or it has to wait and is left unread. */
     private boolean takeMessage(ByteSource in, boolean first) {
         int start = in.position();
         if (EncodedProgram.comesNext(in)) {
             if (in.remaining() > 2 * SMALL_MESSAGE_BYTES && !hasPermit()) {
                 return false;
             }
-            programs.prepare(EncodedProgram.read(in), session.link().access());
+            prepare(EncodedProgram.read(in));
             share.charge((in.position() - start) / 8);
-            return true;
+            return in.position() - start <= SMALL_MESSAGE_BYTES;
         }
         if (!first && RequestDecoder.isOrderedNext(in)) {
             return false;
@@ -171,6 +176,13 @@ final class Intake {
             session.link().hand(request, 0);
         }
         return true;
+    }
+
+    private void prepare(EncodedProgram program) {
+        boolean canBeTold = session.speaks(Wire.UNPREPARED_VERSION);
+        if (!programs.prepare(program, session.link().access(), canBeTold) && canBeTold) {
+            session.outbox.send(new Reply.Unprepared(program.id()));
+        }
     }
 
     /** Returns null for a call that gets no answer here. */
@@ -308,7 +320,7 @@ final class Intake {
     /** For a refusal that says nothing about the data, and so need not wait for the log. */
     void refuse(Call call, Failure failure) {
         ErrorCode code = call.mayHaveRun ? ErrorCode.UNKNOWN_OUTCOME : failure.code();
-        place.counters.countFailure(code);
+
         if (!call.isOrphan()) {
             session.outbox.send(
                     new Reply.Failed(call.encoded.sequence(), place.pong().epoch(), code, failure.getMessage()));
@@ -364,6 +376,8 @@ final class Intake {
         returned.forEach(worker::recycle);
         returned.clear();
         programs.close();
+        session.waiting.add(-(long) Long.BYTES * unconfirmed.length);
+        unconfirmed = NONE;
         permit.leave();
     }
 }

@@ -41,6 +41,9 @@ final class Outbox {
 
     void send(Reply reply) {
         if (!closed) {
+            if (reply instanceof Reply.Failed failed) {
+                place.counters.countFailure(failed.code());
+            }
             writer.framesFor(this).add(reply);
         }
     }

@@ -275,7 +275,7 @@ final class Runner {
         } else if (answers == null) {
             answerAtOnce(call, tools.memory, failure);
         } else if (failure != null) {
-            place.counters.countFailure(failure.code());
+
             answers.addFailed(call, failure);
         } else {
             boolean wrote = call.binding != null

@@ -243,6 +243,10 @@ public final class Session {
                 || ((holdsRequests || holdsAnswers) && outbox.unreadNanos(nowNanos) > HURRIED_READ_NANOS);
     }
 
+    boolean speaks(int protocolVersion) {
+        return version >= protocolVersion;
+    }
+
     LoopLink link() {
         return Objects.requireNonNull(link);
     }

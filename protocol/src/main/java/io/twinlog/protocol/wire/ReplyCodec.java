@@ -28,6 +28,7 @@ public final class ReplyCodec {
     private static final int CHANGES_WITH_CAUSES = 11;
     private static final int CLOCK = 12;
     private static final int SCHEMA_EDITED = 13;
+    private static final int UNPREPARED = 14;
     private static final ErrorCode[] CODES = ErrorCode.values();
     private static final DeleteCause[] CAUSES = DeleteCause.values();
 
@@ -61,6 +62,8 @@ public final class ReplyCodec {
             changed.schema().write(out.writeByte(SCHEMA_CHANGED));
         } else if (reply instanceof Reply.SchemaEdited edited) {
             edited.edit().write(out.writeByte(SCHEMA_EDITED));
+        } else if (reply instanceof Reply.Unprepared unprepared) {
+            out.writeByte(UNPREPARED).writeVarLong(unprepared.id());
         } else {
             Reply.WatchEnded ended = (Reply.WatchEnded) reply;
             out.writeByte(WATCH_ENDED).writeVarLong(ended.sequence());
@@ -89,6 +92,7 @@ public final class ReplyCodec {
             case ATTACHED -> new Reply.Attached(in.readVarLong(), in.readVarLong(), Version.read(in), in.readVarLong());
             case DETACHED -> new Reply.Detached(in.readVarLong(), in.readString(), in.readString());
             case SCHEMA_CHANGED -> new Reply.SchemaChanged(readTables(in, Schema::read));
+            case UNPREPARED -> new Reply.Unprepared(in.readVarInt());
             case SCHEMA_EDITED -> new Reply.SchemaEdited(readTables(in, SchemaEdit::read));
             case WATCH_ENDED ->
                 new Reply.WatchEnded(in.readVarLong(), in.readEnum(Reply.WatchEnd.values()), Version.read(in));

@@ -28,6 +28,9 @@ public final class Wire {
     /** The first version in which a change of the schema is sent as an edit. */
     public static final int SCHEMA_EDITS_VERSION = 2;
 
+    /** The first version in which a node says that it has not kept a prepared program. */
+    public static final int UNPREPARED_VERSION = 2;
+
     public static final int LENGTH_BYTES = Integer.BYTES;
 
     /** Every message starts within this many bytes of its frame's start, which bounds the work of one frame. */

@@ -90,7 +90,10 @@ final class RandomMessages {
                                 new SchemaEdit(number(), number(), count(), some(this::count), some(this::table)));
             case 5 -> new Reply.Done(number(), number(), number(), bytes());
             case 6 -> new Reply.Failed(number(), number(), one(ErrorCode.values()), text());
-            case 7 -> one(new Reply[] {new Reply.Pong(number(), number()), new Reply.Clock(number())});
+            case 7 ->
+                one(new Reply[] {
+                    new Reply.Pong(number(), number()), new Reply.Clock(number()), new Reply.Unprepared(count())
+                });
             case 8 -> changes(one(new Boolean[] {false, true}));
             default -> new Reply.WatchEnded(number(), one(Reply.WatchEnd.values()), version());
         };

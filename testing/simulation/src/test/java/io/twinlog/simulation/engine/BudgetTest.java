@@ -1,5 +1,6 @@
 package io.twinlog.simulation.engine;
 
+import io.twinlog.client.Arguments;
 import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -116,6 +117,57 @@ class BudgetTest extends EngineScenario {
         cluster.runFor(10 * MILLISECOND);
 
         assertThat(status(manager).callerBytes() - before).isGreaterThan(10_000L * 100);
+    }
+
+    private static Request.Prepare longProgram(int id, String name, int bytes) {
+        return new Request.Prepare(id, steps(steps -> steps.put(MEMORY, id(name).and("data", new byte[bytes]))).toProgram());
+    }
+
+    @Test
+    void aProgramForWhichOthersLeftNoRoomIsSentWhole() {
+        for (int bytes = 1 << 20; bytes > 200; bytes /= 2) {
+            for (int number = 0; number < (bytes == 1 << 20 ? 16 : 3); number++) {
+                new RawSession(cluster, manager()).send(longProgram(1, "hoarder" + number, bytes));
+            }
+        }
+        cluster.runFor(100 * MILLISECOND);
+        RawSession probe = new RawSession(cluster, manager());
+        probe.send(longProgram(1, "probe", 5_000));
+        cluster.await("a refusal", () -> !probe.all(Reply.Unprepared.class).isEmpty());
+
+        await(db.runAsync(steps(steps -> steps.put(MEMORY, id("a").and("data", new byte[5_000]))).prepare(), Arguments.none()));
+    }
+
+    @Test
+    void aClientThatOnlyPreparesHoldsUpNoLargeCall() {
+        RawSession idle = new RawSession(cluster, manager());
+        idle.send(longProgram(1, "first", 1 << 20), longProgram(2, "second", 1 << 20));
+        cluster.runFor(100 * MILLISECOND);
+
+        assertThat(status(manager()).callerBytes()).isGreaterThanOrEqualTo(2L << 20);
+        run(steps -> steps.put(MEMORY, id("large").and("data", MEBIBYTE)));
+    }
+
+    @Test
+    void theIdsOfASharedProgramAreCounted() {
+        RawSession client = new RawSession(cluster, manager());
+        client.send(many(1000, number -> longProgram(number + 1, "same", 1)));
+        cluster.runFor(100 * MILLISECOND);
+
+        assertThat(status(manager()).callerBytes()).isGreaterThan(30_000);
+    }
+
+    @Test
+    void everyFailureIsCountedOnce() {
+        RawSession client = new RawSession(cluster, manager()).attach(77);
+        client.ask(client.call(LONG_MS, steps(steps -> steps.get("none", id("a")))));
+        client.ask(client.call(LONG_MS, new Command.DropTable("none")));
+        client.ask(client.call(LONG_MS, new Command.Watch("none", List.of(), null)));
+        client.ask(client.call(LONG_MS, new Command.Admin("none", "{}")));
+
+        assertThat(status(manager()).totals().failures().values().stream().mapToLong(Long::longValue).sum())
+                .isEqualTo(client.all(Reply.Failed.class).size())
+                .isEqualTo(4);
     }
 
     @Test

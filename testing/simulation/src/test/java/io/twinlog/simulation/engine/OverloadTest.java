@@ -254,11 +254,12 @@ class OverloadTest extends EngineScenario {
                 .prepare();
         many(5, number -> await(cluster.connect().runAsync(large.apply(number), Arguments.none())));
 
-        assertFails(
-                cluster.connect().runAsync(large.apply(5), Arguments.none()), ErrorCode.TOO_LARGE, "prepared programs");
+        assertFails(connectWithoutRetries().runAsync(large.apply(5), Arguments.none()), ErrorCode.OVERLOADED, "prepared programs");
+        await(cluster.connect().runAsync(large.apply(5), Arguments.none()));
+        assertThat(status(manager()).callers().get("programs").usedBytes()).isLessThan(16L << 20);
         await(db.runAsync(steps(steps -> steps.put(MEMORY, id("a"))).prepare(), Arguments.none()));
         cluster.clients().get(1).task().kill();
-        await(cluster.connect().runAsync(large.apply(5), Arguments.none()));
+        await(connectWithoutRetries().runAsync(large.apply(5), Arguments.none()));
     }
 
     @Test
