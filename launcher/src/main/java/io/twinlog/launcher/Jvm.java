@@ -33,6 +33,8 @@ public final class Jvm {
         builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
         // RocksDB's threads would each keep their own heap of freed memory. With fewer, its readers queue for them.
         builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "8");
+        // Otherwise glibc keeps freed blocks of up to 32 MiB in each of those heaps.
+        builder.environment().putIfAbsent("MALLOC_MMAP_THRESHOLD_", "262144");
         return builder;
     }
 

@@ -14,7 +14,7 @@ public final class ByteSink {
     static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
     static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
 
-    private static final int KEPT_BYTES = 4 << 20;
+    private static final int KEPT_BYTES = 512 << 10;
 
     private byte[] array;
     private int size;

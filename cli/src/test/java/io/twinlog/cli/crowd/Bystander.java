@@ -22,7 +22,12 @@ final class Bystander implements AutoCloseable {
     private int rounds;
 
     Bystander(Venue venue) {
-        readers = venue.cluster.seatAddresses().stream().map(node -> venue.options(venue.rootToken()).readFrom(List.of(node)).timeout(Venue.PATIENCE).connect()).toList();
+        readers = venue.cluster.seatAddresses().stream()
+                .map(node -> venue.options(venue.rootToken())
+                        .readFrom(List.of(node))
+                        .timeout(Venue.PATIENCE)
+                        .connect())
+                .toList();
         db = venue.options(venue.rootToken()).timeout(Venue.PATIENCE).connect();
         db.tables().create(Stock.plain(memoryTable(TABLES.getFirst())));
         db.tables().create(Stock.plain(diskTable(TABLES.getLast())));
@@ -40,22 +45,39 @@ final class Bystander implements AutoCloseable {
         String after = value(++rounds);
         Twinlog reader = readers.get(rounds % readers.size());
         for (String table : TABLES) {
-            timed("write " + table, () -> assertThat(db.put(table, with("k", "row").and("v", after)).orElseThrow().getString("v")).isEqualTo(before));
-            timed("read " + table, () -> assertThat(reader.reads().get(table, with("k", "row")).orElseThrow().getString("v")).isEqualTo(after));
+            timed(
+                    "write " + table,
+                    () -> assertThat(db.put(table, with("k", "row").and("v", after))
+                                    .orElseThrow()
+                                    .getString("v"))
+                            .isEqualTo(before));
+            timed(
+                    "read " + table,
+                    () -> assertThat(reader.reads()
+                                    .get(table, with("k", "row"))
+                                    .orElseThrow()
+                                    .getString("v"))
+                            .isEqualTo(after));
         }
     }
 
     private void timed(String what, Runnable call) {
         long start = System.nanoTime();
         call.run();
-        millis.computeIfAbsent(what, _ -> new ArrayList<>()).add(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - start));
+        millis.computeIfAbsent(what, _ -> new ArrayList<>())
+                .add(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - start));
     }
 
     String report() {
         StringBuilder text = new StringBuilder(rounds + " turns; p50/p99/worst in ms:");
         millis.forEach((what, times) -> {
             List<Long> sorted = times.stream().sorted().toList();
-            text.append(" %s %d/%d/%d;".formatted(what, sorted.get(sorted.size() / 2), sorted.get(sorted.size() * 99 / 100), sorted.getLast()));
+            text.append(" %s %d/%d/%d;"
+                    .formatted(
+                            what,
+                            sorted.get(sorted.size() / 2),
+                            sorted.get(sorted.size() * 99 / 100),
+                            sorted.getLast()));
         });
         return text.toString();
     }
@@ -63,6 +85,6 @@ final class Bystander implements AutoCloseable {
     @Override
     public void close() {
         db.close();
- readers.forEach(Twinlog::close);
+        readers.forEach(Twinlog::close);
     }
 }

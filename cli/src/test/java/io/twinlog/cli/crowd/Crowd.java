@@ -61,7 +61,9 @@ final class Crowd implements AutoCloseable {
         CompletableFuture<Void> end = CompletableFuture.runAsync(
                 visit::hangUp,
                 CompletableFuture.delayedExecutor(
-                        visit.dice.nextInt(LONGEST_VISIT_MS / 3, LONGEST_VISIT_MS), TimeUnit.MILLISECONDS, Thread::startVirtualThread));
+                        visit.dice.nextInt(LONGEST_VISIT_MS / 3, LONGEST_VISIT_MS),
+                        TimeUnit.MILLISECONDS,
+                        Thread::startVirtualThread));
         try (visit) {
             while (!end.isDone() && !closed) {
                 outcomes.computeIfAbsent(act.name(), _ -> new ConcurrentSkipListMap<>())
@@ -78,7 +80,9 @@ final class Crowd implements AutoCloseable {
         } catch (IOException e) {
             return String.valueOf(e.getMessage()).startsWith("HTTP") ? e.getMessage() : "cut off";
         } catch (RuntimeException e) {
-            return TwinlogException.unwrap(e) instanceof TwinlogException failure ? failure.code().label() : e.toString();
+            return TwinlogException.unwrap(e) instanceof TwinlogException failure
+                    ? failure.code().label()
+                    : e.toString();
         }
     }
 

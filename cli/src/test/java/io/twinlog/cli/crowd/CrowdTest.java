@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.launcher.Waiting;
 import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.wire.Wire;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
@@ -32,10 +34,11 @@ class CrowdTest {
         try (Venue venue = new Venue(folder, MEMORY, MEMORY, MEMORY);
                 Bystander bystander = new Bystander(venue)) {
             List<String> tokens = venue.addCredentials(300, "write:*,admin:*");
+            String manager = venue.lockManagerAddress();
             try (Visit idle = new Visit(venue, tokens, -1, SEED)) {
-                for (int i = 0; i < IDLE_CONNECTIONS; i++) {
-                    idle.raw(venue.cluster.seatAddresses().get(0));
-                }
+                IntStream.range(0, IDLE_CONNECTIONS)
+                        .parallel()
+                        .forEach(i -> stayIdle(idle, manager, tokens.get(i % tokens.size())));
                 Stock.create(venue.root);
                 Stock.createWide(venue.root, WIDE_TABLES);
                 Stock.fill(venue.root, "base");
@@ -46,6 +49,14 @@ class CrowdTest {
             assertThat(Waiting.until(() -> heldByCallers(venue) < 1 << 20, Venue.PATIENCE))
                     .as("the nodes get back what the crowd held")
                     .isTrue();
+        }
+    }
+
+    private static void stayIdle(Visit visit, String address, String token) {
+        try {
+            var _ = new RawCaller(visit.dial(address), token, Wire.HIGHEST_VERSION);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 
@@ -63,13 +74,13 @@ class CrowdTest {
             crowd.outcomes().forEach((act, outcomes) -> System.out.println(act + ": " + outcomes));
         }
         assertThat(crowd.outcomes().values()).anyMatch(outcomes -> outcomes.containsKey(Crowd.DONE));
-        assertThat(crowd.outcomes().values())
-                .noneMatch(outcomes -> outcomes.containsKey(ErrorCode.INTERNAL.label()));
+        assertThat(crowd.outcomes().values()).noneMatch(outcomes -> outcomes.containsKey(ErrorCode.INTERNAL.label()));
     }
 
     private static long heldByCallers(Venue venue) {
         return IntStream.range(0, 3)
-                .mapToObj(node -> Objects.requireNonNull(venue.status(node).memory().callers()))
+                .mapToObj(node ->
+                        Objects.requireNonNull(venue.status(node).memory().callers()))
                 .flatMap(pools -> pools.values().stream())
                 .mapToLong(use -> use.usedBytes())
                 .sum();

@@ -145,7 +145,9 @@ final class LegalActs {
         try (Lease lease = visit.db().leases().hold(Duration.ofSeconds(5), _ -> {})) {
             Steps steps = new Steps();
             IntStream.range(0, visit.upTo(5_000))
-                    .forEach(i -> steps.put(MEMORY, with("k", "leased" + i)).lease(lease).quiet());
+                    .forEach(i -> steps.put(MEMORY, with("k", "leased" + i))
+                            .lease(lease)
+                            .quiet());
             visit.db().run(steps);
         }
     }

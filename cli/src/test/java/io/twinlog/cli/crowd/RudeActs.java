@@ -30,7 +30,11 @@ final class RudeActs {
             new Act("vanish with locks", RudeActs::vanishWithLocks),
             new Act("many programs", RudeActs::prepareMany),
             new Act("confirmations", RudeActs::confirmWithExceptions),
-            new Act("no hello", visit -> visit.dial(visit.any(visit.venue.cluster.seatAddresses())).getOutputStream().write(0)),
+            new Act(
+                    "no hello",
+                    visit -> visit.dial(visit.any(visit.venue.cluster.seatAddresses()))
+                            .getOutputStream()
+                            .write(0)),
             new Act("http unread", RudeActs::leaveHttpUnread),
             new Act("http unread watch", visit -> visit.http("GET /v1/watch?table=" + anyTable(visit), "", 0)),
             new Act("http half a body", RudeActs::sendHalfABody));
@@ -77,7 +81,10 @@ final class RudeActs {
     private static void sendHalfAFrame(Visit visit) throws IOException {
         int length = 1 + visit.upTo(Limits.REQUEST_BYTES);
         visit.rawOnAnyNode()
-                .sendBytes(new ByteSink().writeInt(length).writeRaw(new byte[visit.dice.nextInt(length)]).toByteArray());
+                .sendBytes(new ByteSink()
+                        .writeInt(length)
+                        .writeRaw(new byte[visit.dice.nextInt(length)])
+                        .toByteArray());
     }
 
     private static void vanishWithLocks(Visit visit) throws IOException {
@@ -93,12 +100,17 @@ final class RudeActs {
         int count = visit.upTo(Limits.PREPARED_PROGRAMS_PER_CONNECTION);
         String rows = visit.dice.nextLong() + "k".repeat(visit.upTo(3_500));
         int steps = visit.upTo(Limits.PREPARED_PROGRAMS_PER_CONNECTION / count);
-        visit.rawOnAnyNode().send(many(count, i -> new Request.Prepare(i + 1, gets(MEMORY, rows + i, steps).toProgram())));
+        visit.rawOnAnyNode()
+                .send(many(
+                        count,
+                        i -> new Request.Prepare(
+                                i + 1, gets(MEMORY, rows + i, steps).toProgram())));
     }
 
     private static void confirmWithExceptions(Visit visit) throws IOException {
         RawCaller caller = attached(visit);
-        long[] except = LongStream.rangeClosed(1, visit.upTo(Limits.CALLS_IN_FLIGHT)).toArray();
+        long[] except =
+                LongStream.rangeClosed(1, visit.upTo(Limits.CALLS_IN_FLIGHT)).toArray();
         caller.send(many(visit.upTo(100), i -> new Request.Confirm(100_000L + i, except)));
     }
 

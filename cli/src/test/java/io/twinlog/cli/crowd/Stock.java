@@ -76,7 +76,8 @@ final class Stock {
     /** Each row's value is an argument. */
     static Steps puts(String table, String rows, int count) {
         Steps steps = new Steps();
-        IntStream.range(0, count).forEach(i -> steps.put(table, with("k", rows + i).and("v", arg(i))));
+        IntStream.range(0, count)
+                .forEach(i -> steps.put(table, with("k", rows + i).and("v", arg(i))));
         return steps;
     }
 
@@ -88,7 +89,8 @@ final class Stock {
 
     static Steps deletes(String table, String rows, int count) {
         Steps steps = new Steps();
-        IntStream.range(0, count).forEach(i -> steps.delete(table, with("k", rows + i)).quiet());
+        IntStream.range(0, count)
+                .forEach(i -> steps.delete(table, with("k", rows + i)).quiet());
         return steps;
     }
 }

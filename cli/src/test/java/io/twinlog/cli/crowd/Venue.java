@@ -78,7 +78,8 @@ final class Venue implements AutoCloseable {
     }
 
     private static String makeCertificates(Certificates files, List<NodeSpec> nodes) {
-        String seats = nodes.stream().map(node -> node.name() + "=" + node.seat()).collect(Collectors.joining(","));
+        String seats =
+                nodes.stream().map(node -> node.name() + "=" + node.seat()).collect(Collectors.joining(","));
         StringWriter out = new StringWriter();
         new CommandLine(new CertsCommand())
                 .setOut(new PrintWriter(out, true))
@@ -88,12 +89,16 @@ final class Venue implements AutoCloseable {
 
     private static List<String> flags(NodeSpec node, String memory, String printed) {
         String start = node.name() + " (new): ";
-        String line = printed.lines().filter(text -> text.startsWith(start)).findAny().orElseThrow();
-        return List.of((line.substring(start.length()) + " --memory " + memory + " --silence-ms " + SILENCE_MS).split(" "));
+        String line =
+                printed.lines().filter(text -> text.startsWith(start)).findAny().orElseThrow();
+        return List.of(
+                (line.substring(start.length()) + " --memory " + memory + " --silence-ms " + SILENCE_MS).split(" "));
     }
 
     private static List<String> extraJvmFlags() {
-        return Stream.of(System.getProperty("crowd.jvmFlags", "").split(" ")).filter(flag -> !flag.isEmpty()).toList();
+        return Stream.of(System.getProperty("crowd.jvmFlags", "").split(" "))
+                .filter(flag -> !flag.isEmpty())
+                .toList();
     }
 
     private boolean isSettled() {
@@ -123,11 +128,14 @@ final class Venue implements AutoCloseable {
         for (String token : tokens) {
             String hash = Tokens.hash(token);
             String name = "user" + Integer.toUnsignedString(hash.hashCode());
-            steps.put(Credential.TABLE.name(), with("name", name).and("hash", hash).and("rights", rights));
+            steps.put(
+                    Credential.TABLE.name(),
+                    with("name", name).and("hash", hash).and("rights", rights));
         }
         root.run(steps);
         for (String address : cluster.seatAddresses()) {
-            assertThat(Waiting.until(() -> RawCaller.isWelcome(this, address, tokens.getLast()), PATIENCE)).isTrue();
+            assertThat(Waiting.until(() -> RawCaller.isWelcome(this, address, tokens.getLast()), PATIENCE))
+                    .isTrue();
         }
         return tokens;
     }
@@ -140,6 +148,7 @@ final class Venue implements AutoCloseable {
         Socket plain = new Socket();
         try {
             plain.setReceiveBufferSize(16 << 10);
+            plain.setTcpNoDelay(true);
             plain.setSoLinger(true, 0);
             plain.setSoTimeout(20_000);
             plain.connect(new InetSocketAddress(host, port), 20_000);
@@ -198,7 +207,8 @@ final class Venue implements AutoCloseable {
                 harm.add(status.node() + " has passed its memory setting");
             }
             if (status.activity().registration() != registration) {
-                harm.add(status.node() + " has seen " + (status.activity().registration() - registration) + " elections");
+                harm.add(status.node() + " has seen " + (status.activity().registration() - registration)
+                        + " elections");
             }
         }
         assertThat(harm).isEmpty();

@@ -62,17 +62,27 @@ final class Visit implements AutoCloseable {
     /** Sends the start of a request to any node, and reads nothing. */
     Socket http(String requestLine, String body, int claimedLength) throws IOException {
         Socket socket = dial(any(venue.cluster.httpAddresses()));
-        String head = "%s HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\nConnection: close\r\n"
-                + "Content-Type: application/json\r\nContent-Length: %d\r\n\r\n";
+        String head = String.join(
+                "\r\n",
+                "%s HTTP/1.1",
+                "Host: localhost",
+                "Authorization: Bearer %s",
+                "Connection: close",
+                "Content-Type: application/json",
+                "Content-Length: %d",
+                "",
+                "");
         socket.getOutputStream()
-                .write((head.formatted(requestLine, any(tokens), claimedLength) + body).getBytes(StandardCharsets.UTF_8));
+                .write((head.formatted(requestLine, any(tokens), claimedLength) + body)
+                        .getBytes(StandardCharsets.UTF_8));
         return socket;
     }
 
     /** Reads all of the answer, and throws unless it is a success. */
     void askOverHttp(String requestLine, String body) throws IOException {
         try (Socket socket = http(requestLine, body, body.length())) {
-            String status = new String(socket.getInputStream().readNBytes("HTTP/1.1 200".length()), StandardCharsets.UTF_8);
+            String status =
+                    new String(socket.getInputStream().readNBytes("HTTP/1.1 200".length()), StandardCharsets.UTF_8);
             socket.getInputStream().transferTo(OutputStream.nullOutputStream());
             sockets.remove(socket);
             if (!status.endsWith("200")) {

@@ -47,7 +47,7 @@ public final class Batch {
         undo.truncate(0);
     }
 
-    /** Lets go of the memory that a large transaction has left. */
+    /** Once its records are in an entry: lets go of the memory that a large transaction has left. */
     public void shrink() {
         records = records.array().length > KEPT_BYTES ? new ByteSink(FIRST_BYTES) : records;
         undo = undo.array().length > KEPT_BYTES ? new ByteSink(FIRST_BYTES) : undo;

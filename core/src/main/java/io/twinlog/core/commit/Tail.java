@@ -154,6 +154,7 @@ public final class Tail {
                     moved |= reached > before || batch.isWithin(reached);
                     if (batch.isWithin(reached)) {
                         incompleteBytes -= weight(batch);
+                        batch.shrink();
                         complete.accept(incomplete.get(worker).removeFirst());
                     }
                 }

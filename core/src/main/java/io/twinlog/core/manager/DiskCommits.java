@@ -118,7 +118,7 @@ final class DiskCommits {
                     context.logs().featureLevel(), context.memory().schema());
         }
         Pending pending = new Pending(
-                new DiskCommand.Commit(registration, id, result, change, workspace.writes()),
+                new DiskCommand.Commit(registration, id, result, change, workspace.takeWrites()),
                 workspace,
                 call.caller(),
                 context.clock().nowNanos());

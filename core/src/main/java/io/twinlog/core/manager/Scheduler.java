@@ -229,7 +229,7 @@ final class Scheduler {
             return;
         } else {
             if (call.ending() == Command.Ending.COMMIT && locking.hasWritten()) {
-                position = sequencer.commit(locking.writes(), call.clientId(), call.sequence(), result);
+                position = sequencer.commit(locking.takeWrites(), call.clientId(), call.sequence(), result);
             }
             end(transaction);
         }

@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * their cache misses overlap. The visitor may use the same cursor, so nothing is kept there while it runs.
  */
 final class RowScanner {
+    private static final int FIRST_ROW_BYTES = 256;
+    private static final int KEPT_ROW_BYTES = 64 << 10;
+
     private static final byte[] LOWEST = {};
     /** Most scans stop after a few rows, so the window starts small. */
     private static final int FIRST_WINDOW = 8;
@@ -29,7 +32,7 @@ final class RowScanner {
     private ByteSink fence = new ByteSink();
     private ByteSink nextFence = new ByteSink();
     private long[] sorted = new long[2 * Bucket.CELLS];
-    private byte[] row = new byte[256];
+    private byte[] row = new byte[FIRST_ROW_BYTES];
     private int window;
     private int use;
 
@@ -210,6 +213,10 @@ final class RowScanner {
         } else {
             Rows.readRow(block, row);
         }
-        return visitor.visit(row, keyLength, valueLength);
+        byte[] copy = row;
+        if (copy.length > KEPT_ROW_BYTES) {
+            row = new byte[FIRST_ROW_BYTES];
+        }
+        return visitor.visit(copy, keyLength, valueLength);
     }
 }

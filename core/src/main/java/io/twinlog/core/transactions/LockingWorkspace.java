@@ -218,11 +218,13 @@ public final class LockingWorkspace extends WritingWorkspace {
         return schemaChange != null;
     }
 
-    /** The private rows, as {@link Writes}. */
-    public byte[] writes() {
+    /** Gives up the private rows, as {@link Writes}. */
+    public byte[] takeWrites() {
         ByteSink out = new ByteSink(Math.toIntExact(Math.max(writeBytes, 0) + 16L * writeCount + 16));
         pending.forEach((table, own) ->
                 own.forEach((key, write) -> Writes.append(out, table, key, write.value, write.original)));
+        pending.clear();
+        undoOfRun.clear();
         return out.toByteArray();
     }
 }

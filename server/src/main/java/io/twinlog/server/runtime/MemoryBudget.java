@@ -7,9 +7,9 @@ import java.util.regex.Pattern;
 /** Divides the one memory setting among the parts of a node. What no other part needs is for memory tables. */
 public record MemoryBudget(long totalBytes) {
     /** The Java heap holds only work in flight, so it has the same size on every node. */
-    public static final long HEAP_BYTES = 384 << 20;
+    public static final long HEAP_BYTES = 352 << 20;
     /** Compiled code, classes, thread stacks, the collector's tables, socket buffers and the stock of huge pages. */
-    private static final long PROCESS_BYTES = 184 << 20;
+    private static final long PROCESS_BYTES = 216 << 20;
 
     private static final long SMALLEST_BYTES = 1 << 30;
     private static final Pattern SIZE = Pattern.compile("([0-9]{1,7})([kmg])(i?b)?");

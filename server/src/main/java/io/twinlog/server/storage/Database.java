@@ -27,6 +27,8 @@ final class Database implements AutoCloseable {
     /** A gap this long is worth a merge of its files. */
     private static final int LONG_GAP = 20_000;
 
+    private static final int CHANGE_BYTES = 32;
+
     private final StoreKind kind;
     private final RocksOptions options;
     private final SyncMark mark;
@@ -79,7 +81,7 @@ final class Database implements AutoCloseable {
     }
 
     void write(List<WriteBatch> batches, boolean sync) throws IOException {
-        try (org.rocksdb.WriteBatch joined = new org.rocksdb.WriteBatch();
+        try (org.rocksdb.WriteBatch joined = new org.rocksdb.WriteBatch(encodedBytes(batches));
                 WriteOptions how = new WriteOptions()) {
             for (WriteBatch batch : batches) {
                 for (WriteBatch.Change change : batch.changes()) {
@@ -98,6 +100,18 @@ final class Database implements AutoCloseable {
         if (sync) {
             mark.advance(rocks.getLatestSequenceNumber());
         }
+    }
+
+    /** A batch that grows by doubling would take up to three times its size. */
+    private static int encodedBytes(List<WriteBatch> batches) {
+        long bytes = 0;
+        for (WriteBatch batch : batches) {
+            for (WriteBatch.Change change : batch.changes()) {
+                bytes += CHANGE_BYTES
+                        + (change instanceof WriteBatch.Put put ? put.key().length + put.value().length : 0);
+            }
+        }
+        return Math.clamp(bytes, 0, Integer.MAX_VALUE);
     }
 
     private void add(WriteBatch.Change change, org.rocksdb.WriteBatch to) throws RocksDBException {

@@ -10,6 +10,8 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.Future;
 import io.twinlog.protocol.MalformedException;
 import io.twinlog.server.security.Tls;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -23,6 +25,7 @@ final class OutgoingPeer extends SimpleChannelInboundHandler<ByteBuf> {
     /** What is sent this long after a receipt is sure to earn the next, even if the two clocks run apart. */
     private static final long RECEIPT_DUE_NANOS = IncomingPeer.RECEIPT_GAP_NANOS * 9 / 8;
 
+    private static final int FLUSH_BYTES = 256 << 10;
     private static final long SILENCE_MILLIS = 1000;
     /** A first TLS handshake, between two JVMs that have just started, is slow. */
     private static final long TLS_HELLO_MILLIS = 3000;
@@ -40,6 +43,7 @@ final class OutgoingPeer extends SimpleChannelInboundHandler<ByteBuf> {
     private final Events events;
     private final AtomicLong comingBytes = new AtomicLong();
 
+    private final Deque<ByteBuf> waiting = new ArrayDeque<>();
     private boolean greeted;
     private boolean abandoned;
     private long receiptAt;
@@ -107,13 +111,36 @@ final class OutgoingPeer extends SimpleChannelInboundHandler<ByteBuf> {
 
     /** Takes over the buffers. */
     void write(List<ByteBuf> buffers, long messageBytes) {
+        long framedBytes = 0;
         for (ByteBuf buffer : buffers) {
-            var _ = channel.write(buffer);
+            framedBytes += buffer.readableBytes();
+            waiting.add(buffer);
         }
-        channel.flush();
-        comingBytes.addAndGet(-messageBytes);
+        comingBytes.addAndGet(framedBytes - messageBytes);
+        feedChannel();
         if (giveUp == null && System.nanoTime() - receiptAt >= RECEIPT_DUE_NANOS) {
             awaitReceipt(SILENCE_MILLIS);
+        }
+    }
+
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+        if (!waiting.isEmpty()) {
+            // As a task, since this event comes in the middle of a write.
+            channel.eventLoop().execute(this::feedChannel);
+        }
+    }
+
+    /** The channel copies and encrypts whatever it is given at once, so it gets only what the socket will soon take. */
+    private void feedChannel() {
+        while (!waiting.isEmpty() && (channel.isWritable() || !channel.isActive())) {
+            long bytes = 0;
+            while (!waiting.isEmpty() && bytes < FLUSH_BYTES) {
+                bytes += waiting.getFirst().readableBytes();
+                var _ = channel.write(waiting.removeFirst());
+            }
+            channel.flush();
+            comingBytes.addAndGet(-bytes);
         }
     }
 
@@ -128,6 +155,7 @@ final class OutgoingPeer extends SimpleChannelInboundHandler<ByteBuf> {
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
+        feedChannel();
         events.onEnded(greeted && !abandoned);
     }
 }

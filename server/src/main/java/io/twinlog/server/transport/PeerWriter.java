@@ -2,6 +2,7 @@ package io.twinlog.server.transport;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoop;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
@@ -11,6 +12,9 @@ import java.util.List;
 final class PeerWriter {
     /** A part of this size is copied off the heap once, for all the connections that send it. */
     private static final int SHARED_PART_BYTES = 2 << 10;
+
+    /** A larger part stays on the heap, and each connection copies a piece of it when its socket has room. */
+    private static final int PIECE_BYTES = 512 << 10;
 
     private record Delivery(OutgoingPeer connection, List<byte[][]> messages, long bytes) {}
 
@@ -66,7 +70,12 @@ final class PeerWriter {
             own = own == null ? addBuffer(buffers) : own;
             own.writeInt(length(message));
             for (byte[] part : message) {
-                if (part.length >= SHARED_PART_BYTES) {
+                if (part.length > PIECE_BYTES) {
+                    for (int at = 0; at < part.length; at += PIECE_BYTES) {
+                        buffers.add(Unpooled.wrappedBuffer(part, at, Math.min(PIECE_BYTES, part.length - at)));
+                    }
+                    own = null;
+                } else if (part.length >= SHARED_PART_BYTES) {
                     buffers.add(shared.computeIfAbsent(part, PeerWriter::copy).retainedDuplicate());
                     own = null;
                 } else {

@@ -1,10 +1,10 @@
 package io.twinlog.simulation.engine;
 
-import io.twinlog.client.Arguments;
 import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.client.Arguments;
 import io.twinlog.client.Result;
 import io.twinlog.client.Steps;
 import io.twinlog.protocol.Command;
@@ -120,7 +120,10 @@ class BudgetTest extends EngineScenario {
     }
 
     private static Request.Prepare longProgram(int id, String name, int bytes) {
-        return new Request.Prepare(id, steps(steps -> steps.put(MEMORY, id(name).and("data", new byte[bytes]))).toProgram());
+        return new Request.Prepare(
+                id,
+                steps(steps -> steps.put(MEMORY, id(name).and("data", new byte[bytes])))
+                        .toProgram());
     }
 
     @Test
@@ -135,7 +138,10 @@ class BudgetTest extends EngineScenario {
         probe.send(longProgram(1, "probe", 5_000));
         cluster.await("a refusal", () -> !probe.all(Reply.Unprepared.class).isEmpty());
 
-        await(db.runAsync(steps(steps -> steps.put(MEMORY, id("a").and("data", new byte[5_000]))).prepare(), Arguments.none()));
+        await(db.runAsync(
+                steps(steps -> steps.put(MEMORY, id("a").and("data", new byte[5_000])))
+                        .prepare(),
+                Arguments.none()));
     }
 
     @Test
@@ -165,7 +171,9 @@ class BudgetTest extends EngineScenario {
         client.ask(client.call(LONG_MS, new Command.Watch("none", List.of(), null)));
         client.ask(client.call(LONG_MS, new Command.Admin("none", "{}")));
 
-        assertThat(status(manager()).totals().failures().values().stream().mapToLong(Long::longValue).sum())
+        assertThat(status(manager()).totals().failures().values().stream()
+                        .mapToLong(Long::longValue)
+                        .sum())
                 .isEqualTo(client.all(Reply.Failed.class).size())
                 .isEqualTo(4);
     }

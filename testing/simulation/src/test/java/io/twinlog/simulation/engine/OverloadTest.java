@@ -254,7 +254,10 @@ class OverloadTest extends EngineScenario {
                 .prepare();
         many(5, number -> await(cluster.connect().runAsync(large.apply(number), Arguments.none())));
 
-        assertFails(connectWithoutRetries().runAsync(large.apply(5), Arguments.none()), ErrorCode.OVERLOADED, "prepared programs");
+        assertFails(
+                connectWithoutRetries().runAsync(large.apply(5), Arguments.none()),
+                ErrorCode.OVERLOADED,
+                "prepared programs");
         await(cluster.connect().runAsync(large.apply(5), Arguments.none()));
         assertThat(status(manager()).callers().get("programs").usedBytes()).isLessThan(16L << 20);
         await(db.runAsync(steps(steps -> steps.put(MEMORY, id("a"))).prepare(), Arguments.none()));
