@@ -126,7 +126,7 @@ final class RowImages {
         unfinishedParts.set(PARTS);
         nextPart.set(0);
         for (int helper = 1; helper < sharers.size(); helper++) {
-            threads.onWorker(helper, sharers.get(helper)::writeParts);
+            threads.help(helper, sharers.get(helper)::writeParts);
         }
         sharers.getFirst().writeParts();
         for (int times = 0; unfinishedParts.get() > 0; times++) {

@@ -55,6 +55,9 @@ public final class Frame implements Operation {
     private long compiledBytes;
     private long allowance;
 
+/** Null except during a run. A look ahead never gets more than its allowance. */
+private @Nullable Workspace runningIn;
+
     /** Makes ready to run a call whose arguments have been checked. If its program is at fault, the run says so. */
     public void load(ProgramSource program, Workspace workspace, byte[] array, int offset, int length, String caller) {
         memory.truncate(0);
@@ -137,9 +140,11 @@ public final class Frame implements Operation {
             throw Objects.requireNonNull(problem);
         }
         rewind(loaded, workspace.allowance() == Long.MAX_VALUE ? Long.MAX_VALUE : argumentsEnd + workspace.allowance());
-        try {
+        runningIn = workspace;
+try {
             Action.runAll(loaded.actions(), this, workspace, result);
         } finally {
+runningIn = null;
             workspace.spendBytes(compiledBytes + loaded.heapBytes() / 4 + workingBytes());
         }
     }
@@ -268,7 +273,9 @@ public final class Frame implements Operation {
         if (workingBytes() > allowance) {
             Failure.checkLimit(
                     workingBytes(), Limits.WORKING_BYTES, "bytes of arguments, rows, and values computed or compared");
-            throw Suspended.TOO_LARGE;
+            if (runningIn == null) { throw Suspended.TOO_LARGE; }
+runningIn.exceedAllowance();
+allowance = Limits.WORKING_BYTES;
         }
     }
 

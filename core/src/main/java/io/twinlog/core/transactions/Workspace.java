@@ -1,5 +1,6 @@
 package io.twinlog.core.transactions;
 
+import java.util.function.BooleanSupplier;
 import io.twinlog.core.disk.DiskRows;
 import io.twinlog.core.disk.Fetched;
 import io.twinlog.core.disk.RowChanges;
@@ -73,6 +74,7 @@ public class Workspace {
     private long bytesRead;
     private long otherBytes;
     private long allowance = Long.MAX_VALUE;
+private BooleanSupplier mayExceed = () -> false;
     private Obstacle obstacle = Obstacle.NONE;
 
     public Workspace(MemoryState state, TableAccess access, DiskRows.Reader diskRows) {
@@ -82,10 +84,21 @@ public class Workspace {
         this.diskRows = diskRows;
     }
 
-    /** Later runs stop once they have read, written, computed or answered more than this many bytes. */
-    public final void setAllowance(long bytes) {
-        allowance = bytes;
+    /**
+ * The next run may read, write, compute or answer this many bytes. It then asks once for more, and stops if it is refused.
+ */
+public final void setAllowance(long bytes, BooleanSupplier mayExceed) {
+    allowance = bytes;
+    this.mayExceed = mayExceed;
+}
+
+/** Lifts the allowance, or stops the run. */
+final void exceedAllowance() {
+    if (allowance != Long.MAX_VALUE && !mayExceed.getAsBoolean()) {
+        throw Suspended.TOO_LARGE;
     }
+    allowance = Long.MAX_VALUE;
+}
 
     final long allowance() {
         return allowance;
@@ -93,9 +106,7 @@ public class Workspace {
 
     final void checkSize(long bytes, long limit, String what) {
         Failure.checkLimit(bytes, limit, what);
-        if (bytes > allowance) {
-            throw Suspended.TOO_LARGE;
-        }
+        if (bytes > allowance) { exceedAllowance(); }
     }
 
     /** Throws a {@link Failure} unless a request that names an epoch names this one. */
@@ -269,9 +280,7 @@ public class Workspace {
         bytesRead += length;
         Failure.checkLimit(++rowsRead, Limits.READ_ROWS, "rows read by a request");
         Failure.checkLimit(bytesRead, Limits.READ_BYTES, "bytes read by a request");
-        if (bytesRead + (long) READ_ROW_BYTES * rowsRead > allowance) {
-            throw Suspended.TOO_LARGE;
-        }
+        if (bytesRead + (long) READ_ROW_BYTES * rowsRead > allowance) { exceedAllowance(); }
     }
 
     /** Puts, or deletes if the value is null. Appends the old value and returns its length, or {@link Writes#NONE}. */
