@@ -42,19 +42,19 @@ final class Rosters {
     private static final int MOST_PASSED = 512;
 
     private static final int MOST_WAITING = 64;
-private static final long SPREAD = 0x9E3779B97F4A7C15L;
+    private static final long SPREAD = 0x9E3779B97F4A7C15L;
 
     private final TableSet set;
     private final Allocator allocator;
     private final Long2LongHashMap blocks = new Long2LongHashMap(NONE);
 
     // Rows that were enrolled and are in no roster yet, and what their leases have under their names.
-private final long[] waitingLeases = new long[MOST_WAITING];
-private final long[] waitingAddresses = new long[MOST_WAITING];
-private final long[] found = new long[MOST_WAITING];
-private int waitingCount;
+    private final long[] waitingLeases = new long[MOST_WAITING];
+    private final long[] waitingAddresses = new long[MOST_WAITING];
+    private final long[] found = new long[MOST_WAITING];
+    private int waitingCount;
 
-/** While a roster is weeded: its addresses, and an open-addressed set of those seen. */
+    /** While a roster is weeded: its addresses, and an open-addressed set of those seen. */
     private long[] kept = {};
 
     private long[] seen = {};
@@ -80,35 +80,35 @@ private int waitingCount;
     void enrol(long row, long leaseBefore) {
         long lease = leaseOf(row);
         if (lease != 0 && lease != leaseBefore) {
-    if (waitingCount == waitingLeases.length) {
-        addWaitingOf(this);
-    }
-    waitingLeases[waitingCount] = lease;
-    waitingAddresses[waitingCount++] = tagged(row);
-}
-}
-
-/** Adds the rows that have been enrolled with these rosters or others. Among many leases each roster is a cache miss, and here those overlap. */
-void addWaitingOf(Rosters source) {
-    int count = source.waitingCount;
-    source.waitingCount = 0;
-    for (int i = 0; i < count; i++) {
-        found[i] = blocks.get(name(source.waitingLeases[i], 0));
-    }
-    long sum = 0;
-    for (int i = 0; i < count; i++) {
-        sum += Memory.getLong(Math.max(0, found[i]));
-    }
-    for (int i = 0; i < count; i++) {
-        sum += found[i] > 0 ? Memory.getLong(cell(found[i], Block.valueLength(found[i]))) : 0;
-    }
-    Touches.keep((int) sum);
-    for (int i = 0; i < count; i++) {
-        if (found[i] != UNLISTED) {
-            add(source.waitingLeases[i], source.waitingAddresses[i]);
+            if (waitingCount == waitingLeases.length) {
+                addWaitingOf(this);
+            }
+            waitingLeases[waitingCount] = lease;
+            waitingAddresses[waitingCount++] = tagged(row);
         }
     }
-}
+
+    /** Adds the rows that have been enrolled with these rosters or others. Among many leases each roster is a cache miss, and here those overlap. */
+    void addWaitingOf(Rosters source) {
+        int count = source.waitingCount;
+        source.waitingCount = 0;
+        for (int i = 0; i < count; i++) {
+            found[i] = blocks.get(name(source.waitingLeases[i], 0));
+        }
+        long sum = 0;
+        for (int i = 0; i < count; i++) {
+            sum += Memory.getLong(Math.max(0, found[i]));
+        }
+        for (int i = 0; i < count; i++) {
+            sum += found[i] > 0 ? Memory.getLong(cell(found[i], Block.valueLength(found[i]))) : 0;
+        }
+        Touches.keep((int) sum);
+        for (int i = 0; i < count; i++) {
+            if (found[i] != UNLISTED) {
+                add(source.waitingLeases[i], source.waitingAddresses[i]);
+            }
+        }
+    }
 
     boolean isUnlisted(long lease) {
         return blocks.get(name(lease, 0)) == UNLISTED;
@@ -147,8 +147,10 @@ void addWaitingOf(Rosters source) {
     private void add(long lease, long address) {
         int part = 0;
         long roster = blocks.get(name(lease, 0));
-        if (roster == UNLISTED) { return; }
-if (roster == SPLIT) {
+        if (roster == UNLISTED) {
+            return;
+        }
+        if (roster == SPLIT) {
             part = partOf(address);
             roster = blocks.get(name(lease, part));
         }

@@ -162,24 +162,24 @@ final class TableSet {
     }
 
     /** For the sole owner, before it looks at any roster. */
-private void completeRosters() {
-    for (Allocator allocator : allocators) {
-        ownersAllocator.rosters.addWaitingOf(allocator.rosters);
+    private void completeRosters() {
+        for (Allocator allocator : allocators) {
+            ownersAllocator.rosters.addWaitingOf(allocator.rosters);
+        }
     }
-}
 
-boolean isUnlisted(long lease) {
-completeRosters();
+    boolean isUnlisted(long lease) {
+        completeRosters();
         return Arrays.stream(allocators).anyMatch(allocator -> allocator.rosters.isUnlisted(lease));
     }
 
     boolean visitRowsOf(long lease, LeasedRowVisitor visitor) {
-completeRosters();
+        completeRosters();
         return Arrays.stream(allocators).allMatch(allocator -> allocator.rosters.visit(lease, visitor));
     }
 
     void forgetLease(long lease) {
-completeRosters();
+        completeRosters();
         for (Allocator allocator : allocators) {
             allocator.rosters.forget(lease, ownersAllocator);
         }

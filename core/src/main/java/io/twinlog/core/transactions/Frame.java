@@ -55,8 +55,8 @@ public final class Frame implements Operation {
     private long compiledBytes;
     private long allowance;
 
-/** Null except during a run. A look ahead never gets more than its allowance. */
-private @Nullable Workspace runningIn;
+    /** Null except during a run. A look ahead never gets more than its allowance. */
+    private @Nullable Workspace runningIn;
 
     /** Makes ready to run a call whose arguments have been checked. If its program is at fault, the run says so. */
     public void load(ProgramSource program, Workspace workspace, byte[] array, int offset, int length, String caller) {
@@ -141,10 +141,10 @@ private @Nullable Workspace runningIn;
         }
         rewind(loaded, workspace.allowance() == Long.MAX_VALUE ? Long.MAX_VALUE : argumentsEnd + workspace.allowance());
         runningIn = workspace;
-try {
+        try {
             Action.runAll(loaded.actions(), this, workspace, result);
         } finally {
-runningIn = null;
+            runningIn = null;
             workspace.spendBytes(compiledBytes + loaded.heapBytes() / 4 + workingBytes());
         }
     }
@@ -273,9 +273,11 @@ runningIn = null;
         if (workingBytes() > allowance) {
             Failure.checkLimit(
                     workingBytes(), Limits.WORKING_BYTES, "bytes of arguments, rows, and values computed or compared");
-            if (runningIn == null) { throw Suspended.TOO_LARGE; }
-runningIn.exceedAllowance();
-allowance = Limits.WORKING_BYTES;
+            if (runningIn == null) {
+                throw Suspended.TOO_LARGE;
+            }
+            runningIn.exceedAllowance();
+            allowance = Limits.WORKING_BYTES;
         }
     }
 

@@ -1,6 +1,5 @@
 package io.twinlog.core.transactions;
 
-import java.util.function.BooleanSupplier;
 import io.twinlog.core.disk.DiskRows;
 import io.twinlog.core.disk.Fetched;
 import io.twinlog.core.disk.RowChanges;
@@ -23,6 +22,7 @@ import io.twinlog.protocol.Version;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -74,7 +74,7 @@ public class Workspace {
     private long bytesRead;
     private long otherBytes;
     private long allowance = Long.MAX_VALUE;
-private BooleanSupplier mayExceed = () -> false;
+    private BooleanSupplier mayExceed = () -> false;
     private Obstacle obstacle = Obstacle.NONE;
 
     public Workspace(MemoryState state, TableAccess access, DiskRows.Reader diskRows) {
@@ -85,20 +85,20 @@ private BooleanSupplier mayExceed = () -> false;
     }
 
     /**
- * The next run may read, write, compute or answer this many bytes. It then asks once for more, and stops if it is refused.
- */
-public final void setAllowance(long bytes, BooleanSupplier mayExceed) {
-    allowance = bytes;
-    this.mayExceed = mayExceed;
-}
-
-/** Lifts the allowance, or stops the run. */
-final void exceedAllowance() {
-    if (allowance != Long.MAX_VALUE && !mayExceed.getAsBoolean()) {
-        throw Suspended.TOO_LARGE;
+     * The next run may read, write, compute or answer this many bytes. It then asks once for more, and stops if it is refused.
+     */
+    public final void setAllowance(long bytes, BooleanSupplier mayExceed) {
+        allowance = bytes;
+        this.mayExceed = mayExceed;
     }
-    allowance = Long.MAX_VALUE;
-}
+
+    /** Lifts the allowance, or stops the run. */
+    final void exceedAllowance() {
+        if (allowance != Long.MAX_VALUE && !mayExceed.getAsBoolean()) {
+            throw Suspended.TOO_LARGE;
+        }
+        allowance = Long.MAX_VALUE;
+    }
 
     final long allowance() {
         return allowance;
@@ -106,7 +106,9 @@ final void exceedAllowance() {
 
     final void checkSize(long bytes, long limit, String what) {
         Failure.checkLimit(bytes, limit, what);
-        if (bytes > allowance) { exceedAllowance(); }
+        if (bytes > allowance) {
+            exceedAllowance();
+        }
     }
 
     /** Throws a {@link Failure} unless a request that names an epoch names this one. */
@@ -280,7 +282,9 @@ final void exceedAllowance() {
         bytesRead += length;
         Failure.checkLimit(++rowsRead, Limits.READ_ROWS, "rows read by a request");
         Failure.checkLimit(bytesRead, Limits.READ_BYTES, "bytes read by a request");
-        if (bytesRead + (long) READ_ROW_BYTES * rowsRead > allowance) { exceedAllowance(); }
+        if (bytesRead + (long) READ_ROW_BYTES * rowsRead > allowance) {
+            exceedAllowance();
+        }
     }
 
     /** Puts, or deletes if the value is null. Appends the old value and returns its length, or {@link Writes#NONE}. */

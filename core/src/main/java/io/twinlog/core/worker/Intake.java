@@ -18,6 +18,7 @@ import io.twinlog.protocol.wire.Wire;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +34,9 @@ final class Intake {
 
     private static final Failure TOO_LATE = ErrorCode.TIMED_OUT.failure("its time ran out before it could run");
     private static final long[] NONE = {};
+
+    /** For a run that has outgrown its allowance. The permit is held until the turn ends. */
+    final BooleanSupplier takesFreePermit = this::askForPermit;
 
     private final Session session;
     private final Worker worker;
@@ -261,8 +265,12 @@ final class Intake {
         }
     }
 
+    private boolean askForPermit() {
+        return permit.ask() && !place.budget.answers().isShort();
+    }
+
     private boolean hasPermit() {
-        awaitsPermit = !permit.ask() || place.budget.answers().isShort();
+        awaitsPermit = !askForPermit();
         if (awaitsPermit) {
             stall();
         }

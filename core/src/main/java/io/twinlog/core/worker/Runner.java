@@ -242,7 +242,7 @@ final class Runner {
 
     private @Nullable Failure run(Call call, Frame frame, Workspace workspace) {
         try {
-            workspace.setAllowance(call.large ? Long.MAX_VALUE : allowance);
+            workspace.setAllowance(call.large ? Long.MAX_VALUE : allowance, call.session.intake.takesFreePermit);
             return workspace.run(frame, call.encoded.epoch(), call.fetched, result);
         } catch (RuntimeException bug) {
             LOG.error("A transaction failed unexpectedly", bug);

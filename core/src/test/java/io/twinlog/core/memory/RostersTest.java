@@ -87,8 +87,10 @@ class RostersTest {
     void aForgottenLeaseGivesItsRoomBack() {
         long before = store.usedBytes();
         try (TableAccess access = store.newAccess(TableAccess.Mode.LATCHING)) {
-            for (int i = 0; i < 100; i++) { put(access, 1, 7, 10);
-            remove(access, 1); }
+            for (int i = 0; i < 100; i++) {
+                put(access, 1, 7, 10);
+                remove(access, 1);
+            }
             access.forgetLease(7);
         }
         assertThat(store.usedBytes()).isGreaterThan(before);
