@@ -41,6 +41,8 @@ enum Measurement {
     BROKER_DEATH("backInMs", "", Recoveries::killBroker),
     LEASE("goneMs", "", Recoveries::endLease),
     OVERLOAD("shareOfPeak", "--seconds 10 --in-flight 500000 --retry-ms 0", Pressures::overload),
+    RETRY_STORM("shareOfPeak", Storms.OPTIONS, Storms::retryStorm),
+    BURST("commitsPerCall", Storms.OPTIONS, Storms::burst),
     GREEDY("p99Ms", "--seconds 15", Pressures::greedyClient),
     CAPACITY("tableMebibytes", "--seconds 10 --devices 10000", Capacity::fill),
     WATCH_PAUSE("watchGaps", "", Watchers::pauseWatch),

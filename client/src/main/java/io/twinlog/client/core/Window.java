@@ -3,7 +3,8 @@ package io.twinlog.client.core;
 /**
  * How many calls may queue at the lock manager. A call that waits there until its time is nearly up is shed at some cost,
  * or commits and is answered too late, while one that waits in the client can be dropped for nothing. So the window is
- * what the lock manager has lately run for this client in a quarter of a call's timeout.
+ * what the lock manager has lately run for this client in a quarter of a call's timeout. From there it creeps up until
+ * answers take two fifths of the timeout, and is cut back. Small windows creep faster, so clients get equal shares.
  *
  * <p>The lock manager takes a client's calls in order. One that a later call has overtaken therefore waits for a lock or a
  * disk and not for its turn, so it neither fills the window nor says anything about its size.
@@ -32,9 +33,10 @@ final class Window {
         return Math.min(inFlight, sent - taken) < size || now - lastRanAt >= STUCK;
     }
 
-    /** Whether the call would probably be answered too late. One that has half of its time left is always worth trying. */
+    /** Whether the call would probably be answered too late. One that has hardly waited is always worth trying. */
     boolean isHopeless(Call call, long now) {
-        return call.deadline - now < Math.min(call.timeout / 2, 2 * lastFlight);
+        long needed = Math.max(lastFlight + lastFlight / 4, Math.min(2 * lastFlight, call.timeout / 2));
+        return call.deadline - now < Math.min(needed, call.timeout - call.timeout / 8);
     }
 
     void onSent(Call call, int inFlight, long now) {
@@ -63,7 +65,7 @@ final class Window {
     /** The call was refused, or its time ran out. */
     void onLost(Call call, long now) {
         long flight = now - call.sentAt;
-        if (call.ordinal > taken && flight > target(call)) {
+        if (call.ordinal > taken && isSlow(call, flight)) {
             resize(call, flight);
         }
     }
@@ -78,13 +80,22 @@ final class Window {
         return Math.max(call.timeout / 4, leastFlight == Timing.NEVER ? 0 : 2 * leastFlight);
     }
 
+    private boolean isSlow(Call call, long flight) {
+        return 5 * flight > 8 * target(call);
+    }
+
     private void resize(Call call, long flight) {
         lastFlight = flight;
-        long target = target(call);
-        // A quick answer cannot shrink the window, since the client may have had little to send.
-        if (flight > target || size < MOST_CALLS) {
-            double fitting = (double) (ran - call.ranBefore) * target / flight;
-            size = (int) Math.min(MOST_CALLS, Math.max(flight > target ? LEAST_CALLS : size, fitting));
+        double ranMeanwhile = (double) (ran - call.ranBefore);
+        if (isSlow(call, flight)) {
+            size = sizeFor(ranMeanwhile * target(call) / flight);
+        } else if (size < MOST_CALLS) {
+            // Any other answer cannot shrink it, since the client may have had little to send.
+            size = Math.max(size, sizeFor(ranMeanwhile * Math.max(target(call), flight) / flight));
         }
+    }
+
+    private static int sizeFor(double calls) {
+        return (int) Math.max(LEAST_CALLS, Math.min(MOST_CALLS, calls + Math.sqrt(calls)));
     }
 }

@@ -1,0 +1,124 @@
+package io.twinlog.client;
+
+import static io.twinlog.client.ScriptedCluster.MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinlog.client.ScriptedCluster.Received;
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Outcome;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A client with a timeout of 300 ms, and a lock manager that runs ten calls a millisecond in the order of arrival. */
+class WindowTest extends ScriptedTest {
+    private static final int CAPACITY = 10;
+
+    /** A refusal costs the lock manager a fifth of a run. */
+    private static final int REFUSALS_PER_RUN = 5;
+
+    private Twinlog db;
+    private long commitMs = 5;
+    private int answered;
+    private int unknown;
+    private int refusedByNode;
+
+    @BeforeEach
+    void connect() {
+        db = cluster.connect().withTimeout(Duration.ofMillis(300));
+    }
+
+    private void call(int attempts) {
+        db.run(WRITE, Arguments.none(), (result, error) -> {
+            answered += error == null ? 1 : 0;
+            unknown += error != null && error.outcome() == Outcome.UNKNOWN ? 1 : 0;
+            if (error != null && attempts > 1) {
+                call(attempts - 1);
+            }
+        });
+    }
+
+    /** Returns the calls answered in each millisecond, on average. */
+    private double offer(int callsPerMs, int millis) {
+        int before = answered;
+        for (int elapsed = 0; elapsed < millis; elapsed++) {
+            for (int i = 0; i < callsPerMs; i++) {
+                call(3);
+            }
+            serve();
+            cluster.pass(1);
+        }
+        return (answered - before) / (double) millis;
+    }
+
+    private void serve() {
+        for (int budget = CAPACITY * REFUSALS_PER_RUN; budget > 0 && !cluster.calls.isEmpty(); ) {
+            Received call = cluster.calls.remove();
+            if (cluster.nanoTime() >= call.runBy()) {
+                call.fail(ErrorCode.TIMED_OUT);
+                refusedByNode++;
+                budget--;
+            } else {
+                cluster.schedule(commitMs * MS, () -> call.done(1));
+                budget -= REFUSALS_PER_RUN;
+            }
+        }
+    }
+
+    @Test
+    void atFiveTimesCapacityTheQueueStandsInTheClient() {
+        offer(5 * CAPACITY, 1500);
+        refusedByNode = 0;
+        unknown = 0;
+        assertThat(offer(5 * CAPACITY, 2000)).isGreaterThan(0.98 * CAPACITY);
+        assertThat(refusedByNode).isZero();
+        assertThat(unknown).isZero();
+    }
+
+    @Test
+    void answersThatTakeLongerThanTheMarginStillComeInTime() {
+        commitMs = 50;
+        offer(5 * CAPACITY, 1500);
+        assertThat(offer(5 * CAPACITY, 2000)).isGreaterThan(0.9 * CAPACITY);
+    }
+
+    @Test
+    void theWindowOpensAgainWhenTheOverloadEnds() {
+        offer(5 * CAPACITY, 1500);
+        offer(1, 900);
+        Stream.generate(() -> write(db)).limit(10).forEach(result -> {});
+        cluster.pass(1);
+        assertThat(cluster.calls).hasSizeBetween(10, 12);
+    }
+
+    @Test
+    void commitsThatAreSlowWithoutAnyQueueDoNotKeepItShut() {
+        offer(5, 500);
+        commitMs = 200;
+        offer(5, 8000);
+        assertThat(offer(5, 2000)).isGreaterThan(4.9);
+    }
+
+    @Test
+    void callsThatAreStuckDoNotHoldUpOthers() {
+        offer(5 * CAPACITY, 1500);
+        offer(0, 900);
+        Twinlog patient = db.withTimeout(Duration.ofSeconds(10));
+        Stream.generate(() -> write(patient)).limit(5000).forEach(stuck -> {});
+        cluster.pass(300);
+        assertThat(cluster.calls).hasSize(5000);
+        cluster.calls.clear();
+
+        for (int round = 0; round < 3; round++) {
+            CompletableFuture<Result> free = write(db);
+            cluster.pass(1);
+            List.copyOf(cluster.calls).forEach(call -> call.done(1));
+            cluster.calls.clear();
+            cluster.pass(1);
+            assertThat(free).isCompleted();
+        }
+    }
+}
