@@ -49,7 +49,10 @@ final class Crowd implements AutoCloseable {
         Steps steps = new Steps();
         steps.add(COUNTS, with("id", arg(0)), "commits", value(1)).quiet();
         for (int i = 0; i < PUTS; i++) {
-            steps.put(ROWS, with("id", sum(arg(1), value(i * (long) KEYS / PUTS))).and("filler", arg(2)))
+            steps.put(
+                            ROWS,
+                            with("id", sum(arg(1), value(i * (long) KEYS / PUTS)))
+                                    .and("filler", arg(2)))
                     .quiet();
         }
         program = steps.prepare();

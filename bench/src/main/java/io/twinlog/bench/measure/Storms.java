@@ -83,7 +83,8 @@ final class Storms {
         trial.noteMillis("nextCallsMs", asked, awaitIdle());
         trial.note(
                 "commitsPerAnswer",
-                (commits() - commitsBefore) / (double) (answered() - Arrays.stream(before).sum()));
+                (commits() - commitsBefore)
+                        / (double) (answered() - Arrays.stream(before).sum()));
 
         // The speed of a machine wanders, so the storm is compared with the peaks on both sides of it.
         double peak = (peakBefore + peak()) / 2;

@@ -57,6 +57,7 @@ public final class Session {
     private int version;
 
     private boolean reading = true;
+    private boolean hungUp;
     private boolean closed;
 
     Session(Worker worker, Outlet outlet, Authenticator authenticator) {
@@ -104,7 +105,7 @@ public final class Session {
     }
 
     private boolean takesFrames() {
-        return !closed && (link == null || (version != 0 && !outbox.isCongested()));
+        return !closed && (link == null || (version != 0 && (hungUp || !outbox.isCongested())));
     }
 
     private void setReading() {
@@ -262,6 +263,9 @@ public final class Session {
 
     /** The other end has closed, or the connection broke. */
     public void onClosed() {
+        // Its goodbye may be among bytes that were put aside while its last answer was still going out.
+        hungUp = true;
+        receive(ByteBuffer.allocate(0));
         close(false);
     }
 

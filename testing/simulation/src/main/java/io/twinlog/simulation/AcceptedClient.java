@@ -106,6 +106,11 @@ final class AcceptedClient implements Outlet, Socket.Reader {
 
     @Override
     public void onClosed() {
+        // Before it reports a close, epoll reads what the kernel holds, even if reading has been stopped.
+        for (int held = 0; !unread.isEmpty() && held + unread.getFirst().remaining() <= SOCKET_BYTES; ) {
+            held += unread.getFirst().remaining();
+            session.receive(unread.removeFirst());
+        }
         session.onClosed();
     }
 

@@ -101,7 +101,9 @@ class StormTest extends EngineScenario {
     @Test
     void atFiveTimesCapacityNearlyThePeakIsAnsweredInTimeAndFairly() {
         gatherCrowdAndSlowTheLockManager();
-        double peakPerMs = 50_000.0 * MILLISECOND / Arrays.stream(burst(50_000, PATIENT)).max().orElseThrow();
+        double peakPerMs = 50_000.0
+                * MILLISECOND
+                / Arrays.stream(burst(50_000, PATIENT)).max().orElseThrow();
         Arrays.fill(answered, 0);
 
         int millis = 4000;
@@ -143,7 +145,8 @@ class StormTest extends EngineScenario {
 
         for (int number = 0; number < 60; number++) {
             try (Twinlog passing = connectWithoutRetries()) {
-                await(passing.runAsync(steps(steps -> steps.put(MEMORY, id("large").and("data", mebibyte)))));
+                await(passing.runAsync(
+                        steps(steps -> steps.put(MEMORY, id("large").and("data", mebibyte)))));
             }
         }
         cluster.runFor(50 * MILLISECOND);
