@@ -17,7 +17,6 @@ import io.twinlog.core.port.Authenticator;
 import io.twinlog.server.OpenFileBudget;
 import io.twinlog.server.clients.WatchRoom;
 import io.twinlog.server.transport.AcceptLimit;
-import io.twinlog.server.transport.ReadSizes;
 import io.twinlog.server.transport.Sockets;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -29,10 +28,6 @@ import java.util.concurrent.locks.LockSupport;
 
 /** A node's HTTP port. It has threads of its own, so that parsing JSON never delays the binary protocol. */
 public final class HttpServer implements AutoCloseable {
-    /** A socket that is read brings bytes which cannot be refused, so reads shrink with the node's room. */
-    private static final int LEAST_READ_BYTES = 1 << 10;
-
-    private static final int MOST_READ_BYTES = 64 << 10;
     private static final int MOST_CLIENTS = 1024;
     /** About 4 MiB of definitions. */
     private static final int DROPPED_COLUMNS = 32_768;
@@ -44,7 +39,6 @@ public final class HttpServer implements AutoCloseable {
     private static final int THREADS = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
 
     private final NodeHandle node;
-    private final Budget budget;
     private final LargeBodies largeBodies;
     private final Dispatcher dispatcher;
     private final EventLoopGroup threads = Sockets.threads("http", THREADS);
@@ -53,7 +47,7 @@ public final class HttpServer implements AutoCloseable {
 
     private HttpServer(InetSocketAddress address, NodeHandle node) {
         this.node = node;
-        budget = node.workplace().budget();
+        Budget budget = node.workplace().budget();
         largeBodies = new LargeBodies(budget.largeRun());
         dispatcher = new Dispatcher(node, largeBodies);
         OpenFileBudget files = OpenFileBudget.ofThisProcess();
@@ -103,9 +97,6 @@ public final class HttpServer implements AutoCloseable {
         if (tls != null) {
             channel.pipeline().addLast(tls.newHandler(channel.alloc()));
         }
-        ReadSizes sizes = new ReadSizes();
-        sizes.follow(() -> Math.clamp(budget.http().bodies().freeBytes() / 64, LEAST_READ_BYTES, MOST_READ_BYTES));
-        channel.config().setRecvByteBufAllocator(sizes);
         Objects.requireNonNull(byThread.get(channel.eventLoop())).serve(channel);
     }
 

@@ -8,6 +8,7 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.util.concurrent.Future;
 import io.twinlog.core.callers.Allowance;
 import io.twinlog.core.callers.Budget;
+import io.twinlog.server.transport.ReadSizes;
 import java.util.concurrent.TimeUnit;
 
 /** One thread's connections and clients. A request is read, sent to the cluster and answered on that one thread. */
@@ -38,6 +39,9 @@ final class HttpThread {
         Budget.Http budget = shared.budget;
         HalfClose halfClose = new HalfClose();
         RequestDecoder decoder = new RequestDecoder(budget.bodies());
+        ReadSizes sizes = new ReadSizes();
+        sizes.follow(decoder::readLimit);
+        channel.config().setRecvByteBufAllocator(sizes);
         Allowance room = new Allowance(budget.bodies(), budget.largeBody());
         RequestCollector collector = new RequestCollector(decoder, room, this::checkHead);
         AnswerWriter writer = new AnswerWriter(channel, budget.results(), shared.dispatcher::explain);

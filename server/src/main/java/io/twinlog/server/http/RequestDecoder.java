@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 final class RequestDecoder extends HttpRequestDecoder {
     private static final int HEAD_BYTES = 16 << 10;
     private static final int CHUNK_BYTES = 64 << 10;
+    private static final int HEAD_READ_BYTES = 2 << 10;
+    /** With a small heap, Netty pools no larger buffer. */
+    private static final int BODY_READ_BYTES = 16 << 10;
     /** A short header line takes many times its length once it is parsed. */
     private static final int HEADER_LINE_BYTES = 128;
 
@@ -41,6 +44,11 @@ final class RequestDecoder extends HttpRequestDecoder {
                 .setMaxChunkSize(CHUNK_BYTES));
         this.pool = pool;
         this.account = pool.newAccount();
+    }
+
+    /** What is read cannot be refused, so reads are small unless they belong to a body, which has its room already. */
+    int readLimit() {
+        return inBody && !paused ? BODY_READ_BYTES : HEAD_READ_BYTES;
     }
 
     /** When the last bytes came from the socket. */

@@ -39,7 +39,12 @@ final class Scalars {
     }
 
     private static boolean isInWord(byte next) {
-        return (next >= '0' && next <= '9') || (next >= 'a' && next <= 'z') || "+-.E".indexOf(next) >= 0;
+        return (next >= '0' && next <= '9')
+                || (next >= 'a' && next <= 'z')
+                || next == '-'
+                || next == '.'
+                || next == '+'
+                || next == 'E';
     }
 
     /** Throws a {@link io.twinlog.protocol.Failure}, which names no place, if it is not a value of this kind. */
