@@ -1,6 +1,9 @@
 package io.twinlog.core.callers;
 
 import io.twinlog.core.state.ClientRecord;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The lock manager's leave for one connection to run a client's calls. It ends only while the gate is shut, so a worker
@@ -10,6 +13,7 @@ public final class Binding {
     private final long clientId;
     private final ClientRecord record;
     private final long highestRecorded;
+    private final Map<Long, RestingTransaction> resting = new ConcurrentHashMap<>();
     private volatile boolean live = true;
     private volatile boolean heard;
 
@@ -38,6 +42,16 @@ public final class Binding {
 
     public void end() {
         live = false;
+    }
+
+    /** On the loop. */
+    public void offer(long transactionId, RestingTransaction transaction) {
+        resting.put(transactionId, transaction);
+    }
+
+    /** From any thread. Each is given only once. */
+    public @Nullable RestingTransaction take(long transactionId) {
+        return resting.remove(transactionId);
     }
 
     public void noteHeard() {

@@ -121,8 +121,7 @@ public final class Engine implements MemoryMachine, Desk, AutoCloseable {
             watchStarts.add(link, call, watch, isWhole());
             return true;
         }
-        ifLeading(manager -> manager.call(link, call));
-        return false;
+        return ifLeading(manager -> manager.call(link, call));
     }
 
     @Override

@@ -41,15 +41,15 @@ public final class LockTable {
 
     /** Returns null if the lock is granted; otherwise the owner to wait for before trying again. */
     public @Nullable LockOwner acquire(LockOwner owner, int tableId, Span span, boolean exclusive) {
-        boolean holdsFew = owner.held.size() <= FEW_LOCKS;
-        if (holdsFew && holds(owner, owner.held, tableId, span, exclusive)) {
-            return null;
-        }
         LockTree node =
                 tables.computeIfAbsent(tableId, (int _) -> new LockTree()).nodeFor(span);
         try {
-            searched += node.findAround(span, exclusive || !holdsFew, overlapping);
-            boolean held = !holdsFew && holds(owner, overlapping, tableId, span, exclusive);
+            boolean amongOwn = !exclusive && owner.held.size() <= FEW_LOCKS && node.isUnderSharedLock();
+            if (amongOwn && holds(owner, owner.held, tableId, span, exclusive)) {
+                return null;
+            }
+            searched += node.findAround(span, !amongOwn, overlapping);
+            boolean held = !amongOwn && holds(owner, overlapping, tableId, span, exclusive);
             return held ? null : add(owner, tableId, span, exclusive, node);
         } finally {
             overlapping.clear();
@@ -132,6 +132,12 @@ public final class LockTable {
     public final class Probe {
         private final List<Lock> found = new ArrayList<>();
         private int looked;
+        private @Nullable LockOwner own;
+
+        /** Later searches pass over this owner's locks. */
+        public void setOwn(@Nullable LockOwner owner) {
+            own = owner;
+        }
 
         /** For a write that takes no locks because it happens in one step: who holds any lock on this row, if anyone. */
         public @Nullable LockOwner holderOf(int tableId, byte[] key, int keyLength) {
@@ -139,7 +145,8 @@ public final class LockTable {
             looked = root == null ? 0 : root.findOnRow(key, keyLength, found);
             LockOwner holder = null;
             for (int i = 0; holder == null && i < found.size(); i++) {
-                holder = found.get(i).granted() ? found.get(i).owner() : null;
+                Lock lock = found.get(i);
+                holder = lock.granted() && !lock.owner().equals(own) ? lock.owner() : null;
             }
             found.clear();
             return holder;

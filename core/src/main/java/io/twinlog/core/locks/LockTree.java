@@ -1,7 +1,9 @@
 package io.twinlog.core.locks;
 
 import io.twinlog.protocol.Keys;
-import java.nio.ByteBuffer;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -15,12 +17,22 @@ import org.jspecify.annotations.Nullable;
  * lookup for each key column. Shared locks are kept apart, because a reader of a hot row need not look at the others.
  */
 final class LockTree {
+    private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final long SPREAD = 0x9E3779B97F4A7C15L;
+
     /** One column of a key. It is comparable, so that keys chosen to collide cost a logarithm at worst. */
     private record Column(byte[] key, int start, int end, int hash) implements Comparable<Column> {
         static Column at(byte[] key, int start) {
             int end = Keys.columnEnd(key, start);
-            return new Column(
-                    key, start, end, ByteBuffer.wrap(key, start, end - start).hashCode());
+            long hash = 0;
+            int at = start;
+            for (; at + Long.BYTES <= end; at += Long.BYTES) {
+                hash = Long.rotateLeft((hash + (long) WORD.get(key, at)) * SPREAD, Integer.SIZE);
+            }
+            for (; at < end; at++) {
+                hash = hash * 257 + key[at];
+            }
+            return new Column(key, start, end, (int) ((hash * SPREAD) >>> Integer.SIZE));
         }
 
         @Override
@@ -60,6 +72,10 @@ final class LockTree {
 
     private boolean hasLocks() {
         return firstExclusive != null || firstShared != null;
+    }
+
+    boolean isUnderSharedLock() {
+        return firstShared != null || (parent != null && parent.isUnderSharedLock());
     }
 
     /** From the root: where a lock on the span sits. It must be given one at once, or be pruned. */

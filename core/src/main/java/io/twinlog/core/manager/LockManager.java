@@ -50,6 +50,7 @@ public final class LockManager {
     private final LeaseKeeper leases;
     private final OpenLeases openLeases;
     private final IndexBuilder indexes;
+    private final Arrivals arrivals;
     private final List<Supplier<Runnable>> tailReaders = new ArrayList<>();
     private long nextExpiryNanos;
 
@@ -70,6 +71,7 @@ public final class LockManager {
         sessions = new SessionKeeper(context, registration, sequencer, scheduler, diskCommits, room);
         resends = new Resends(context, sequencer, diskCommits);
         leases = new LeaseKeeper(context, sequencer, scheduler);
+        arrivals = new Arrivals(context);
         openLeases = new OpenLeases(context.memory());
         indexes = new IndexBuilder(context, sequencer, scheduler);
     }
@@ -110,8 +112,13 @@ public final class LockManager {
         return new View.Leading(context.memory(), sequencer.tail(), locks, room);
     }
 
-    /** Takes a call that a worker could not finish. One from an earlier binding is dropped, since it will be sent again. */
+    /** Keeps a call that a worker could not finish, until the next {@link #poll}. */
     public void call(Link link, HandedCall handed) {
+        arrivals.add(link, handed);
+    }
+
+    /** A call from an earlier binding is dropped, since it will be sent again. */
+    private void take(Link link, HandedCall handed) {
         Client client = link.client;
         Binding binding = handed.binding();
         Request.Call request = handed.request();
@@ -221,6 +228,9 @@ public final class LockManager {
     /** Does what has become possible. Returns the nanoseconds until a timer wants the next pass. */
     public long poll(long nowNanos) {
         diskCommits.publish();
+        if (!arrivals.isEmpty()) {
+            context.threads().gatheringWakeUps(() -> arrivals.takeSome(this::take));
+        }
         if (scheduler.waiters().count() > 0 && nowNanos >= nextExpiryNanos) {
             nextExpiryNanos = nowNanos + EXPIRY_PERIOD_NANOS;
             scheduler.expire(nowNanos);
@@ -247,7 +257,7 @@ public final class LockManager {
 
     /** The nanoseconds until work that commits have made possible since the last {@link #poll} can be done. */
     public long waitNanos(long nowNanos) {
-        boolean now = diskCommits.hasWork() || leases.hasWork() || !tailReaders.isEmpty();
+        boolean now = !arrivals.isEmpty() || diskCommits.hasWork() || leases.hasWork() || !tailReaders.isEmpty();
         long queued = Math.min(scheduler.turns().waitNanos(), indexes.waitNanos(nowNanos));
         return now ? 0 : Math.min(queued, sequencer.waitNanos(nowNanos));
     }
@@ -255,6 +265,7 @@ public final class LockManager {
     /** Undoes all that is not committed and answers nobody: clients ask the next lock manager. */
     public void stop() {
         sequencer.rollBack();
+        arrivals.dropAll();
         sessions.dropAll();
         scheduler.waiters().removeAll();
     }

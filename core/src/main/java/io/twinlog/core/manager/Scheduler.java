@@ -1,6 +1,7 @@
 package io.twinlog.core.manager;
 
 import io.twinlog.core.callers.Binding;
+import io.twinlog.core.callers.RestingTransaction;
 import io.twinlog.core.disk.Fetched;
 import io.twinlog.core.disk.Wanted;
 import io.twinlog.core.locks.LockOwner;
@@ -118,6 +119,7 @@ final class Scheduler {
             refuse(call, overlap);
             return;
         }
+        transaction.stopResting();
         transaction.call = call;
         runInTurn(transaction, call);
     }
@@ -147,7 +149,9 @@ final class Scheduler {
             return;
         }
         context.gate().shut();
-        WritingWorkspace workspace = transaction.locking != null ? transaction.locking : direct;
+        LockingWorkspace locking = transaction.locking;
+        WritingWorkspace workspace = locking != null && transaction.runsWithLocks(call) ? locking : direct;
+        direct.setOwnLocks(locking == null ? null : locking.owner());
         Failure failure;
         try {
             failure = workspace.run(call.operation(), 0, transaction.fetched, result);
@@ -162,7 +166,10 @@ final class Scheduler {
             waitForDisk(transaction, workspace.missed());
         } else if (!workspace.isFinished()) {
             workspace.discard();
-            if (blocker == null
+            if (locking != null && !(workspace instanceof LockingWorkspace)) {
+                transaction.lastPartNeedsLocks = true;
+                run(transaction, call);
+            } else if (blocker == null
                     || (transaction.locking == null && ++transaction.timesBlocked > BLOCKS_BEFORE_LOCKING)) {
                 takeLocks(transaction);
                 run(transaction, call);
@@ -176,7 +183,7 @@ final class Scheduler {
                 workspace.discard();
                 fail(transaction, failure);
             } else {
-                finish(transaction, call);
+                finish(transaction, call, workspace);
             }
         }
     }
@@ -208,14 +215,13 @@ final class Scheduler {
         return room.refusalToCommit(workspace, binding == null ? null : binding.record(), result.size());
     }
 
-    private void finish(Transaction transaction, Call call) {
+    private void finish(Transaction transaction, Call call, WritingWorkspace workspace) {
         byte[] results = result.size() == 0 ? NO_RESULT : result.toByteArray();
-        LockingWorkspace locking = transaction.locking;
         long before = context.memory().position();
         long position = before;
-        if (locking == null) {
+        if (!(workspace instanceof LockingWorkspace locking)) {
             position = direct.commit(call.clientId(), call.sequence(), result) ? sequencer.takePosition() : before;
-            forget(transaction);
+            end(transaction);
         } else if (call.ending() == Command.Ending.CONTINUE) {
             if (!park(transaction, "its client")) {
                 return;
@@ -223,6 +229,7 @@ final class Scheduler {
             transaction.call = null;
             transaction.idleEndNanos = context.clock().nowNanos() + millis(Limits.TRANSACTION_IDLE_MS);
             waiters.noteDeadline(transaction);
+            offerToWorker(transaction, locking);
         } else if (call.ending() == Command.Ending.COMMIT && locking.commitsOnDisk()) {
             forget(transaction);
             diskCommits.submit(call, locking, results);
@@ -241,6 +248,19 @@ final class Scheduler {
         sequencer.hold(
                 call.caller(), new Reply.Done(call.sequence(), context.memory().epoch(), position, results));
         sequencer.proposeIfLarge();
+    }
+
+    private void offerToWorker(Transaction transaction, LockingWorkspace locking) {
+        Binding binding = transaction.owner == null ? null : transaction.owner.binding;
+        if (binding != null && !locking.hasWritten()) {
+            Runnable end = () -> {
+                if (transaction.resting != null) {
+                    end(transaction);
+                }
+            };
+            transaction.resting = new RestingTransaction(locking.owner(), () -> turns.wake(end));
+            binding.offer(transaction.id, transaction.resting);
+        }
     }
 
     private void takeLocks(Transaction transaction) {
@@ -358,6 +378,7 @@ final class Scheduler {
     }
 
     private void forget(Transaction transaction) {
+        transaction.stopResting();
         waiters.remove(transaction);
         transaction.call = null;
         if (transaction.owner != null) {

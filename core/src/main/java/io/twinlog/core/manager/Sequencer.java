@@ -224,7 +224,7 @@ final class Sequencer {
         oldest.answers.releaseBatches(context.counters(), now);
         memory.commitOwn(oldest.entry, oldest.after);
         listener.onCommitted(index, oldest.entry, oldest.undo.array(), oldest.undo.size());
-        oldest.answers.releaseOwn(context.counters(), now);
+        context.threads().gatheringWakeUps(() -> oldest.answers.releaseOwn(context.counters(), now));
         if (spareUndo.size() < MOST_SPARE_SINKS
                 && oldest.undo.array().length <= 4L * context.settings().batchBytes()) {
             spareUndo.push(oldest.undo);

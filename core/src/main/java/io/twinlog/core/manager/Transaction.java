@@ -1,8 +1,11 @@
 package io.twinlog.core.manager;
 
+import io.twinlog.core.callers.Binding;
 import io.twinlog.core.callers.Pool;
+import io.twinlog.core.callers.RestingTransaction;
 import io.twinlog.core.disk.Fetched;
 import io.twinlog.core.transactions.LockingWorkspace;
+import io.twinlog.protocol.Command;
 import org.jspecify.annotations.Nullable;
 
 /** A transaction that has not yet reached its commit point. Most begin and end within one step. */
@@ -37,6 +40,13 @@ final class Transaction {
     @Nullable
     Runnable cancelWakeUp;
 
+    /** Set while a worker may run its last part. */
+    @Nullable
+    RestingTransaction resting;
+
+    /** Whether its last part has shown that it cannot run without further locks. */
+    boolean lastPartNeedsLocks;
+
     int timesBlocked;
     /** Changes whenever it stops waiting, so that a late wake-up is known for what it is. */
     int waitNumber;
@@ -54,6 +64,24 @@ final class Transaction {
             cancelWakeUp.run();
             cancelWakeUp = null;
         }
+    }
+
+    void stopResting() {
+        if (resting != null) {
+            resting.stopResting();
+            resting = null;
+            Binding binding = owner == null ? null : owner.binding;
+            var _ = binding == null ? null : binding.take(id);
+        }
+    }
+
+    /** Whether its next run keeps its writes private and takes locks. The last part of one that has only read need not. */
+    boolean runsWithLocks(Call next) {
+        return locking != null
+                && (owner == null
+                        || next.ending() != Command.Ending.COMMIT
+                        || locking.hasWritten()
+                        || lastPartNeedsLocks);
     }
 
     void dropFetched() {

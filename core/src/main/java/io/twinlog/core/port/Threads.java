@@ -28,6 +28,11 @@ public interface Threads {
         onWorker(worker, () -> {});
     }
 
+    /** On the loop. The tasks that this work hands to workers may be held back until its end, and then go together. */
+    default void gatheringWakeUps(Runnable work) {
+        work.run();
+    }
+
     /**
      * Called again and again by the loop while workers finish their batches.
      *

@@ -48,6 +48,11 @@ public final class DirectWorkspace extends WritingWorkspace {
         undo = newUndo;
     }
 
+    /** Says whose locks do not hold up later runs: those of the transaction whose last part they are, if any. */
+    public void setOwnLocks(@Nullable LockOwner owner) {
+        probe.setOwn(owner);
+    }
+
     @Override
     void begin() {
         super.begin();

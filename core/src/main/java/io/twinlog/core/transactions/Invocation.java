@@ -8,12 +8,21 @@ public record Invocation(ProgramSource program, byte[] arguments, String princip
         return Operation.WAITING_BYTES + arguments.length + program.ownBytes();
     }
 
+    /** Whether its plan is kept, so that loading it twice does not compile it twice. */
+    public boolean isPrepared() {
+        return program instanceof PreparedProgram;
+    }
+
+    public void loadInto(Frame frame, Workspace workspace) {
+        frame.load(program, workspace, arguments, 0, arguments.length, principal);
+    }
+
     /** @param frame the one of the thread that will run it */
     public Operation on(Frame frame) {
         return new Operation() {
             @Override
             public void run(Workspace workspace, ByteSink result) {
-                frame.load(program, workspace, arguments, 0, arguments.length, principal);
+                loadInto(frame, workspace);
                 try {
                     frame.run(workspace, result);
                 } finally {

@@ -37,6 +37,11 @@ public final class LockingWorkspace extends WritingWorkspace {
     private final Map<TableRef, NavigableMap<byte[], Pending>> pending = new LinkedHashMap<>();
     private final List<Overwritten> undoOfRun = new ArrayList<>();
     private @Nullable SchemaChange schemaChange;
+    /** The lease that this run last found open, and has locked, and whose it is. */
+    private long openLease;
+
+    private String ownerOfOpenLease = "";
+
     // The totals before the last run.
     private boolean earlierRanWriteStep;
     private int earlierWriteCount;
@@ -58,6 +63,7 @@ public final class LockingWorkspace extends WritingWorkspace {
         super.begin();
         locks.stopWaiting(owner);
         undoOfRun.clear();
+        openLease = 0;
         earlierRanWriteStep = ranWriteStep;
         earlierWriteCount = writeCount;
         earlierWriteBytes = writeBytes;
@@ -194,6 +200,15 @@ public final class LockingWorkspace extends WritingWorkspace {
 
     private NavigableMap<byte[], Pending> pendingIn(TableRef table) {
         return pending.computeIfAbsent(table, _ -> new TreeMap<>(Arrays::compareUnsigned));
+    }
+
+    @Override
+    String ownerOfOpenLease(long epoch, long number) {
+        if (openLease == 0 || number != openLease || epoch != state.epoch()) {
+            ownerOfOpenLease = super.ownerOfOpenLease(epoch, number);
+            openLease = number;
+        }
+        return ownerOfOpenLease;
     }
 
     @Override

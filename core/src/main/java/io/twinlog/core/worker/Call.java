@@ -2,6 +2,7 @@ package io.twinlog.core.worker;
 
 import io.twinlog.core.callers.Binding;
 import io.twinlog.core.callers.Pool;
+import io.twinlog.core.callers.RestingTransaction;
 import io.twinlog.core.disk.Fetched;
 import io.twinlog.core.state.MemoryState;
 import io.twinlog.core.transactions.Operation;
@@ -38,6 +39,10 @@ final class Call {
 
     @Nullable
     Fetched fetched;
+
+    /** The transaction whose last part this is, if that may run here. Its locks go when the call ends. */
+    @Nullable
+    RestingTransaction resting;
 
     /** For a read on a follower: the tables that have been proved to hold all that was acknowledged before it. */
     @Nullable
@@ -106,6 +111,10 @@ final class Call {
         if (fetched != null) {
             fetched.abandon();
             fetched = null;
+        }
+        if (resting != null) {
+            session.worker.place.threads.onLoop(resting::end);
+            resting = null;
         }
         encoded.clear();
         waitNumber++;

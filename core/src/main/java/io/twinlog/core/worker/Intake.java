@@ -3,7 +3,9 @@ package io.twinlog.core.worker;
 import io.twinlog.core.callers.Binding;
 import io.twinlog.core.callers.FairQueue;
 import io.twinlog.core.callers.Permit;
+import io.twinlog.core.callers.RestingTransaction;
 import io.twinlog.protocol.ByteSource;
+import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.MalformedException;
@@ -17,6 +19,7 @@ import io.twinlog.protocol.wire.RequestDecoder;
 import io.twinlog.protocol.wire.Wire;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +50,8 @@ final class Intake {
 
     /** Calls that were taken and must be taken again, before any new one. */
     private final ArrayDeque<Call> returned = new ArrayDeque<>(2);
+
+    private final Runnable onCallsTaken = this::resume;
 
     private @Nullable Binding binding;
     private Version boundRecord = Version.ZERO;
@@ -207,6 +212,11 @@ final class Intake {
             call.mayHaveRun = firstSent != null
                     && (sequence <= binding.highestRecorded()
                             || !firstSent.session().equals(boundRecord));
+            if (encoded.isLaterPart()) {
+                RestingTransaction resting = binding.take(encoded.transactionId());
+                boolean commits = encoded.ending() == Command.Ending.COMMIT && !call.mayHaveRun;
+                call.resting = commits && !session.link().hasMiddlePartsInTransit() ? resting : null;
+            }
         }
         call.large = encoded.bytes() > SMALL_MESSAGE_BYTES;
         if (encoded.hasProgram() && encoded.preparedId() >= 0) {
@@ -222,7 +232,7 @@ final class Intake {
     }
 
     private static boolean runsHere(Call call) {
-        return call.encoded.isRead() || (call.encoded.isRun() && !call.mayHaveRun);
+        return call.encoded.isRead() || call.resting != null || (call.encoded.isRun() && !call.mayHaveRun);
     }
 
     /** Ends a call that nobody waits for any more. The loop does the same for the calls that it is handed. */
@@ -278,11 +288,12 @@ final class Intake {
     }
 
     /**
-     * Returns true, and stalls the session, if the loop has yet to take a call that it was handed. A write that ran here
-     * meanwhile would overtake that one.
+     * Returns true, and stalls the session, if the loop has yet to take a call that it was handed. A write to the same
+     * table that ran here meanwhile would overtake that one.
      */
-    boolean awaitsLoop() {
-        boolean waits = session.link().whenCallsTaken(this::resume);
+    boolean awaitsLoop(Call call) {
+        boolean waits = call.resting == null
+                && session.link().whenCallsTaken(Objects.requireNonNull(call.program), onCallsTaken);
         stalled |= waits;
         return waits;
     }

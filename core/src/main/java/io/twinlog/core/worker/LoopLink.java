@@ -28,7 +28,11 @@ final class LoopLink implements ClientConnection {
     private final Access access;
     private final AtomicInteger inTransit = new AtomicInteger();
     private final AtomicInteger writesInTransit = new AtomicInteger();
+    private final AtomicInteger middlePartsInTransit = new AtomicInteger();
     private final AtomicReference<@Nullable Runnable> onWritesTaken = new AtomicReference<>();
+
+    /** The memory tables that the writes in transit may touch, and perhaps others. Only the worker uses it. */
+    private long tableBitsInTransit;
 
     LoopLink(Session session, Access access) {
         this.session = session;
@@ -45,13 +49,21 @@ final class LoopLink implements ClientConnection {
         return inTransit.get() >= MOST_IN_TRANSIT;
     }
 
-    /** Returns false if the loop has taken every call that may write. Otherwise the task runs on the worker once it has. */
-    boolean whenCallsTaken(Runnable task) {
-        if (writesInTransit.get() == 0) {
+    /**
+     * Returns false if the loop has taken every call that may share a memory row with this program. Otherwise the task runs on the
+     * worker once it has.
+     */
+    boolean whenCallsTaken(ProgramSource program, Runnable task) {
+        if (writesInTransit.get() == 0 || (tableBitsInTransit & program.memoryTableBits(place.schema())) == 0) {
             return false;
         }
         onWritesTaken.set(task);
         return writesInTransit.get() > 0;
+    }
+
+    /** Whether the last part of a transaction, if it ran on the worker now, might overtake the part before it. */
+    boolean hasMiddlePartsInTransit() {
+        return middlePartsInTransit.get() > 0;
     }
 
     private void noteWriteTaken() {
@@ -76,20 +88,44 @@ final class LoopLink implements ClientConnection {
                 : null;
         Fetched fetched = call.fetched;
         call.fetched = null;
+        call.resting = null;
         long bytes = invocation == null ? call.encoded.bytes() : invocation.heapBytes();
-        Runnable onTaken = charge(bytes + (fetched == null ? 0 : fetched.bytes()));
+        Runnable uncharge = charge(bytes + (fetched == null ? 0 : fetched.bytes()));
+        boolean writes = noteInTransit(call);
+        boolean middlePart = call.encoded.isLaterPart() && call.encoded.ending() != Command.Ending.COMMIT;
+        if (middlePart) {
+            middlePartsInTransit.incrementAndGet();
+        }
+        Runnable onTaken = () -> {
+            uncharge.run();
+            if (writes) {
+                noteWriteTaken();
+            }
+            if (middlePart) {
+                middlePartsInTransit.decrementAndGet();
+            }
+        };
         HandedCall handed =
                 new HandedCall(request, invocation, call.binding, call.deadlineNanos, needsLocks, fetched, onTaken);
-        boolean mayWrite = call.binding != null && !call.encoded.isRenewal();
-        writesInTransit.addAndGet(mayWrite ? 1 : 0);
         place.threads.onLoop(() -> {
             if (!worker.desk.onCall(this, handed)) {
                 onTaken.run();
             }
-            if (mayWrite) {
-                noteWriteTaken();
-            }
         });
+    }
+
+    /** Returns false if the call can change no memory table. */
+    private boolean noteInTransit(Call call) {
+        Command.Ending ending = call.encoded.ending();
+        if (call.binding == null || call.encoded.isRenewal() || (ending != null && ending != Command.Ending.COMMIT)) {
+            return false;
+        }
+        ProgramSource program = call.program;
+        long bits = program != null ? program.memoryTableBits(place.schema()) : -1;
+        if (bits != 0) {
+            tableBitsInTransit = bits | (writesInTransit.getAndIncrement() == 0 ? 0 : tableBitsInTransit);
+        }
+        return bits != 0;
     }
 
     private Runnable charge(long bytes) {

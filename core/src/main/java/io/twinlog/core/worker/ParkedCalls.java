@@ -129,9 +129,9 @@ final class ParkedCalls {
         }
     }
 
-    /** Inside the gate, so that the lock cannot go meanwhile. */
+    /** Inside the gate, so that the lock cannot go meanwhile. One that holds locks must not wait here, where it could deadlock. */
     void awaitRelease(Call call, LockOwner holder) {
-        if (++call.timesBlocked > MOST_BLOCKS) {
+        if (call.resting != null || ++call.timesBlocked > MOST_BLOCKS) {
             call.session.intake.handOver(call, true);
         } else if (park(call)) {
             call.awaitsLock = true;

@@ -1,6 +1,7 @@
 package io.twinlog.core.worker;
 
 import io.twinlog.core.callers.Pool;
+import io.twinlog.core.callers.RestingTransaction;
 import io.twinlog.core.commit.Gate;
 import io.twinlog.core.commit.Tail;
 import io.twinlog.core.disk.DiskRows;
@@ -209,7 +210,16 @@ final class Runner {
             frame.unload();
             return true;
         }
+        RestingTransaction resting = call.resting;
+        if (resting != null && !resting.isResting()) {
+            frame.unload();
+            intake.handOver(call, true);
+            return true;
+        }
         Bench.Writing writing = call.binding == null ? null : Objects.requireNonNull(tools.writing);
+        if (writing != null) {
+            writing.workspace().setOwnLocks(resting == null ? null : resting.locks());
+        }
         Workspace workspace = writing == null ? tools.reader : writing.workspace();
         Failure failure = run(call, frame, workspace);
         if (failure == null && writing != null && workspace.isFinished()) {
@@ -217,7 +227,7 @@ final class Runner {
             failure = writing.room().refusalToCommit(writing.workspace(), client, result.size());
         }
         // Only a run shows whether a call can be finished here, or will follow its client's last one to the loop.
-        boolean overtakes = writing != null && workspace.isFinished() && intake.awaitsLoop();
+        boolean overtakes = writing != null && workspace.isFinished() && intake.awaitsLoop(call);
         if (failure != null || overtakes || !workspace.isFinished()) {
             workspace.discard();
         }

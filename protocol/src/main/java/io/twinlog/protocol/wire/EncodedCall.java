@@ -28,6 +28,9 @@ public final class EncodedCall {
     private int tag;
     private int commandAt;
     private boolean stale;
+    private long transactionId;
+    private boolean firstPart;
+    private Command.@Nullable Ending ending;
     private int preparedId;
     private int programAt;
     private int programLength;
@@ -49,11 +52,12 @@ public final class EncodedCall {
         tag = in.readByte();
         commandAt = in.position();
         stale = tag == Tags.READ && in.readBoolean();
+        ending = null;
         if (tag == Tags.PART) {
+            transactionId = in.readVarLong();
             in.readVarLong();
-            in.readVarLong();
-            in.readBoolean();
-            in.readEnum(ENDINGS);
+            firstPart = in.readBoolean();
+            ending = in.readEnum(ENDINGS);
         }
         if (hasProgram()) {
             preparedId = in.readVarInt() - 1;
@@ -100,6 +104,21 @@ public final class EncodedCall {
 
     public boolean isRead() {
         return tag == Tags.READ;
+    }
+
+    /** Null unless it is a part of an interactive transaction. */
+    public Command.@Nullable Ending ending() {
+        return ending;
+    }
+
+    /** Whether it is a part of an interactive transaction that has had one before. */
+    public boolean isLaterPart() {
+        return ending != null && !firstPart;
+    }
+
+    /** For a part. */
+    public long transactionId() {
+        return transactionId;
     }
 
     public boolean isStaleRead() {

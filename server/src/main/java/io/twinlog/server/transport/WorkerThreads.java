@@ -3,9 +3,12 @@ package io.twinlog.server.transport;
 import io.netty.channel.Channel;
 import io.twinlog.core.port.Threads;
 import io.twinlog.core.worker.Worker;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -23,6 +26,10 @@ public final class WorkerThreads implements Threads, AutoCloseable {
     private final List<Host> own;
     private final List<Post> posts;
     private final Spread spread;
+    /** By worker, the tasks that the loop is holding back. Only the loop uses them. */
+    private final Map<Integer, List<Runnable>> gathered = new HashMap<>();
+
+    private boolean gathering;
 
     /** @param count zero to have one worker, which never leaves the loop's thread */
     public WorkerThreads(Loop loopThread, int count, Consumer<Throwable> onBug) {
@@ -118,7 +125,25 @@ public final class WorkerThreads implements Threads, AutoCloseable {
 
     @Override
     public void onWorker(int worker, Runnable task) {
-        posts.get(worker).execute(task);
+        if (loop.thread.events().inEventLoop() && gathering) {
+            gathered.computeIfAbsent(worker, _ -> new ArrayList<>()).add(task);
+        } else {
+            posts.get(worker).execute(task);
+        }
+    }
+
+    @Override
+    public void gatheringWakeUps(Runnable work) {
+        gathering = true;
+        try {
+            work.run();
+        } finally {
+            gathering = false;
+        }
+        if (!gathered.isEmpty()) {
+            gathered.forEach((worker, tasks) -> posts.get(worker).execute(() -> tasks.forEach(Runnable::run)));
+            gathered.clear();
+        }
     }
 
     @Override
