@@ -16,6 +16,9 @@ public final class ByteSink {
 
     private static final int KEPT_BYTES = 512 << 10;
 
+    private static final int LARGE_STEP_BYTES = 8 << 20;
+    private static final int MOST_BYTES = Integer.MAX_VALUE - 8;
+
     private byte[] array;
     private int size;
 
@@ -40,10 +43,16 @@ public final class ByteSink {
     public int reserve(int length) {
         int start = size;
         if (length > array.length - start) {
-            array = Arrays.copyOf(array, Math.max(Math.addExact(start, length), array.length * 2));
+            grow(Math.addExact(start, length));
         }
         size = start + length;
         return start;
+    }
+
+    /** Doubling would waste most on the largest transactions, where there is least to spare. */
+    private void grow(int needed) {
+        long step = Math.max(Math.min(array.length, LARGE_STEP_BYTES), array.length / 4);
+        array = Arrays.copyOf(array, (int) Math.min(Math.max(needed + needed / 32L, array.length + step), MOST_BYTES));
     }
 
     public void truncate(int newSize) {
@@ -52,9 +61,14 @@ public final class ByteSink {
 
     /** Empties a sink that is used again and again, and lets go of an array that one large use has left. */
     public void clear() {
+        clear(KEPT_BYTES);
+    }
+
+    /** The same, for a sink that should keep an array only up to this size. */
+    public void clear(int keptBytes) {
         size = 0;
-        if (array.length > KEPT_BYTES) {
-            array = new byte[KEPT_BYTES / 64];
+        if (array.length > keptBytes) {
+            array = new byte[keptBytes / 16];
         }
     }
 

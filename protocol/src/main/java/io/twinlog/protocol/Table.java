@@ -18,24 +18,31 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Table {
     /** A table arrives in both logs, in copies and on every connection. The process keeps it once, while it is in use. */
-    private static final Map<Table, WeakReference<Table>> IN_USE = new WeakHashMap<>();
+    private static final Map<Label, WeakReference<Table>> IN_USE = new WeakHashMap<>();
+
+    private record Label(int id, String name) {}
 
     private final int id;
+    private final Label label;
     private final byte[] encoded;
     private final TableDefinition definition;
     private final List<Index> indexes;
     private final List<Column> slots = new ArrayList<>();
-    private final Map<String, Integer> slotsByName = new HashMap<>();
+    private final Map<String, Integer> slotsByName;
 
     public Table(int id, TableDefinition definition, List<Index> indexes) {
         this.id = id;
+        this.label = new Label(id, definition.name());
         this.definition = definition;
         this.indexes = List.copyOf(indexes);
         definition.key().forEach(name -> slots.add(definition.column(name)));
         definition.columns().stream()
                 .filter(column -> !definition.key().contains(column.name()))
                 .forEach(slots::add);
-        slots.forEach(column -> slotsByName.put(column.name(), slotsByName.size()));
+        Map<String, Integer> byName = new HashMap<>();
+        slots.forEach(column -> byName.put(column.name(), byName.size()));
+        // The copy takes a fifth of the room, and a schema can have a quarter of a million columns.
+        slotsByName = Map.copyOf(byName);
         ByteSink out = new ByteSink().writeVarLong(id);
         definition.write(out);
         encoded = out.writeList(indexes, Index::write).toByteArray();
@@ -97,15 +104,40 @@ public final class Table {
         out.writeRaw(encoded);
     }
 
+    /** If the table is in use already, this builds nothing and returns that one. */
     public static Table read(ByteSource in) {
+        ByteSource ahead = new ByteSource(in.array(), in.position(), in.remaining());
+        Table known = inUse(new Label(ahead.readVarInt(), ahead.readString()));
+        if (known != null && known.comesNext(in)) {
+            in.skip(known.encoded.length);
+            return known;
+        }
         return new Table(in.readVarInt(), TableDefinition.read(in), in.readList(Index::read)).shared();
     }
 
-    /** The equal table that is in use already, or else this one. */
+    private boolean comesNext(ByteSource in) {
+        int end = in.position() + Math.min(in.remaining(), encoded.length);
+        return Arrays.equals(encoded, 0, encoded.length, in.array(), in.position(), end);
+    }
+
+    private static @Nullable Table inUse(Label label) {
+        synchronized (IN_USE) {
+            WeakReference<Table> known = IN_USE.get(label);
+            return known == null ? null : known.get();
+        }
+    }
+
+    /** The equal table that is in use already, or else this one, which later readers then get. */
     public Table shared() {
         synchronized (IN_USE) {
-            Table known = IN_USE.computeIfAbsent(this, WeakReference::new).get();
-            return known == null ? this : known;
+            Table known = inUse(label);
+            if (known != null && known.equals(this)) {
+                return known;
+            }
+            // A put alone would keep the other table's label as the key, and the entry would go with that table.
+            IN_USE.remove(label);
+            IN_USE.put(label, new WeakReference<>(this));
+            return this;
         }
     }
 
@@ -116,6 +148,6 @@ public final class Table {
 
     @Override
     public int hashCode() {
-        return 31 * id + name().hashCode();
+        return label.hashCode();
     }
 }

@@ -21,8 +21,8 @@ public final class Batch {
 
     private final int worker;
     private final Holder holder;
-    private ByteSink records = new ByteSink(FIRST_BYTES);
-    private ByteSink undo = new ByteSink(FIRST_BYTES);
+    private final ByteSink records = new ByteSink(FIRST_BYTES);
+    private final ByteSink undo = new ByteSink(FIRST_BYTES);
 
     /** For each group: the position before it, the position after it, and where its records and its undo end. */
     private long[] groups = new long[4 * 8];
@@ -47,10 +47,10 @@ public final class Batch {
         undo.truncate(0);
     }
 
-    /** Once its records are in an entry: lets go of the memory that a large transaction has left. */
+    /** Once its records are in an entry or undone: lets go of the memory that a large transaction has left. */
     public void shrink() {
-        records = records.array().length > KEPT_BYTES ? new ByteSink(FIRST_BYTES) : records;
-        undo = undo.array().length > KEPT_BYTES ? new ByteSink(FIRST_BYTES) : undo;
+        records.clear(KEPT_BYTES);
+        undo.clear(KEPT_BYTES);
     }
 
     /** Records of the memory log. */

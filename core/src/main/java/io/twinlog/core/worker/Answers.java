@@ -32,7 +32,7 @@ final class Answers implements Batch.Holder {
     private final long[] sequences = new long[Runner.CALLS];
     private final long[] positions = new long[Runner.CALLS];
     private final int[] resultEnds = new int[Runner.CALLS];
-    private ByteSink results = new ByteSink(1 << 10);
+    private final ByteSink results = new ByteSink(1 << 10);
     private Schema schema = Schema.EMPTY;
     private long epoch;
     private int count;
@@ -86,6 +86,9 @@ final class Answers implements Batch.Holder {
                 positions[placed] += before;
             }
             unplacedCommits = 0;
+        } else if (count == 0) {
+            // A run that was undone has left its room behind.
+            batch.shrink();
         }
     }
 
@@ -177,8 +180,7 @@ final class Answers implements Batch.Holder {
         }
         count = placed = unchanged = 0;
         schema = Schema.EMPTY;
-        results = results.array().length > KEPT_BYTES ? new ByteSink(1 << 10) : results;
-        results.truncate(0);
+        results.clear(KEPT_BYTES);
         batch.shrink();
         worker.runner.recycle(this);
     }

@@ -8,9 +8,10 @@ import java.util.regex.Pattern;
 public record MemoryBudget(long totalBytes) {
     /** The Java heap holds only work in flight, so it has the same size on every node. */
     public static final long HEAP_BYTES = 352 << 20;
-    /** Compiled code, classes, thread stacks, the collector's tables, socket buffers and the stock of huge pages. */
-    private static final long PROCESS_BYTES = 216 << 20;
+    /** Compiled code, classes, thread stacks, the collector's tables, socket buffers, spare huge pages, and RocksDB's copies of a large write. */
+    private static final long PROCESS_BYTES = 272 << 20;
 
+    private static final long LEAST_LENT_BYTES = 32 << 20;
     private static final long SMALLEST_BYTES = 1 << 30;
     private static final Pattern SIZE = Pattern.compile("([0-9]{1,7})([kmg])(i?b)?");
 
@@ -49,6 +50,6 @@ public record MemoryBudget(long totalBytes) {
 
     /** The rest of the shared memory is for the holes between rows, and keeps the borrowers going when the tables are full. */
     public long memoryTableBytes() {
-        return sharedBytes() * 9 / 10;
+        return (sharedBytes() - LEAST_LENT_BYTES) * 24 / 25;
     }
 }
