@@ -45,12 +45,49 @@ On the claim the last two gave 753,000 (under a profiler) and 775,000, which is 
 calls in flight, and `overload` has half a million. For that run too the touched heap went from 2.5 to 4 GB. With the lanes a third busy
 and p99 at 1.0 ms at 60,000 a second, neither the 0.25 ms grid nor the allocation for each call was worth changing.
 
-## A search that survives noise
+## A search that does not flatter
 
-One failed run used to cap `--find-max` for good. Now a rate gets two runs, and only a whole run that held is reported. That was not
-enough: a noisy spell outlasts two runs, and one search ended at 62,000 with a p99 of 2 ms. So a search that ends with half the
-limit to spare climbs again; one such went from 112,000 to 180,000. Both rules favour the store, since a rate that holds every
-other time passes. Every run is printed for that reason.
+One stall of the machine used to cap `--find-max`, and one search ended at 62,000 with a p99 of 2 ms. So a rate was given two runs, and a search that
+ended with room to spare climbed again. That reported rates which held every other time, from runs of 5 or 10 s, and the wave did not hold them
+for longer. Now a failed rate is a ceiling, and runs last 20 s. A noisy machine gives a low figure, and the printed runs show why; the remedy is to
+repeat the whole search and report every result. Short probes before the long runs would be quicker, but a probe that fails and a long run
+that passes are a second try again.
+
+## Offering three million a second
+
+No real cluster was fast enough to show the driver's limit, so `scripts/driver-cost` puts a stand-in behind the real client. The old driver's
+profile was mostly cache misses on objects that another core had just written, and the clients' nine threads, which cannot be added to, also
+decoded every answer. Now a callback only hands the result over. The lane takes answers in batches and touches them all first, so the misses overlap.
+Calls go through a tray for each broker in place of a sort and one contended queue, and at a low rate one thread runs every lane.
+
+Three alternating runs of 5 s on 32 cores, with the client of 0.2.0 on both sides. CPU is the driver's and the client's together.
+
+| Run | Before (5a8c1f8) | After (f27d71e) |
+| --- | --- | --- |
+| Wave flat out, millions a second | 2.76, 2.96, 2.98 | 3.37, 3.52, 3.55 |
+| Its CPU, microseconds a call | 3.95, 3.97, 4.23 | 3.74, 3.79, 4.03 |
+| Claim flat out, millions a second | 3.30, 3.40, 3.68 | 3.35, 3.38, 3.64 |
+| Wave offered 3 million, p99 in ms | 124, 164, 417 | 9.5, 176, 801 |
+| Wave at 60,000, microseconds a call | 55, 57, 64 | 48, 50, 51 |
+| 1,000 brokers at 300,000, microseconds a call | 38, 41, 43 | 41, 43, 43 |
+
+That is a fifth more rate on the wave, and far less than was hoped for in CPU: the work mostly moved. The client library is over half of what is
+left. At 60,000 a second over half is the kernel waking the clients' threads, and with 1,000 brokers nearly every call has a write of its own; the driver
+cannot change either without adding latency. Three million was held in only one run of three. The host took the most CPU from the machine
+in the worst of them.
+
+Other collectors with huge pages, one run each at two million a second on a busy machine, saved up to a third of the CPU but had a worse p99
+than ZGC's 3.6 ms: G1 9.4 with pauses of 7 ms, generational Shenandoah 14, and Parallel 300. ZGC stays.
+
+One of the runs with 1,000 brokers reported 3,474 wrong answers. The stand-in kept no answers, and so ran a call again if a client sent it
+again after a stall. Pausing the stand-in gives wrong answers in that way, but that run's own were not kept. It now answers that the outcome is unknown.
+
+## Shapes
+
+A generator of arbitrary programs would need a second implementation of the store to check them. A shape instead combines traits, each of which
+adds steps to a call on one item. The checker of the wave then carries over: eight bytes an item, judged in version order. Every column is
+made from the item and a revision, so a returned row proves itself whole. Counters are shared by all lanes, so their answers are checked as a set, by a sum
+of scrambles. The first shape warms up four times as long, because as the base of the others it was slower than they were on cold JVMs.
 
 ## Wrong guesses
 
@@ -81,3 +118,8 @@ SOFAJRaft's peak depends on its collector, since its rows and log are on the hea
 
 The last three ran on 24 cores. An earlier harness, which is not in this repository, had 279,000 to 333,000. Replacing a value makes an old
 map entry point at a young array, and millions of those gave gaps of 600 ms. Gaps of 300 ms remain, so its best may be higher still.
+
+Aeron Cluster and Hazelcast take their settings from an earlier harness, which is not in this repository either. It measured 1,419,000 and 312,000 claims
+a second on nine nodes, with a driver that checked less. Here Aeron has three sessions, not two, since their threads also make the keys and records; that
+number has not been tuned. Hazelcast's first run at full size never ended: its map's iterator did not get through nine large partitions in eight minutes, so the
+final check reads the entry set.

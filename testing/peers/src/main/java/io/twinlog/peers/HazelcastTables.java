@@ -85,8 +85,9 @@ final class HazelcastTables {
         }
     }
 
+    /** The map's own iterator takes minutes over partitions as large as these. */
     private static void list(IMap<String, byte[]> table, ByteSink reply) {
-        for (Map.Entry<String, byte[]> row : table) {
+        for (Map.Entry<String, byte[]> row : table.entrySet()) {
             reply.writeBytes(row.getKey().getBytes(ISO_8859_1)).writeBytes(row.getValue());
         }
     }

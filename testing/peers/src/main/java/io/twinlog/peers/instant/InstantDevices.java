@@ -32,6 +32,9 @@ final class InstantDevices {
     private static final int TOPIC_BITS = 8;
     private static final long TOPICS = (1 << TOPIC_BITS) - 1;
 
+    /** The id of the table that every returned row is said to be from. */
+    volatile int clientsTable;
+
     private final Names names;
     private final AtomicLong position = new AtomicLong();
 
@@ -44,7 +47,7 @@ final class InstantDevices {
     }
 
     /** Writes the step results, and returns the answer's position. */
-    long run(Program program, byte[] encoded, int table, ByteSink result) {
+    long run(Program program, byte[] encoded, ByteSink result) {
         ByteSource arguments = new ByteSource(encoded);
         if (program == Program.CLAIM) {
             Values.skip(arguments);
@@ -52,7 +55,7 @@ final class InstantDevices {
         Value clientId = Values.read(arguments);
         byte[] record = ((Value.Bytes) Values.read(arguments)).value();
         int device = (int) names.deviceIn(record);
-        Call call = new Call(clientId, device, names.connectionIn(record, device), lock(device), table, result);
+        Call call = new Call(clientId, device, names.connectionIn(record, device), lock(device), clientsTable, result);
         boolean wrote = switch (program) {
             case CLAIM -> call.claim(record.length);
             case ADMIT -> call.admit(arguments);

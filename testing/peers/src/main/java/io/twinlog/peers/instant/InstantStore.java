@@ -1,10 +1,12 @@
 package io.twinlog.peers.instant;
 
 import io.twinlog.bench.load.Names;
+import io.twinlog.client.Twinlog;
 import io.twinlog.peers.FramedSocket;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.Command;
+import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Request;
 import io.twinlog.protocol.program.Step;
@@ -27,14 +29,15 @@ import java.util.Map;
  */
 public final class InstantStore {
     private final InstantDevices devices;
+    private final Twinlog direct;
     private final String ownAddress;
     private final Socket client;
     private final Socket node;
     private final Map<Integer, InstantDevices.Program> programs = new HashMap<>();
     private volatile long epoch;
-    private volatile int clientsTable;
 
-    private InstantStore(InstantDevices devices, Socket client, Socket node) {
+    private InstantStore(InstantDevices devices, Twinlog direct, Socket client, Socket node) {
+        this.direct = direct;
         this.devices = devices;
         this.client = client;
         this.node = node;
@@ -47,10 +50,12 @@ public final class InstantStore {
         InstantDevices devices = new InstantDevices(
                 new Names(Long.parseLong(arguments[2]), Names.SHORTEST_CLIENT_ID, Names.SHORTEST_CLIENT_ID),
                 Integer.parseInt(arguments[3]));
-        try (ServerSocket listener = new ServerSocket(Integer.parseInt(arguments[0]), 2048, loopback)) {
+        Twinlog direct = Twinlog.connect("127.0.0.1:" + arguments[1]);
+        try (direct;
+                ServerSocket listener = new ServerSocket(Integer.parseInt(arguments[0]), 2048, loopback)) {
             while (true) {
                 InstantStore link = new InstantStore(
-                        devices, listener.accept(), new Socket(loopback, Integer.parseInt(arguments[1])));
+                        devices, direct, listener.accept(), new Socket(loopback, Integer.parseInt(arguments[1])));
                 Thread.ofPlatform().start(link::serveRequests);
                 Thread.ofPlatform().start(link::passReplies);
             }
@@ -79,14 +84,27 @@ public final class InstantStore {
 
     private void serve(Request request, ByteSink result, FrameWriter answers, FrameWriter passed) {
         if (request instanceof Request.Prepare prepare) {
-            programs.put(prepare.id(), recognise(prepare.program().steps()));
+            InstantDevices.Program program = recognise(prepare.program().steps());
+            programs.put(prepare.id(), program);
+            if (program != InstantDevices.Program.OTHER && devices.clientsTable == 0) {
+                String table = program == InstantDevices.Program.CLAIM ? "claim_clients" : "wave_clients";
+                devices.clientsTable = direct.tables().schema().table(table).id();
+            }
         }
         if (request instanceof Request.Call call && call.command() instanceof Command.Run run) {
             InstantDevices.Program program =
                     programs.getOrDefault(run.program().preparedId(), InstantDevices.Program.OTHER);
+            if (program != InstantDevices.Program.OTHER && call.firstSent() != null) {
+                answers.add(new Reply.Failed(
+                        call.sequence(),
+                        epoch,
+                        ErrorCode.UNKNOWN_OUTCOME,
+                        "the stand-in keeps no answers to give again"));
+                return;
+            }
             if (program != InstantDevices.Program.OTHER) {
                 result.truncate(0);
-                long position = devices.run(program, run.arguments(), clientsTable, result);
+                long position = devices.run(program, run.arguments(), result);
                 answers.add(new Reply.Done(call.sequence(), epoch, position, result.toByteArray()));
                 return;
             }
@@ -125,10 +143,6 @@ public final class InstantStore {
     private Reply observe(Reply reply) {
         if (reply instanceof Reply.Attached attached) {
             epoch = attached.session().epoch();
-        } else if (reply instanceof Reply.SchemaChanged changed) {
-            changed.schema().tables().stream()
-                    .filter(table -> table.name().endsWith("_clients"))
-                    .forEach(table -> clientsTable = table.id());
         }
         return reply instanceof Reply.Welcome welcome
                 ? new Reply.Welcome(welcome.version(), welcome.clusterId(), welcome.node(), List.of(ownAddress))
