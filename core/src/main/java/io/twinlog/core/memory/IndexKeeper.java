@@ -1,5 +1,6 @@
 package io.twinlog.core.memory;
 
+import java.util.Objects;
 import static io.twinlog.core.memory.MemoryTable.ABSENT;
 
 import io.twinlog.protocol.ByteSink;
@@ -24,6 +25,10 @@ final class IndexKeeper {
     // A write has two steps for each index: the old entry goes, and the new one comes. These are by step.
     private long[] incoming = {};
     private long[] outgoing = {};
+
+// By index, where the last write put a new entry. The leaf is 0 if that is not known, or if it is not latched whole.
+private long[] leaves = {};
+private int[] positions = {};
 
     IndexKeeper(Cursor rowCursor, Editor rowEditor, Cursor cursor, Editor editor) {
         this.rowCursor = rowCursor;
@@ -98,7 +103,17 @@ final class IndexKeeper {
         }
     }
 
-    void retryMerges() {
+    boolean isNewEntryAlone(MemoryTable entries, int columnBytes) {
+    SecondaryIndex[] indexes = Objects.requireNonNull(entries.indexed).secondaries;
+    for (int i = 0; i < indexes.length; i++) {
+        if (indexes[i].entries().equals(entries)) {
+            return leaves[i] != 0 && TreeNode.standsAlone(leaves[i], positions[i], columnBytes);
+        }
+    }
+    return false;
+}
+
+void retryMerges() {
         editor.retryMerges();
     }
 
@@ -120,6 +135,8 @@ final class IndexKeeper {
         if (incoming.length < 2 * indexes.length) {
             incoming = new long[2 * indexes.length];
             outgoing = new long[2 * indexes.length];
+leaves = new long[indexes.length];
+positions = new int[indexes.length];
         }
         long next = row == 0 ? 0 : Rows.end(row);
         for (int i = 0; i < indexes.length; i++) {
@@ -168,6 +185,9 @@ final class IndexKeeper {
         MemoryTable entries = indexes[index].entries();
         long found = find(entries, keys.get(index));
         if (found != TableAccess.BUSY) {
+boolean staysPut = found == 0 && entry != 0 && !cursor.byKey && TreeNode.count(cursor.place) < TreeNode.CAPACITY;
+leaves[index] = staysPut ? cursor.place : 0;
+positions[index] = ~cursor.found;
             editor.swap(entries, 0, found, entry);
             allocator.tallies.addRows(entries.owner, Long.signum(entry) - Long.signum(found), 0);
         }
