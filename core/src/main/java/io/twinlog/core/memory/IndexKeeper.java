@@ -1,9 +1,9 @@
 package io.twinlog.core.memory;
 
-import java.util.Objects;
 import static io.twinlog.core.memory.MemoryTable.ABSENT;
 
 import io.twinlog.protocol.ByteSink;
+import java.util.Objects;
 
 /**
  * Writes a row of an indexed table together with its entries, for one access. An entry is an {@link InlineEntry} in the
@@ -26,9 +26,10 @@ final class IndexKeeper {
     private long[] incoming = {};
     private long[] outgoing = {};
 
-// By index, where the last write put a new entry. The leaf is 0 if that is not known, or if it is not latched whole.
-private long[] leaves = {};
-private int[] positions = {};
+    // By index, where the last write put a new entry. The leaf is 0 if that is not known, or if it is not latched
+    // whole.
+    private long[] leaves = {};
+    private int[] positions = {};
 
     IndexKeeper(Cursor rowCursor, Editor rowEditor, Cursor cursor, Editor editor) {
         this.rowCursor = rowCursor;
@@ -104,16 +105,16 @@ private int[] positions = {};
     }
 
     boolean isNewEntryAlone(MemoryTable entries, int columnBytes) {
-    SecondaryIndex[] indexes = Objects.requireNonNull(entries.indexed).secondaries;
-    for (int i = 0; i < indexes.length; i++) {
-        if (indexes[i].entries().equals(entries)) {
-            return leaves[i] != 0 && TreeNode.standsAlone(leaves[i], positions[i], columnBytes);
+        SecondaryIndex[] indexes = Objects.requireNonNull(entries.indexed).secondaries;
+        for (int i = 0; i < indexes.length; i++) {
+            if (indexes[i].entries().equals(entries)) {
+                return leaves[i] != 0 && TreeNode.standsAlone(leaves[i], positions[i], columnBytes);
+            }
         }
+        return false;
     }
-    return false;
-}
 
-void retryMerges() {
+    void retryMerges() {
         editor.retryMerges();
     }
 
@@ -135,8 +136,8 @@ void retryMerges() {
         if (incoming.length < 2 * indexes.length) {
             incoming = new long[2 * indexes.length];
             outgoing = new long[2 * indexes.length];
-leaves = new long[indexes.length];
-positions = new int[indexes.length];
+            leaves = new long[indexes.length];
+            positions = new int[indexes.length];
         }
         long next = row == 0 ? 0 : Rows.end(row);
         for (int i = 0; i < indexes.length; i++) {
@@ -185,9 +186,10 @@ positions = new int[indexes.length];
         MemoryTable entries = indexes[index].entries();
         long found = find(entries, keys.get(index));
         if (found != TableAccess.BUSY) {
-boolean staysPut = found == 0 && entry != 0 && !cursor.byKey && TreeNode.count(cursor.place) < TreeNode.CAPACITY;
-leaves[index] = staysPut ? cursor.place : 0;
-positions[index] = ~cursor.found;
+            boolean staysPut =
+                    found == 0 && entry != 0 && !cursor.byKey && TreeNode.count(cursor.place) < TreeNode.CAPACITY;
+            leaves[index] = staysPut ? cursor.place : 0;
+            positions[index] = ~cursor.found;
             editor.swap(entries, 0, found, entry);
             allocator.tallies.addRows(entries.owner, Long.signum(entry) - Long.signum(found), 0);
         }

@@ -105,14 +105,14 @@ public final class TableAccess implements AutoCloseable {
     }
 
     /**
- * Right after a latching access's {@link #put} that gave a row a new entry in this index: true only if no other entry has the same columns, and that is latched. It costs far less than the scan that must follow if it is false.
- */
-public boolean isNewEntryAlone(MemoryTable index, int columnBytes) {
-    // The sole owner's put may have moved the leaf since, by compacting.
-    return mode == Mode.LATCHING && keeper.isNewEntryAlone(index, columnBytes);
-}
+     * Right after a latching access's {@link #put} that gave a row a new entry in this index: true only if no other entry has the same columns, and that is latched. It costs far less than the scan that must follow if it is false.
+     */
+    public boolean isNewEntryAlone(MemoryTable index, int columnBytes) {
+        // The sole owner's put may have moved the leaf since, by compacting.
+        return mode == Mode.LATCHING && keeper.isNewEntryAlone(index, columnBytes);
+    }
 
-/** Gives a row exactly the entries of its table's present indexes, which an older row may lack. Returns as {@link #get} does. */
+    /** Gives a row exactly the entries of its table's present indexes, which an older row may lack. Returns as {@link #get} does. */
     public int renewEntries(MemoryTable table, RowKey key) {
         checkWritable(table);
         ByteSink value = new ByteSink();

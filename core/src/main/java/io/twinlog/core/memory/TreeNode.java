@@ -222,14 +222,16 @@ final class TreeNode {
     }
 
     /** True only if the tags show that no other key of the tree starts with the same bytes as this entry's. */
-static boolean standsAlone(long leaf, int index, int bytes) {
-    int ignoredBits = Math.max(0, TaggedAddress.TAG_BITS - Byte.SIZE * (bytes - prefixLength(leaf)));
-    return index > 0 && index + 1 < count(leaf) && ignoredBits < TaggedAddress.TAG_BITS
-        && (tag(leaf, index - 1) ^ tag(leaf, index)) >>> ignoredBits != 0
-        && (tag(leaf, index + 1) ^ tag(leaf, index)) >>> ignoredBits != 0;
-}
+    static boolean standsAlone(long leaf, int index, int bytes) {
+        int ignoredBits = Math.max(0, TaggedAddress.TAG_BITS - Byte.SIZE * (bytes - prefixLength(leaf)));
+        return index > 0
+                && index + 1 < count(leaf)
+                && ignoredBits < TaggedAddress.TAG_BITS
+                && (tag(leaf, index - 1) ^ tag(leaf, index)) >>> ignoredBits != 0
+                && (tag(leaf, index + 1) ^ tag(leaf, index)) >>> ignoredBits != 0;
+    }
 
-/** Turns the result of a search into the number of rows that are not above the key. */
+    /** Turns the result of a search into the number of rows that are not above the key. */
     static int countUpTo(int searchResult) {
         return searchResult >= 0 ? searchResult + 1 : ~searchResult;
     }

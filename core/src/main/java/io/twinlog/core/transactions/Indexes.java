@@ -57,10 +57,10 @@ final class Indexes {
             }
             if (after.size() > 0) {
                 checkSize(after);
-int columnBytes = after.size() - key.length();
-if (mustBeAlone(index, after) && !isKnownAlone(workspace, index, columnBytes)) {
-    checkAlone(workspace, index, after, columnBytes);
-}
+                int columnBytes = after.size() - key.length();
+                if (mustBeAlone(index, after) && !isKnownAlone(workspace, index, columnBytes)) {
+                    checkAlone(workspace, index, after, columnBytes);
+                }
                 workspace.followRow(index.entries, after, true);
             }
         }
@@ -72,7 +72,9 @@ if (mustBeAlone(index, after) && !isKnownAlone(workspace, index, columnBytes)) {
             if (index.entries.id() == indexId) {
                 ByteSink entry = entry(index, new RowKey(row.key()), row.value(), 0, workspace.newEntry);
                 checkSize(entry);
-if (mustBeAlone(index, entry)) { checkAlone(workspace, index, entry, entry.size() - row.key().length); }
+                if (mustBeAlone(index, entry)) {
+                    checkAlone(workspace, index, entry, entry.size() - row.key().length);
+                }
                 workspace.overwrite(index.entries, entry.toByteArray(), ENTRY_VALUE);
             }
         }
@@ -89,20 +91,21 @@ if (mustBeAlone(index, entry)) { checkAlone(workspace, index, entry, entry.size(
     }
 
     private static void checkSize(ByteSink entry) {
-    Failure.checkLimit(entry.size(), Limits.KEY_BYTES, "bytes in an index entry (its columns and the row's key)");
-}
+        Failure.checkLimit(entry.size(), Limits.KEY_BYTES, "bytes in an index entry (its columns and the row's key)");
+    }
 
-private static boolean mustBeAlone(Kept index, ByteSink entry) {
-    return index.index.definition().unique() && !index.columns.hasNull(entry.array());
-}
+    private static boolean mustBeAlone(Kept index, ByteSink entry) {
+        return index.index.definition().unique() && !index.columns.hasNull(entry.array());
+    }
 
-/** A direct write has put the entry in the index already, and has seen its neighbours there. */
-private static boolean isKnownAlone(Workspace workspace, Kept index, int columnBytes) {
-    return workspace instanceof DirectWorkspace && workspace.access.isNewEntryAlone(workspace.tables.table(index.entries.id()), columnBytes);
-}
+    /** A direct write has put the entry in the index already, and has seen its neighbours there. */
+    private static boolean isKnownAlone(Workspace workspace, Kept index, int columnBytes) {
+        return workspace instanceof DirectWorkspace
+                && workspace.access.isNewEntryAlone(workspace.tables.table(index.entries.id()), columnBytes);
+    }
 
-private void checkAlone(Workspace workspace, Kept index, ByteSink entry, int columnBytes) {
-    byte[] columns = entry.copy(0, columnBytes);
+    private void checkAlone(Workspace workspace, Kept index, ByteSink entry, int columnBytes) {
+        byte[] columns = entry.copy(0, columnBytes);
         RowVisitor isOwnEntry = (row, keyLength, _) -> Arrays.equals(row, 0, keyLength, entry.array(), 0, entry.size());
         if (!workspace.visit(index.entries, KeyRange.prefix(columns), 2, true, isOwnEntry)) {
             throw ErrorCode.UNIQUE_VIOLATION.failure(

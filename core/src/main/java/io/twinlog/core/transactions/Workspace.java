@@ -22,7 +22,6 @@ import io.twinlog.protocol.Version;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -74,7 +73,7 @@ public class Workspace {
     private long bytesRead;
     private long otherBytes;
     private long allowance = Long.MAX_VALUE;
-    private BooleanSupplier mayExceed = () -> false;
+    private boolean mayExceed = true;
     private Obstacle obstacle = Obstacle.NONE;
 
     public Workspace(MemoryState state, TableAccess access, DiskRows.Reader diskRows) {
@@ -84,17 +83,20 @@ public class Workspace {
         this.diskRows = diskRows;
     }
 
-    /**
-     * The next run may read, write, compute or answer this many bytes. It then asks once for more, and stops if it is refused.
-     */
-    public final void setAllowance(long bytes, BooleanSupplier mayExceed) {
+    /** The next run stops once it has read, written, computed or answered more than this many bytes, unless it may exceed them. */
+    public final void setAllowance(long bytes, boolean mayExceed) {
         allowance = bytes;
         this.mayExceed = mayExceed;
     }
 
+    /** Whether the last run needed more than its allowance, be it granted or not. */
+    public final boolean hasOutgrownAllowance() {
+        return allowance == Long.MAX_VALUE || obstacle == Obstacle.TOO_LARGE;
+    }
+
     /** Lifts the allowance, or stops the run. */
     final void exceedAllowance() {
-        if (allowance != Long.MAX_VALUE && !mayExceed.getAsBoolean()) {
+        if (!mayExceed) {
             throw Suspended.TOO_LARGE;
         }
         allowance = Long.MAX_VALUE;

@@ -21,7 +21,6 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,9 +36,7 @@ final class Intake {
 
     private static final Failure TOO_LATE = ErrorCode.TIMED_OUT.failure("its time ran out before it could run");
     private static final long[] NONE = {};
-
-    /** For a run that has outgrown its allowance. The permit is held until the turn ends. */
-    final BooleanSupplier takesFreePermit = this::askForPermit;
+    private static final long NO_PROGRAM = Long.MIN_VALUE;
 
     private final Session session;
     private final Worker worker;
@@ -64,6 +61,7 @@ final class Intake {
 
     private boolean stalled;
     private boolean awaitsPermit;
+    private long largeProgram = NO_PROGRAM;
 
     Intake(Session session) {
         this.session = session;
@@ -218,7 +216,8 @@ final class Intake {
                 call.resting = commits && !session.link().hasMiddlePartsInTransit() ? resting : null;
             }
         }
-        call.large = encoded.bytes() > SMALL_MESSAGE_BYTES;
+        call.large =
+                encoded.bytes() > SMALL_MESSAGE_BYTES || (encoded.hasProgram() && programOf(encoded) == largeProgram);
         if (encoded.hasProgram() && encoded.preparedId() >= 0) {
             SessionPrograms.Slot slot = programs.get(encoded.preparedId());
             call.prepared = slot;
@@ -275,12 +274,22 @@ final class Intake {
         }
     }
 
-    private boolean askForPermit() {
-        return permit.ask() && !place.budget.answers().isShort();
+    /** A program that has outgrown its allowance probably will again, so its next call asks for the permit before it runs. */
+    void noteSize(Call call, boolean outgrown) {
+        if (outgrown) {
+            largeProgram = programOf(call.encoded);
+        } else if (call.large && largeProgram == programOf(call.encoded)) {
+            largeProgram = NO_PROGRAM;
+        }
+    }
+
+    /** Programs that come whole are told apart only as reads and others. */
+    private static long programOf(EncodedCall call) {
+        return 2L * call.preparedId() + (call.isRead() ? 1 : 0);
     }
 
     private boolean hasPermit() {
-        awaitsPermit = !askForPermit();
+        awaitsPermit = !permit.ask() || place.budget.answers().isShort();
         if (awaitsPermit) {
             stall();
         }

@@ -238,6 +238,7 @@ final class Runner {
         }
         long work = WORK_PER_RUN + workspace.work();
         intake.charge(work);
+        intake.noteSize(call, workspace.hasOutgrownAllowance());
         groupWork += work;
         batchWork += work;
         frame.unload();
@@ -252,7 +253,7 @@ final class Runner {
 
     private @Nullable Failure run(Call call, Frame frame, Workspace workspace) {
         try {
-            workspace.setAllowance(call.large ? Long.MAX_VALUE : allowance, call.session.intake.takesFreePermit);
+            workspace.setAllowance(allowance, call.large);
             return workspace.run(frame, call.encoded.epoch(), call.fetched, result);
         } catch (RuntimeException bug) {
             LOG.error("A transaction failed unexpectedly", bug);

@@ -1,16 +1,16 @@
 package io.twinlog.core.memory;
 
-import java.nio.ByteBuffer;
-import java.util.HashSet;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.protocol.ByteSink;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -115,30 +115,31 @@ class SecondaryIndexTest {
     }
 
     @ParameterizedTest
-@ValueSource(ints = {2, 3, 12})
-void anEntryIsNeverSaidToBeAloneIfAnotherHasItsColumns(int columnBytes) {
-    MemoryTable table = store.createHashed();
-    MemoryTable index = store.createIndex(table, (_, _, value, offset, out) -> out.writeRaw(value, offset, columnBytes), MAX_ENTRY_BYTES);
-    SplittableRandom random = new SplittableRandom(1);
-    Set<Integer> taken = new HashSet<>();
-    int recognised = 0;
-    try (TableAccess access = store.newAccess(TableAccess.Mode.LATCHING)) {
-        for (int i = 0; i < 20_000; i++) {
-            int number = random.nextInt(1 << Short.SIZE);
-            byte[] value = new byte[columnBytes];
-            ByteBuffer.wrap(value).putShort(columnBytes - Short.BYTES, (short) number);
-            access.put(table, keyOf(random.nextLong() + "/" + i), value, 0, columnBytes, new ByteSink());
-            boolean alone = access.isNewEntryAlone(index, columnBytes);
-            assertThat(taken.add(number) || !alone).isTrue();
-            recognised += alone ? 1 : 0;
-            access.releaseLatches();
+    @ValueSource(ints = {2, 3, 12})
+    void anEntryIsNeverSaidToBeAloneIfAnotherHasItsColumns(int columnBytes) {
+        MemoryTable table = store.createHashed();
+        MemoryTable index = store.createIndex(
+                table, (_, _, value, offset, out) -> out.writeRaw(value, offset, columnBytes), MAX_ENTRY_BYTES);
+        SplittableRandom random = new SplittableRandom(1);
+        Set<Integer> taken = new HashSet<>();
+        int recognised = 0;
+        try (TableAccess access = store.newAccess(TableAccess.Mode.LATCHING)) {
+            for (int i = 0; i < 20_000; i++) {
+                int number = random.nextInt(1 << Short.SIZE);
+                byte[] value = new byte[columnBytes];
+                ByteBuffer.wrap(value).putShort(columnBytes - Short.BYTES, (short) number);
+                access.put(table, keyOf(random.nextLong() + "/" + i), value, 0, columnBytes, new ByteSink());
+                boolean alone = access.isNewEntryAlone(index, columnBytes);
+                assertThat(taken.add(number) || !alone).isTrue();
+                recognised += alone ? 1 : 0;
+                access.releaseLatches();
+            }
         }
+
+        assertThat(recognised).isGreaterThan(taken.size() / 2);
     }
 
-    assertThat(recognised).isGreaterThan(taken.size() / 2);
-}
-
-@Test
+    @Test
     void anEntryTakesAtMost24BytesBeyondItsColumnHoweverLongTheKey() {
         int count = 100_000;
         long plain = bytesOfRows(store.createHashed(), count);
