@@ -7,22 +7,44 @@ string or two bytes, depending on a column that may be dropped and made again at
 
 ## What was chosen
 
-The node runs the ordinary Java client, one for each credential, and HTTP is a user of it. Redirects and a forwarding path inside
+The node runs the ordinary Java client, and HTTP is a user of it. Redirects and a forwarding path inside
 the engine were considered and not built: the first gives every HTTP user the job of finding the lock manager and leaves them with
 an unknown outcome at each failover, and the second would be a second copy of exactly-once and of the check of rights.
-The price is that the callers of one node and credential share one session, so a greedy one can slow the others.
+
+In 0.2.0 each credential had one client with a thread and a copy of the schema, and it dialled its own node like any other. Now each HTTP thread runs
+its own client for each credential in use, so a request is read, passed on and answered by one thread. The client's link to its own node hands the same bytes
+to a worker's `Session`. All the clients share one catalog, and idle ones make way for new credentials.
+One client for all credentials would need fewer sockets, but leases belong to the name that the lock manager authenticated, and a node holds no token
+with which to speak for others. HTTP stays off the workers' threads, because on a small machine the worker is the loop, and a large body would stall heartbeats.
 
 - **Literals become arguments.** Transactions that differ only in their values are then equal programs, and the lock manager compiles each shape once.
 - **The cached schema only types values.** A value typed by an old schema fails on the lock manager with `wrong_type`, and nothing is applied. So
   any error that a schema could cause is reported only after a confirmed read of the schema; otherwise the transaction is typed and sent again.
 - **A connection runs one request at a time.** Calls in flight together may commit in any order, and a pipelined put and get must not.
 
-An admission (700 bytes of JSON) cost the gateway about 70 µs of CPU: 3.3 cores at 46,500 a second from wrk through one of three nodes, on a
-32-core machine at a load of about 60 from other work. Of the Java samples, building the program was 21%, parsing 11% and writing the answer 10%;
-no single method stood out, so nothing was tuned.
+## Reading a transaction
 
-The benchmark's 51,000 admissions a second were the driver's limit: [its heap](load-driver.md#the-drivers-heap-was-the-limit), and perhaps its four threads for nine nodes.
-The same gateway holds 132,000 on 24 cores (45c525e). Over a third of its threads' time is in the kernel, 18% building the program and 11% parsing.
+In 0.2.0 an admission (700 bytes of JSON) cost the gateway about 70 µs of CPU on a busy machine. Over a third was in the kernel, 18% built the program and 11% parsed.
+A faster parser would have left the larger part. But callers make their JSON from one piece of code, so the texts differ only in their values. The gateway now keeps
+a text that it has read as a template, compares the bytes between the values, and reads only those. Anything unusual falls back to the ordinary reader,
+which alone words the errors. `TemplateTest` holds the two to the same results.
+
+The first profile of that showed 8% in allocating and zeroing read buffers. With a heap of 512 MiB or less, Netty does not pool a buffer of 64 KiB, which
+each read asked for. Reads are now 2 KiB, and 16 KiB inside a body.
+
+## Memory
+
+HTTP has two pools of its own in the node's budget. Sharing the sessions' pools was the first idea, and it can deadlock: a large body holds the one permit for
+oversize input, and the frame made from it then waits for the same permit. A body is read only once all that it will become has room. An answer is kept in its binary form, and
+its JSON is made a piece at a time, so a scan that gives 480 MiB of text holds about 1 MiB.
+
+A write's result cannot be refused, since the write has committed. Pausing the link until there is room would delay that credential's pings and other answers, so
+the result may overdraw the pool by half, and past that the caller gets an unknown outcome.
+
+## A caller that has gone
+
+TCP shows a caller that has closed, and one that has only finished sending, in the same way. Taking both for gone would break scripts that half-close, and 0.2.0 ran both.
+Only a write tells them apart, so the node sends the first two letters of its answer a tenth of a second apart. A host whose caller has gone resets after the first. Over a longer round trip such a request still runs.
 
 ## What failed
 
@@ -33,8 +55,10 @@ Two limits that looked sound ran a 512 MB heap out when they were tried.
 | 60 bodies of 7 MiB at once | Each waited for its share of heap, but had been copied onto the heap first | Bodies stay in Netty's buffers until they have their share |
 | 100 watchers that do not read, and three transactions of 7 MiB | Each watch had a bound, but always took two batches of any size | A batch counts against one bound for the whole client until it is on the socket, and one that does not fit is fetched again later |
 
-The second fix trades memory for delay: in that same load a healthy watcher had not got the three transactions after three minutes,
-because the stalled ones took the room in turn. Batches under 64 KiB always pass.
+The second fix traded memory for delay: a healthy watcher had not got the three transactions after three minutes, because the stalled ones took the room in turn.
+It was also a bound for each credential, so sixteen credentials still stopped two nodes. The bound is now the node's, and a stalled holder is closed within a second
+while room is short. Beside 64 stalled watchers, the test in which a healthy one gets nine transactions of 10 MB takes about 25 s. The first run of that test ended the healthy
+watcher with an error, because waiting for room was taken for being cut off from the cluster.
 
 A write sent a second after the lock manager and a majority froze came back `unknown`. The client went on sending on a silent connection for the
 three seconds until it gave it up. It now keeps calls back from when a ping is overdue.
