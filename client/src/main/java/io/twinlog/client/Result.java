@@ -3,6 +3,7 @@ package io.twinlog.client;
 import io.twinlog.client.core.Catalog;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Results;
+import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.StepResult;
 import io.twinlog.protocol.StoredRow;
 import io.twinlog.protocol.Table;
@@ -19,12 +20,14 @@ public final class Result {
 
     private final Reply.Done done;
     private final Catalog catalog;
+    private final Schema onArrival;
     /** Decoded on first use. Threads may race to do it, and get equal immutable lists. */
     private @Nullable List<StepResult> steps;
 
     Result(Reply.Done done, Catalog catalog) {
         this.done = done;
         this.catalog = catalog;
+        this.onArrival = catalog.newest();
     }
 
     public long epoch() {
@@ -82,11 +85,11 @@ public final class Result {
      * @throws IllegalStateException if it was both made and dropped while this client heard from no node
      */
     public Table table(int id) {
-        return catalog.table(id);
+        return catalog.table(id, onArrival);
     }
 
     public Row toRow(int tableId, StoredRow stored) {
-        return new Row(tableId, catalog, stored);
+        return new Row(tableId, catalog, onArrival, stored);
     }
 
     /** The result as it was sent, in the form of {@link Results}. Do not change it. */

@@ -4,6 +4,7 @@ import io.twinlog.client.core.Catalog;
 import io.twinlog.protocol.Column;
 import io.twinlog.protocol.ColumnType;
 import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.StoredRow;
 import io.twinlog.protocol.Table;
 import io.twinlog.protocol.Value;
@@ -19,13 +20,15 @@ public final class Row {
 
     private final int tableId;
     private final Catalog catalog;
+    private final Schema onArrival;
     private final StoredRow stored;
     /** Decoded on first use. Threads may race to do it, and get equal immutable lists. */
     private @Nullable List<Value> columns;
 
-    Row(int tableId, Catalog catalog, StoredRow stored) {
+    Row(int tableId, Catalog catalog, Schema onArrival, StoredRow stored) {
         this.tableId = tableId;
         this.catalog = catalog;
+        this.onArrival = onArrival;
         this.stored = stored;
     }
 
@@ -35,7 +38,7 @@ public final class Row {
      * @throws IllegalStateException if it was both made and dropped while this client heard from no node
      */
     public Table table() {
-        return catalog.table(tableId);
+        return catalog.table(tableId, onArrival);
     }
 
     public StoredRow stored() {

@@ -1,5 +1,6 @@
 package io.twinlog.client;
 
+import io.twinlog.client.core.Catalog;
 import io.twinlog.client.core.Subscription;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.DeleteCause;
@@ -101,7 +102,8 @@ public final class Watch implements AutoCloseable {
     }
 
     private @Nullable Row row(int tableId, byte[] key, byte @Nullable [] value) {
-        return value == null ? null : new Row(tableId, calls.core().catalog(), new StoredRow(key, value));
+        Catalog catalog = calls.core().catalog();
+        return value == null ? null : new Row(tableId, catalog, catalog.newest(), new StoredRow(key, value));
     }
 
     private final class Feed implements Subscription.Listener {

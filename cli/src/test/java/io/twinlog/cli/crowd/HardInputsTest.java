@@ -44,7 +44,9 @@ class HardInputsTest {
                 .toList();
         for (Visit watcher : watchers) {
             for (int i = 0; i < 4; i++) {
-                byte[] status = watcher.http("GET /v1/watch?table=" + MEMORY, "", 0).getInputStream().readNBytes(12);
+                byte[] status = watcher.http("GET /v1/watch?table=" + MEMORY, "", 0)
+                        .getInputStream()
+                        .readNBytes(12);
                 assertThat(status).asString().endsWith("200");
             }
         }
@@ -58,7 +60,8 @@ class HardInputsTest {
 
     private static void manyClientsPrepareOneLongProgram(Venue venue) {
         Prepared program = Stock.puts(MEMORY, "long", 1_000).prepare();
-        List<Twinlog> clients = Stream.generate(() -> venue.options(venue.rootToken()).timeout(Venue.PATIENCE).connect())
+        List<Twinlog> clients = Stream.generate(() ->
+                        venue.options(venue.rootToken()).timeout(Venue.PATIENCE).connect())
                 .limit(100)
                 .toList();
         try {
@@ -84,7 +87,8 @@ class HardInputsTest {
         venue.assertUnharmed();
     }
 
-    private static void connectionsDoNotReadTheChangesOfALargeSchema(Venue venue, Bystander bystander) throws IOException {
+    private static void connectionsDoNotReadTheChangesOfALargeSchema(Venue venue, Bystander bystander)
+            throws IOException {
         Stock.createWide(venue.root, 1_000 / SCALE);
         try (Visit deaf = new Visit(venue, List.of(venue.rootToken()), 0, 1)) {
             for (String address : venue.cluster.seatAddresses()) {
@@ -112,7 +116,9 @@ class HardInputsTest {
         assertThat(large).isGreaterThanOrEqualTo(1_250L << 20);
         assertThat(status.memory().tableLimitBytes()).isEqualTo(small);
         assertThat(status.memory().tableBytes()).isBetween(small - (16 << 20), small + (1 << 20));
-        assertThat(status.seats()).extracting(ClusterStatus.SeatStatus::tableLimitBytes).containsExactly(large, small, large);
+        assertThat(status.seats())
+                .extracting(ClusterStatus.SeatStatus::tableLimitBytes)
+                .containsExactly(large, small, large);
         venue.assertUnharmed();
     }
 }

@@ -194,7 +194,8 @@ final class Venue implements AutoCloseable {
     /** The most that callers hold of this pool on any node now. */
     long mostHeld(String pool) {
         return cluster.seatAddresses().stream()
-                .map(address -> Objects.requireNonNull(status(address).memory().callers()).get(pool))
+                .map(address -> Objects.requireNonNull(status(address).memory().callers())
+                        .get(pool))
                 .mapToLong(use -> Objects.requireNonNull(use).usedBytes())
                 .max()
                 .orElseThrow();

@@ -53,8 +53,15 @@ public final class Catalog {
         return newest;
     }
 
-    public Table table(int id) {
+    /** @param onArrival the newest when the answer came. It keeps the answer readable however long its holder keeps it. */
+    public Table table(int id, Schema onArrival) {
         Table table = byId.get(id);
+        if (table == null) {
+            table = onArrival.tables().stream()
+                    .filter(old -> old.id() == id)
+                    .findAny()
+                    .orElse(null);
+        }
         if (table == null) {
             throw new IllegalStateException("the call succeeded, but its rows cannot be read: their table (id " + id
                     + ") was made and dropped while this client was out of touch");

@@ -123,6 +123,15 @@ public final class Metrics {
         gauge("table_limit_bytes", "Past this, writes that grow memory tables are refused", memory.tableLimitBytes());
         gauge("memory_log_bytes", "Used by the window of the memory log", memory.logBytes());
         gauge("cache_bytes", "Used by the cache of disk rows", memory.cacheBytes());
+        gauge("watch_history_bytes", "Used by the history for watches that resume", memory.historyBytes());
+        Map<Labels, Long> used = new HashMap<>();
+        Map<Labels, Long> limits = new HashMap<>();
+        Objects.requireNonNull(memory.callers()).forEach((pool, use) -> {
+            used.put(Labels.of("pool", pool), use.usedBytes());
+            limits.put(Labels.of("pool", pool), use.limitBytes());
+        });
+        gauges("caller_bytes", "Held for callers in each pool of the budget", used);
+        gauges("caller_limit_bytes", "The size of each pool of the callers' budget", limits);
         gauge("heap_bytes", "Used on the Java heap", memory.heapBytes());
         gauges("table_rows", "Rows of each memory table", labelled("table", memory.rows()));
     }

@@ -5,7 +5,10 @@ import static io.twinlog.protocol.ColumnType.STRING;
 import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
+import io.twinlog.client.Result;
+import io.twinlog.client.Row;
 import io.twinlog.client.TableBuilder;
 import io.twinlog.core.port.Access;
 import io.twinlog.core.port.FeatureLevel;
@@ -93,6 +96,19 @@ class SchemaCostTest extends EngineScenario {
         cluster.runFor(100 * MILLISECOND);
         assertThat(deaf.getFirst().all(Reply.SchemaChanged.class).getLast().schema())
                 .isEqualTo(schemaOn(node));
+    }
+
+    @Test
+    void aClientForgetsTablesDroppedLongAgoButItsRowsStayReadable() {
+        run(steps -> steps.put("wide0", id("a")));
+        Row row = await(db.reads().getAsync("wide0", id("a"))).orElseThrow();
+        int dropped = schemaOn(manager()).table("wide0").id();
+        await(db.tables().dropAsync("wide0"));
+        createAndDrop(200);
+
+        assertThat(row.getString("id")).isEqualTo("a");
+        Result later = run(steps -> steps.get(MEMORY, id("a")));
+        assertThatIllegalStateException().isThrownBy(() -> later.table(dropped));
     }
 
     @Test
