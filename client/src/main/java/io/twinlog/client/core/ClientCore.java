@@ -303,6 +303,8 @@ public final class ClientCore {
                 Reply.Rejected rejection = nodes.onWelcome(connection, welcome);
                 if (rejection != null) {
                     disconnect(connection, rejection.message(), rejection);
+                } else if (locator.isNeedless(connection, now)) {
+                    disconnect(connection, null, null);
                 } else {
                     locator.onWelcome(connection, now);
                 }
@@ -316,6 +318,9 @@ public final class ClientCore {
             } else if (reply instanceof Reply.Detached detached && connection.founded()) {
                 sawEpoch(detached.epoch());
                 locator.onDetached(connection, detached, now);
+                if (connection.node.isDetour) {
+                    disconnect(connection, null, null);
+                }
                 ticker.ringBy(now + Timing.TICK_SEARCHING);
             }
         }

@@ -71,7 +71,7 @@ final class Connection implements Link.Listener {
         this.listener = listener;
         lastUsed = timing.now();
         lastPinged = lastUsed;
-        link = driver.connect(node.address, this);
+        link = node.isDetour ? driver.detour(node.address, this) : driver.connect(node.address, this);
         link.send(hello);
     }
 
@@ -197,6 +197,14 @@ final class Connection implements Link.Listener {
     /** How long the node has owed an answer, beyond what its distance explains. */
     long silence(long now) {
         return pingUnanswered ? now - lastPinged - (leastRoundTrip == Timing.NEVER ? 0 : leastRoundTrip) : 0;
+    }
+
+    boolean isWell(long now) {
+        return founded && !suspect(now);
+    }
+
+    boolean offersDetours() {
+        return version >= Wire.DETOURS_VERSION;
     }
 
     boolean suspect(long now) {

@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the lock manager. An attach sent to any other node is harmless and makes that node report each new leader, so
- * the search can start on a mere suspicion, and the current attachment is kept until a better one is granted.
+ * the search can start on a mere suspicion, and the current attachment is kept until a better one is granted. A lock
+ * manager that the other nodes name and the client cannot reach is asked through one of them.
  */
 final class Locator {
     private final Nodes nodes;
@@ -21,6 +22,12 @@ final class Locator {
     private long widenAt;
     private int nextNode;
     private String hint = "";
+    /** The lock manager that a node last named, and when. Unlike the hint, it outlasts the search. */
+    private String named = "";
+
+    private long namedAt;
+    private long detourAt;
+    private long tryDirectAt;
     private String lastReason = "no node has answered";
 
     Locator(Nodes nodes, long clientId) {
@@ -44,23 +51,61 @@ final class Locator {
     /** Why a call has had no answer. */
     String trouble() {
         return manager != null
-                ? "the lock manager at " + manager.node.address + " did not answer in time"
+                ? (manager.node.isDetour ? "the lock manager behind " : "the lock manager at ") + manager.node.address + " did not answer in time"
                 : "no lock manager was found in time: " + lastReason + nodes.problems();
     }
 
     void tick(long now) {
-        if (manager != null && !manager.suspect(now)) {
+        if (isSettled(now)) {
             searchingSince = Timing.NEVER;
+            if (isOnDetour() && now >= tryDirectAt) {
+                tryDirect(now);
+            }
             return;
         }
         if (searchingSince == Timing.NEVER) {
             searchingSince = now;
             widenAt = now;
+            detourAt = now + Timing.DETOUR;
         }
         followHint(now);
         if (now >= widenAt) {
             widen(now);
         }
+        if (now >= detourAt && isNamedOutOfReach(now)) {
+            detourAt = now + Timing.DETOUR;
+            nodes.openDetour(now);
+        }
+    }
+
+    private boolean isSettled(long now) {
+        return manager != null && !manager.suspect(now);
+    }
+
+    private boolean isOnDetour() {
+        return manager != null && manager.node.isDetour;
+    }
+
+    private boolean isNamedOutOfReach(long now) {
+        if (named.isEmpty() || now - namedAt > Timing.DETOUR) {
+            return false;
+        }
+        Node node = nodes.at(named);
+        return node.rejection == null && (node.connection == null || !node.connection.isWell(now));
+    }
+
+    /** An attach that arrived and whose answer did not would end the detour, so a silent connection is not asked. */
+    private void tryDirect(long now) {
+        tryDirectAt = now + Timing.TRY_DIRECT;
+        Node node = nodes.at(named);
+        if (node.connection == null || node.connection.isWell(now)) {
+            probe(node, now);
+        }
+    }
+
+    /** Whether it is a detour that there is no longer any use for. */
+    boolean isNeedless(Connection connection, long now) {
+        return connection.node.isDetour && connection != manager && isSettled(now);
     }
 
     /** Asks one more node. */
@@ -99,7 +144,8 @@ final class Locator {
     }
 
     void onWelcome(Connection connection, long now) {
-        if (searching() || connection.node.address.equals(hint)) {
+        String address = connection.node.address;
+        if (searching() || connection.node.isDetour || address.equals(hint) || (isOnDetour() && address.equals(named))) {
             probe(connection.node, now);
         }
     }
@@ -131,6 +177,8 @@ final class Locator {
         }
         if (!detached.leaderAddress().isEmpty()) {
             hint = detached.leaderAddress();
+            named = hint;
+            namedAt = now;
             followHint(now);
         }
         tick(now);

@@ -8,6 +8,8 @@ final class Node {
     final String address;
     /** The application gave this address, so it is never forgotten. */
     final boolean given;
+    /** It stands for the lock manager, reached through the node at the address, and lasts for one connection. */
+    final boolean isDetour;
 
     @Nullable
     Connection connection;
@@ -21,6 +23,15 @@ final class Node {
     long avoidForReadsUntil;
 
     Node(String address, boolean given) {
+        this(address, given, false);
+    }
+
+    static Node detourThrough(Node helper) {
+        return new Node(helper.address, false, true);
+    }
+
+    private Node(String address, boolean given, boolean isDetour) {
+        this.isDetour = isDetour;
         this.address = address;
         this.given = given;
     }

@@ -23,6 +23,7 @@ final class Nodes {
     private final Connection.Listener listener;
     private final Map<String, Node> byAddress = new LinkedHashMap<>();
     private final List<Node> preferredReaders = new ArrayList<>();
+    private final List<Node> detours = new ArrayList<>();
     private volatile List<String> seats = List.of();
     private long clusterId;
 
@@ -55,6 +56,7 @@ final class Nodes {
                 connections.add(node.connection);
             }
         }
+        detours.forEach(detour -> connections.add(Objects.requireNonNull(detour.connection)));
         return connections;
     }
 
@@ -76,6 +78,19 @@ final class Nodes {
         return node.connection != null || now >= node.reconnectAt ? connect(node) : null;
     }
 
+    /** Asks one more of the nodes that are answering to pass a connection on to the lock manager. */
+    void openDetour(long now) {
+        List<Node> helpers = all().stream()
+                .filter(node -> node.connection != null && node.connection.isWell(now) && node.connection.offersDetours())
+                .filter(node -> detours.stream().noneMatch(detour -> detour.address.equals(node.address)))
+                .toList();
+        if (driver.hasDetours() && !helpers.isEmpty()) {
+            Node detour = Node.detourThrough(helpers.get(Math.floorMod(driver.randomLong(), helpers.size())));
+            connect(detour);
+            detours.add(detour);
+        }
+    }
+
     /** The best node for a read or a watch, or null if none looks well. */
     @Nullable
     Connection reader(long now) {
@@ -91,7 +106,7 @@ final class Nodes {
             return well;
         }
         return connections().stream()
-                .filter(connection -> connection.founded() && !connection.suspect(now))
+                .filter(connection -> connection.isWell(now) && !connection.node.isDetour)
                 .findFirst()
                 .orElse(null);
     }
@@ -132,7 +147,9 @@ final class Nodes {
     void onClosed(Connection connection, @Nullable String problem, Reply.@Nullable Rejected rejection) {
         Node node = connection.node;
         node.connection = null;
-        if (problem != null) {
+        if (node.isDetour) {
+            detours.remove(node);
+        } else if (problem != null) {
             node.problem = problem;
             node.rejection = rejection;
             long now = timing.now();

@@ -27,6 +27,12 @@ public final class Timing {
     /** After this long without a lock manager, the search slows down. */
     static final long EAGER_SEARCH = 3000 * MS;
 
+    /** Longer than a failover takes, so that a lock manager which others still name is alive, and only out of reach. */
+    static final long DETOUR = 400 * MS;
+
+    /** How often a client that has taken a detour tries the direct way again. */
+    static final long TRY_DIRECT = 2000 * MS;
+
     static final long CLOSE_UNUSED = 10_000 * MS;
     /** A watch whose node has said nothing for this long, not even to a ping, is no longer taken to be following. */
     static final long WATCH_SILENCE = 1500 * MS;

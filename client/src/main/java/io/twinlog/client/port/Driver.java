@@ -36,6 +36,15 @@ public interface Driver {
     /** Starts to connect, and tells the listener nothing before returning. Only the event thread may call it. */
     Link connect(String address, Link.Listener listener);
 
+    default boolean hasDetours() {
+        return false;
+    }
+
+    /** Like {@link #connect}, but the node at that address passes the connection on to the lock manager. */
+    default Link detour(String address, Link.Listener listener) {
+        throw new UnsupportedOperationException("this driver has no detours");
+    }
+
     /** Whether the calling thread may wait for an answer. An event thread may not. */
     boolean mayBlock();
 

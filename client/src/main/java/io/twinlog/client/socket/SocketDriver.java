@@ -2,6 +2,7 @@ package io.twinlog.client.socket;
 
 import io.twinlog.client.port.Driver;
 import io.twinlog.client.port.Link;
+import io.twinlog.protocol.wire.Wire;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -105,11 +106,27 @@ public final class SocketDriver implements Driver {
 
     @Override
     public Link connect(String address, Link.Listener listener) {
-        return tls == null ? new PlainLink(inner -> open(address, inner), listener) : open(address, listener);
+        return connect(address, Wire.MAGIC, listener);
     }
 
-    private Link open(String address, Link.Listener listener) {
-        SocketLink link = new SocketLink(loop, tls, listener);
+    @Override
+    public boolean hasDetours() {
+        return true;
+    }
+
+    @Override
+    public Link detour(String address, Link.Listener listener) {
+        return connect(address, Wire.DETOUR_MAGIC, listener);
+    }
+
+    private Link connect(String address, int magic, Link.Listener listener) {
+        return tls == null
+                ? new PlainLink(inner -> open(address, magic, inner), listener)
+                : open(address, magic, listener);
+    }
+
+    private Link open(String address, int magic, Link.Listener listener) {
+        SocketLink link = new SocketLink(loop, tls, magic, listener);
         // Looking up a name can block.
         offload(() -> link.resolve(address));
         return link;

@@ -31,7 +31,7 @@ final class SocketLink implements Link {
     private final EventLoop loop;
     private final @Nullable SSLContext tls;
     private final Listener listener;
-    private FrameWriter filling = new FrameWriter().addMagic();
+    private FrameWriter filling = new FrameWriter();
     private FrameWriter draining = new FrameWriter();
     /** What is left of the draining writer's bytes. */
     private ByteBuffer unwritten = ByteBuffer.allocate(0);
@@ -49,7 +49,8 @@ final class SocketLink implements Link {
     private boolean owed;
     private boolean closed;
 
-    SocketLink(EventLoop loop, @Nullable SSLContext tls, Listener listener) {
+    SocketLink(EventLoop loop, @Nullable SSLContext tls, int magic, Listener listener) {
+        filling.addMagic(magic);
         this.loop = loop;
         this.tls = tls;
         this.listener = listener;

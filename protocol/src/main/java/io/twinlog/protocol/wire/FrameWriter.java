@@ -15,7 +15,11 @@ public final class FrameWriter {
 
     /** The first thing that a client sends. */
     public FrameWriter addMagic() {
-        out.writeInt(Wire.MAGIC);
+        return addMagic(Wire.MAGIC);
+    }
+
+    public FrameWriter addMagic(int magic) {
+        out.writeInt(magic);
         return this;
     }
 

@@ -11,6 +11,12 @@ public final class Wire {
     /** "TWLC" in ASCII. Nodes send no magic back. */
     public static final int MAGIC = 0x54574C43;
 
+    /** "TWLD", in place of {@link #MAGIC}: the node is to pass the whole connection on to the lock manager. */
+    public static final int DETOUR_MAGIC = 0x54574C44;
+
+    /** A node whose welcome names at least this version takes {@link #DETOUR_MAGIC} on other connections. */
+    public static final int DETOURS_VERSION = 2;
+
     public static final int LOWEST_VERSION = 1;
 
     /**

@@ -113,7 +113,7 @@ public final class Server implements NodeHandle, AutoCloseable {
         SeatLinks otherNodes =
                 own(new SeatLinks(settings.tls(), sockets, workplace().budget().http()));
         clients = new OwnClients(settings.cluster(), node.workers(), authenticator, otherNodes);
-        port = own(new SeatPort(loop, peers, workers, guard));
+        port = own(new SeatPort(loop, peers, workers, guard, node.cluster()::leaderAddress));
         port.listen(settings.listen());
         workers.start(() -> pass(peers));
         own(security).start(new SecurityWatch.Hooks(this, peers::probe, credentials::replaceRoot, onBug));

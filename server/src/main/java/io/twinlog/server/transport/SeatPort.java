@@ -25,6 +25,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Listens on a seat's address, and tells nodes from clients by the first four bytes that they send. */
@@ -39,6 +40,7 @@ public final class SeatPort implements AutoCloseable {
     private final TcpPeerNetwork peers;
     private final WorkerThreads workers;
     private final Guard guard;
+    private final Detours detours;
     /** They accept connections and do TLS handshakes, which would hold up a worker for milliseconds. */
     private final EventLoopGroup acceptors =
             Sockets.threads("acceptor", Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 8));
@@ -53,7 +55,9 @@ public final class SeatPort implements AutoCloseable {
 
     private @Nullable Channel listener;
 
-    public SeatPort(Loop loop, TcpPeerNetwork peers, WorkerThreads workers, Guard guard) {
+    /** @param lockManager asked on the loop for an address, which is empty if none is known */
+    public SeatPort(Loop loop, TcpPeerNetwork peers, WorkerThreads workers, Guard guard, Supplier<String> lockManager) {
+        this.detours = new Detours(guard.tls(), loop, lockManager);
         this.loop = loop;
         this.peers = peers;
         this.workers = workers;
@@ -133,7 +137,12 @@ public final class SeatPort implements AutoCloseable {
             if (magic == Wire.MAGIC) {
                 ClientChannel client = new ClientChannel(context.channel(), workers.assign(context.channel()));
                 context.pipeline().replace(this, null, client);
-                client.moveToWorker(counting(context.channel()), sizes);
+                client.moveToWorker(counting(context.channel(), 1), sizes);
+                return;
+            }
+            if (magic == Wire.DETOUR_MAGIC) {
+                Channel client = context.channel();
+                context.pipeline().replace(this, null, detours.newReader(client, counting(client, 2), sizes));
                 return;
             }
             sizes.follow(() -> NODE_READ_BYTES);
@@ -155,14 +164,14 @@ public final class SeatPort implements AutoCloseable {
             return channel;
         }
 
-        private Authenticator counting(Channel channel) {
+        private Authenticator counting(Channel channel, int sockets) {
             return (token, onRevoked) -> {
-                if (clientCount.incrementAndGet() > guard.maxClients()) {
-                    clientCount.decrementAndGet();
+                if (clientCount.addAndGet(sockets) > guard.maxClients()) {
+                    clientCount.addAndGet(-sockets);
                     throw ErrorCode.OVERLOADED.failure(
                             "the node has its limit of " + guard.maxClients() + " client connections");
                 }
-                channel.closeFuture().addListener(_ -> clientCount.decrementAndGet());
+                channel.closeFuture().addListener(_ -> clientCount.addAndGet(-sockets));
                 Access access = guard.authenticator().admit(token, onRevoked);
                 onOpen.run();
                 return access;
@@ -177,5 +186,6 @@ public final class SeatPort implements AutoCloseable {
             listener = null;
         }
         Sockets.stop(acceptors);
+        detours.close();
     }
 }

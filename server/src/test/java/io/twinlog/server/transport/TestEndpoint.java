@@ -50,6 +50,7 @@ final class TestEndpoint implements PeerNetwork.Listener, Desk, AutoCloseable {
     final Loop loop = new Loop("loop", bugs::add);
     final Budget budget = new Budget(EngineSettings.DEFAULT.pendingBytes());
     final int port;
+    volatile String lockManager = "";
     /** Gets the calls that are handed to the loop. The tables are never fit to be read. */
     volatile BiConsumer<ClientConnection, Request.Call> onCall = (_, _) -> {};
 
@@ -72,7 +73,7 @@ final class TestEndpoint implements PeerNetwork.Listener, Desk, AutoCloseable {
         Workplace place = new Workplace(clock, workers, gate, budget, diskRows, new Counters());
         place.note(false, EPOCH, 0);
         workers.assignTo(List.of(new Worker(0, place, this), new Worker(1, place, this)));
-        seat = new SeatPort(loop, peers, workers, guard);
+        seat = new SeatPort(loop, peers, workers, guard, () -> lockManager);
         workers.start(() -> {
             peers.flush();
             return TimeUnit.MILLISECONDS.toNanos(100);

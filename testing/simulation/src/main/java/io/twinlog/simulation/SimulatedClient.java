@@ -83,7 +83,22 @@ public final class SimulatedClient implements Driver {
 
     @Override
     public Link connect(String address, Link.Listener listener) {
-        SocketLink link = new SocketLink(listener);
+        return connect(address, Wire.MAGIC, listener);
+    }
+
+    @Override
+    public boolean hasDetours() {
+        return true;
+    }
+
+    @Override
+    public Link detour(String address, Link.Listener listener) {
+        world.trace().note("* {} takes a detour", task.host());
+        return connect(address, Wire.DETOUR_MAGIC, listener);
+    }
+
+    private Link connect(String address, int magic, Link.Listener listener) {
+        SocketLink link = new SocketLink(magic, listener);
         Socket.connect(network, task, address, link::opened, link::onClosed);
         return link;
     }
@@ -98,13 +113,14 @@ public final class SimulatedClient implements Driver {
 
     private final class SocketLink implements Link, Socket.Reader {
         private final Listener listener;
-        private final FrameWriter writer = new FrameWriter().addMagic();
+        private final FrameWriter writer = new FrameWriter();
         private final FrameReader frames = new FrameReader(0, Wire.REPLY_FRAME_BYTES);
         private @Nullable Socket socket;
         private long clientId;
         private boolean closed;
 
-        SocketLink(Listener listener) {
+        SocketLink(int magic, Listener listener) {
+            writer.addMagic(magic);
             this.listener = listener;
         }
 

@@ -4,6 +4,7 @@ import io.twinlog.core.cluster.Seat;
 import io.twinlog.core.node.Node;
 import io.twinlog.core.node.NodeSettings;
 import io.twinlog.core.port.Ports;
+import io.twinlog.core.worker.Worker;
 import io.twinlog.simulation.world.Disk;
 import io.twinlog.simulation.world.DiskStore;
 import io.twinlog.simulation.world.Host;
@@ -136,7 +137,10 @@ public final class SimulatedNode {
         peers.listen(node.peers());
         logStore.listen(node.stores());
         tableStore.listen(node.stores());
-        task.accept(socket -> new AcceptedClient(task, socket, workers.any(), observers));
+        task.accept(socket -> {
+            Worker worker = workers.any();
+            socket.read(new Doorway(network, started, socket, () -> new AcceptedClient(task, socket, worker, observers)));
+        });
         task.onDeath(() -> {
             life = null;
             observers.forEach(observer -> observer.died(started));

@@ -3,11 +3,15 @@ package io.twinlog.faults.scenarios;
 import static io.twinlog.faults.stage.BrokenExpectation.expect;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.twinlog.client.Lease;
+import io.twinlog.client.Twinlog;
 import io.twinlog.faults.stage.Links;
 import io.twinlog.faults.stage.LogTail;
 import io.twinlog.faults.stage.Stage;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
 
 /** Links drop packets. Silence is never evidence, so none of these may reset the memory tables. */
 final class NetworkFaults {
@@ -27,6 +31,8 @@ final class NetworkFaults {
                             "silent-and-restarted",
                             "a minority is silent and one more restarts; the status must say so",
                             NetworkFaults::silentAndRestarted)
+                    .cutting(),
+            Scenario.of("detour", "clients reach every node but the lock manager", NetworkFaults::detour)
                     .cutting(),
             Scenario.of("lost-replies", "requests commit, and no reply arrives", NetworkFaults::lostReplies)
                     .cutting());
@@ -89,6 +95,24 @@ final class NetworkFaults {
             expect(
                     silent.stream().allMatch(waitingFor::contains) && waitingFor.contains("twinlog seats lost"),
                     node + " does not name the silent seats and the command: " + waitingFor);
+        }
+    }
+
+    private static void detour(Stage stage) {
+        List<Lease.State> news = new CopyOnWriteArrayList<>();
+        try (Twinlog db = Twinlog.options(stage.addresses()).connect();
+                Lease _ = db.leases().hold(Duration.ofSeconds(3), news::add)) {
+            List<String> leader = stage.lockManager();
+            stage.links().cut(leader, Links.CLIENTS);
+            long start = System.nanoTime();
+            db.tables().schema();
+            stage.note("a call took " + Duration.ofNanos(System.nanoTime() - start).toMillis() + " ms");
+            stage.pass(5);
+            stage.expectCommits();
+            stage.links().heal();
+            stage.pass(5);
+            expect(stage.lockManager().equals(leader), "the lead moved, so no detour was needed");
+            expect(news.isEmpty(), "the lease was " + news);
         }
     }
 
