@@ -31,6 +31,7 @@ final class Connection implements Link.Listener {
     }
 
     final Node node;
+    final long openedAt;
     /** The latest attach sent here. An answer to an earlier one is out of date. */
     long attachAttempt;
 
@@ -69,7 +70,8 @@ final class Connection implements Link.Listener {
         this.node = node;
         this.timing = timing;
         this.listener = listener;
-        lastUsed = timing.now();
+        openedAt = timing.now();
+        lastUsed = openedAt;
         lastPinged = lastUsed;
         link = node.isDetour ? driver.detour(node.address, this) : driver.connect(node.address, this);
         link.send(hello);

@@ -57,6 +57,7 @@ final class LocalCalls {
         } else {
             call.sequence = sequences.getAsLong();
             call.connection = connection;
+            call.sentAt = now;
             call.sendOn(connection, canMove(call) ? Math.min(call.runBy(), now + Timing.READ_PATIENCE) : call.runBy());
             inFlight.add(call);
             connection.localCalls++;
@@ -132,6 +133,9 @@ final class LocalCalls {
                 sent.abandon(true, why);
             } else if (rejection != null && sent.node != null) {
                 sent.fail(rejection.code(), why);
+            } else if (sent.node != null && !connection.welcomed() && connection.openedAt < sent.sentAt) {
+                // The attempt to connect is older than the call, and may have met a cut that has since healed.
+                submit(sent);
             } else {
                 goElsewhere(sent, unavailable(why));
             }

@@ -51,7 +51,8 @@ final class Locator {
     /** Why a call has had no answer. */
     String trouble() {
         return manager != null
-                ? (manager.node.isDetour ? "the lock manager behind " : "the lock manager at ") + manager.node.address + " did not answer in time"
+                ? (manager.node.isDetour ? "the lock manager behind " : "the lock manager at ") + manager.node.address
+                        + " did not answer in time"
                 : "no lock manager was found in time: " + lastReason + nodes.problems();
     }
 
@@ -145,7 +146,10 @@ final class Locator {
 
     void onWelcome(Connection connection, long now) {
         String address = connection.node.address;
-        if (searching() || connection.node.isDetour || address.equals(hint) || (isOnDetour() && address.equals(named))) {
+        if (searching()
+                || connection.node.isDetour
+                || address.equals(hint)
+                || (isOnDetour() && address.equals(named))) {
             probe(connection.node, now);
         }
     }

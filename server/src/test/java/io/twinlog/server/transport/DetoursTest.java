@@ -75,7 +75,10 @@ class DetoursTest {
     @Test
     void largeCallsReachTheLockManagerAndTheirAnswersComeBackWhole() throws IOException {
         manager.onCall = (connection, call) -> connection.send(new Reply.Done(
-                call.sequence(), 1, 1, ((Command.Admin) call.command()).argument().repeat(8).getBytes(StandardCharsets.UTF_8)));
+                call.sequence(),
+                1,
+                1,
+                ((Command.Admin) call.command()).argument().repeat(8).getBytes(StandardCharsets.UTF_8)));
         RawClient client = detour(TOKEN);
         assertThat(client.next()).isInstanceOf(Reply.Welcome.class);
 

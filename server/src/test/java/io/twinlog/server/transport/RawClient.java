@@ -31,7 +31,8 @@ final class RawClient implements AutoCloseable {
     RawClient(Socket socket, int magic) throws IOException {
         this.socket = socket;
         socket.setSoTimeout(20_000);
-        socket.getOutputStream().write(new FrameWriter().addMagic(magic).finish().toByteArray());
+        socket.getOutputStream()
+                .write(new FrameWriter().addMagic(magic).finish().toByteArray());
     }
 
     /** A call that any node hands to its loop. */

@@ -139,7 +139,8 @@ public final class SimulatedNode {
         tableStore.listen(node.stores());
         task.accept(socket -> {
             Worker worker = workers.any();
-            socket.read(new Doorway(network, started, socket, () -> new AcceptedClient(task, socket, worker, observers)));
+            socket.read(
+                    new Doorway(network, started, socket, () -> new AcceptedClient(task, socket, worker, observers)));
         });
         task.onDeath(() -> {
             life = null;

@@ -106,7 +106,8 @@ final class NetworkFaults {
             stage.links().cut(leader, Links.CLIENTS);
             long start = System.nanoTime();
             db.tables().schema();
-            stage.note("a call took " + Duration.ofNanos(System.nanoTime() - start).toMillis() + " ms");
+            stage.note(
+                    "a call took " + Duration.ofNanos(System.nanoTime() - start).toMillis() + " ms");
             stage.pass(5);
             stage.expectCommits();
             stage.links().heal();

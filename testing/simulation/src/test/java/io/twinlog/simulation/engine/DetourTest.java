@@ -53,7 +53,8 @@ class DetourTest extends EngineScenario {
     @Test
     void aClientThatNeverReachedItGetsThere() {
         Twinlog newcomer = cluster.connect();
-        cluster.network().cut(cluster.clients().getLast().task().host(), manager().host());
+        cluster.network()
+                .cut(cluster.clients().getLast().task().host(), manager().host());
         await(incrementWithinASecond(newcomer));
     }
 
