@@ -172,9 +172,12 @@ public final class Engine implements MemoryMachine, Desk, AutoCloseable {
         if (roles.current() instanceof Role.Leading(Registrar _, LockManager manager)) {
             manager.limitTables(shares.tableLimitBytes());
             wait = Math.min(wait, manager.poll(now));
+            wait = Math.min(wait, tendDiskRows(now));
             letWorkersIn();
             manager.propose(now);
             hasWoken = manager.hasWoken();
+        } else {
+            wait = Math.min(wait, tendDiskRows(now));
         }
         // Rows are fetched no faster than they are used, or they would pile up on the heap.
         if (!hasWoken) {
@@ -182,11 +185,15 @@ public final class Engine implements MemoryMachine, Desk, AutoCloseable {
         }
         wait = Math.min(wait, watches.poll(now));
         wait = Math.min(wait, barrier.poll(now, memory().committed().position()));
-        long written = logs.replicaSource() != null ? memory().committed().publishedDiskIndex() : disk.writtenThrough();
-        wait = Math.min(wait, diskRows.poll(now, written));
         wait = applier.maintain() ? 0 : wait;
         letWorkersIn();
         return wait;
+    }
+
+    /** Comes before the gate opens, so that one shutting serves the transactions and the cache. */
+    private long tendDiskRows(long nowNanos) {
+        long written = logs.replicaSource() != null ? memory().committed().publishedDiskIndex() : disk.writtenThrough();
+        return diskRows.poll(nowNanos, written);
     }
 
     /** Ends a pass. Returns the nanoseconds until work that the logs have made possible since {@link #poll} can be done. */

@@ -18,6 +18,9 @@ final class Settler {
     private static final long BUSY_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
     private static final long IDLE_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    /** Each round looks at every outcome. This keeps that a small part of the loop's time when they pile up. */
+    private static final long REST_PER_OUTCOME_NANOS = 4_000;
+
     /** More than this is soon in the way of the next large commit. */
     private static final long FEW_OUTCOME_BYTES = 1 << 20;
 
@@ -78,6 +81,7 @@ final class Settler {
         long period = disk.outbox().isEmpty() && disk.outcomeBytes() < FEW_OUTCOME_BYTES
                 ? IDLE_PERIOD_NANOS
                 : BUSY_PERIOD_NANOS;
+        period = Math.max(period, REST_PER_OUTCOME_NANOS * disk.outcomes().size());
         if (nowNanos - lastNanos < period) {
             return lastNanos + period - nowNanos;
         }
