@@ -1,5 +1,6 @@
 package io.twinlog.cli;
 
+import java.io.UncheckedIOException;
 import static io.twinlog.client.Columns.with;
 import static io.twinlog.client.TableBuilder.memoryTable;
 import static io.twinlog.protocol.ColumnType.INT64;
@@ -155,14 +156,17 @@ class HttpLimitsTest {
 
     /** Sends a request, and reads nothing. */
     private Socket send(String node, String token, String target, String body) throws IOException {
+        String request = "%s HTTP/1.1\r\nAuthorization: Bearer %s\r\nConnection: close\r\nContent-Length: %d\r\n\r\n%s";
+        return send(node, request.formatted(target, token, body.length(), body));
+    }
+
+    private Socket send(String node, String text) throws IOException {
         URI address = URI.create("http://" + cluster.node(node).http());
         Socket socket = new Socket();
         sockets.add(socket);
         socket.setReceiveBufferSize(64 << 10);
         socket.connect(new InetSocketAddress(address.getHost(), address.getPort()));
-        String request = "%s HTTP/1.1\r\nAuthorization: Bearer %s\r\nConnection: close\r\nContent-Length: %d\r\n\r\n%s";
-        socket.getOutputStream()
-                .write(request.formatted(target, token, body.length(), body).getBytes(UTF_8));
+        socket.getOutputStream().write(text.getBytes(UTF_8));
         return socket;
     }
 
@@ -216,9 +220,6 @@ class HttpLimitsTest {
                         .ok();
             }
         }
-        // Their clients would each be told of every drop.
-        cluster.stop(follower);
-        cluster.start(follower);
         names.stream().map(db.tables()::dropAsync).toList().forEach(CompletableFuture::join);
     }
 
@@ -272,12 +273,7 @@ class HttpLimitsTest {
     @Test
     void sendersThatStallMakeWayForOthers() throws IOException {
         for (int i = 0; i < 2; i++) {
-            Socket stalled = send(
-                    follower,
-                    ROOT,
-                    "POST /v1/tx HTTP/1.1\r\nContent-Length: 8000000\r\nAuthorization: Bearer " + ROOT + "\r\n\r\n",
-                    "");
-            assertThat(stalled.isConnected()).isTrue();
+            send(follower, "POST /v1/tx HTTP/1.1\r\nContent-Length: 8000000\r\nAuthorization: Bearer " + ROOT + "\r\n\r\n{");
         }
         Http http = as(ROOT, follower);
         patiently(http, PUT.formatted(2)).ok();
@@ -332,5 +328,26 @@ class HttpLimitsTest {
                         .at("/results/0/row")
                         .isNull())
                 .isTrue();
+    }
+
+    @Test
+    void aTimeoutCountsWhileTheRequestWaitsBehindAnother() throws IOException {
+        String request = "POST /v1/tx HTTP/1.1\r\nAuthorization: Bearer " + ROOT + "\r\nContent-Length: %d\r\n%s\r\n%s";
+        String blocked = "{\"timeoutMs\": 500, \"steps\": [" + PUT.formatted(300) + "]}";
+        String behind = "{\"timeoutMs\": 300, \"steps\": [" + PUT.formatted(301) + "]}";
+        String requests = request.formatted(blocked.length(), "", blocked)
+                + request.formatted(behind.length(), "Connection: close\r\n", behind);
+        String answers = db.transact(tx -> {
+                    var _ = tx.get("small", with("id", 300));
+                    try (Socket socket = send(follower, requests)) {
+                        return new String(socket.getInputStream().readAllBytes(), UTF_8);
+                    } catch (IOException e) {
+                        throw new UncheckedIOException(e);
+                    }
+                })
+                .value();
+
+        assertThat(answers.substring(answers.lastIndexOf("HTTP/1.1"))).contains("\"timed_out\"", "\"not_applied\"");
+        assertThat(db.get("small", with("id", 301))).isEmpty();
     }
 }
