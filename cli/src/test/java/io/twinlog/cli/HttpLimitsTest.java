@@ -1,6 +1,5 @@
 package io.twinlog.cli;
 
-import java.io.UncheckedIOException;
 import static io.twinlog.client.Columns.with;
 import static io.twinlog.client.TableBuilder.memoryTable;
 import static io.twinlog.protocol.ColumnType.INT64;
@@ -19,6 +18,7 @@ import io.twinlog.server.security.Credential;
 import io.twinlog.server.security.Tokens;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.URI;
@@ -273,7 +273,9 @@ class HttpLimitsTest {
     @Test
     void sendersThatStallMakeWayForOthers() throws IOException {
         for (int i = 0; i < 2; i++) {
-            send(follower, "POST /v1/tx HTTP/1.1\r\nContent-Length: 8000000\r\nAuthorization: Bearer " + ROOT + "\r\n\r\n{");
+            send(
+                    follower,
+                    "POST /v1/tx HTTP/1.1\r\nContent-Length: 8000000\r\nAuthorization: Bearer " + ROOT + "\r\n\r\n{");
         }
         Http http = as(ROOT, follower);
         patiently(http, PUT.formatted(2)).ok();

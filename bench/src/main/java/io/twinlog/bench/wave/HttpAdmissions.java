@@ -1,5 +1,6 @@
 package io.twinlog.bench.wave;
 
+import com.fasterxml.jackson.core.JsonPointer;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.twinlog.bench.load.HttpPool;
@@ -14,6 +15,8 @@ import java.util.Locale;
 /** The admission as JSON, through {@code POST /v1/tx}. Every value in it is safe to write without escapes. */
 final class HttpAdmissions implements AutoCloseable {
     private static final ObjectMapper JSON = new ObjectMapper();
+    private static final JsonPointer CLAIM = JsonPointer.compile("/results/2/then/0");
+    private static final JsonPointer DELETED = JsonPointer.compile("/results/2/then/1/then/1/deleted");
 
     private final WaveTables tables;
     private final Names names;
@@ -70,7 +73,7 @@ final class HttpAdmissions implements AutoCloseable {
 
     private Answer answer(DeviceCall call, JsonNode reply) throws IOException {
         Version version = Version.parse(reply.path("version").asText());
-        JsonNode claim = reply.requiredAt("/results/2/then/0");
+        JsonNode claim = reply.requiredAt(CLAIM);
         if (claim.isNull()) {
             return Answer.unchanged(version);
         }
@@ -83,7 +86,7 @@ final class HttpAdmissions implements AutoCloseable {
                 true,
                 names.connectionIn(old.required("connection").binaryValue(), call.device),
                 old.required("broker").asLong(),
-                reply.requiredAt("/results/2/then/1/then/1/deleted").asLong());
+                reply.requiredAt(DELETED).asLong());
     }
 
     @Override
