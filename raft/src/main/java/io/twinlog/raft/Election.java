@@ -32,6 +32,7 @@ final class Election {
     /** No log behind this gets our vote, even if ours is. */
     private Position floor = Position.START;
 
+    private boolean reluctant;
     private long standAt;
     private int termsWithoutLeader;
     /** Our vote is cast but not yet sent, because it is not yet durable. */
@@ -52,6 +53,10 @@ final class Election {
 
     void setFloor(Position position) {
         floor = position;
+    }
+
+    void setReluctant(boolean isReluctant) {
+        reluctant = isReluctant;
     }
 
     boolean reachesFloor(Position last) {
@@ -191,7 +196,7 @@ final class Election {
     private int turnAfter(String seat) {
         List<Member> members = log.configuration().members();
         boolean selfWraps = self.seat().compareTo(seat) <= 0;
-        int turn = 0;
+        int turn = reluctant ? members.size() : 0;
         for (Member member : members) {
             boolean wraps = member.seat().compareTo(seat) <= 0;
             if (wraps == selfWraps

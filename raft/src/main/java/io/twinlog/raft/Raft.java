@@ -195,6 +195,11 @@ public final class Raft {
         willing = willingToLead;
     }
 
+    /** A reluctant member stands only after every other has had its turn. */
+    public void setReluctant(boolean reluctant) {
+        election.setReluctant(reluctant);
+    }
+
     /**
      * Reports that the connection to a seat has closed. If the leader sat there, the election starts without waiting for
      * silence. It succeeds only if a majority has lost the leader too, so one broken connection deposes nobody.

@@ -5,6 +5,7 @@ import io.twinlog.raft.Position;
 import io.twinlog.raft.Progress;
 import io.twinlog.raft.Raft;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -13,13 +14,14 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Brings both leaderships to one healthy node. The memory log's follows the disk log's, and the disk log's moves only
- * when its holder is stopping, has a stalled disk, or cannot have the memory log.
+ * when its holder is stopping, has a stalled disk or a sick machine, or cannot have the memory log.
  */
 final class HandOvers {
     private static final Logger LOG = LoggerFactory.getLogger(HandOvers.class);
 
     private final Context context;
     private final Peers peers;
+    private final Checkup checkup;
     /** Since when this node has led the disk log while others keep leading the memory log. */
     private long apartSince = Long.MAX_VALUE;
 
@@ -29,9 +31,10 @@ final class HandOvers {
 
     private long nextAttemptAt;
 
-    HandOvers(Context context, Peers peers) {
+    HandOvers(Context context, Peers peers, Checkup checkup) {
         this.context = context;
         this.peers = peers;
+        this.checkup = checkup;
     }
 
     void followDiskLeader(Group memory, @Nullable String diskLeader) {
@@ -41,15 +44,17 @@ final class HandOvers {
         Peer peer = peers.get(diskLeader);
         if (peer.heard()
                 && !peer.standing().stopping()
+                // A sick node hands over both logs at once, and the disk log's election takes longer.
+                && context.now() - peer.sickAt > context.pace.patience()
                 && votes(memory, peer.process()).isPresent()) {
             LOG.debug("The memory log's leadership follows the disk log's");
             memory.raft.handOver(peer.process());
         }
     }
 
-    /** @param commitsInMemory whether this node leads the memory log, and has committed in it */
-    void reviewDiskLeadership(DiskMember disk, Standing own, boolean commitsInMemory) {
+    void reviewDiskLeadership(DiskMember disk, @Nullable Group memory, Standing own) {
         long now = context.now();
+        boolean commitsInMemory = memory != null && memory.raft.isEstablishedLeader();
         // Across a partition, we may know of the memory log's leader only from those who hear us both.
         boolean ledElsewhere =
                 anyone(peer -> peer.standing().leadsMemory() || peer.report().memoryLed());
@@ -65,7 +70,13 @@ final class HandOvers {
             trial = Position.START;
         }
         String reason = own.leadsDisk() ? reasonToLeave(own, apart ? now - apartSince : 0) : null;
-        if (reason == null || now < nextAttemptAt || disk.group.raft.isHandingOver()) {
+        if (now < nextAttemptAt || disk.group.raft.isHandingOver()) {
+            return;
+        }
+        if (reason == null) {
+            if (memory != null) {
+                leaveIfSick(disk.group, memory);
+            }
             return;
         }
         successor(disk)
@@ -76,6 +87,25 @@ final class HandOvers {
                     disk.group.raft.handOver(successor.disk());
                     // Nothing commits during an attempt, so those that fail must be rare.
                     nextAttemptAt = own.stopping() ? now : now + context.pace.patience();
+                });
+    }
+
+    /** Both logs go at once, since every step takes a sick node long. */
+    private void leaveIfSick(Group disk, Group memory) {
+        Checkup.Symptom symptom = checkup.symptom();
+        if (symptom == null || !majorityCanFlush()) {
+            return;
+        }
+        peers.present().stream()
+                .filter(peer -> fit(peer) && peer.standing().memoryCaughtUp() && checkup.wouldCure(peer))
+                .filter(peer -> votes(disk, peer.disk()).isPresent() && votes(memory, peer.process()).isPresent())
+                .max(Comparator.comparing((Peer peer) -> peer.standing().diskQuick())
+                        .thenComparing(peer -> acknowledged(memory, peer.process())))
+                .ifPresent(successor -> {
+                    LOG.warn("{} hands the lead to {}, because {}", context.name(), successor.seat, symptom.words);
+                    disk.raft.handOver(successor.disk());
+                    memory.raft.handOver(successor.process());
+                    nextAttemptAt = context.now() + context.pace.patience();
                 });
     }
 
@@ -93,7 +123,9 @@ final class HandOvers {
         }
         boolean hopeless = (!own.up() || !own.memoryWhole())
                 && anyone(peer -> peer.standing().leadsMemory());
-        if (hopeless || apartNanos > 2 * context.pace.silence()) {
+        // A sick node may need seconds to send the end of the memory log.
+        boolean comingFromSick = anyone(peer -> peer.standing().leadsMemory() && peer.wasSick());
+        if (hopeless || apartNanos > 2 * (comingFromSick ? context.pace.patience() : context.pace.silence())) {
             return "it cannot lead the memory log";
         }
         return null;
@@ -111,10 +143,9 @@ final class HandOvers {
                         .filter(progress -> progress.acknowledged() >= proof)
                         .isPresent())
                 .max(Comparator.comparing((Peer peer) -> peer.standing().leadsMemory())
+                        .thenComparing(peer -> !peer.wasSick())
                         .thenComparing(peer -> peer.report().memoryLed())
-                        .thenComparing(peer -> votes(disk.group, peer.disk())
-                                .map(Progress::acknowledged)
-                                .orElse(0L)));
+                        .thenComparing(peer -> acknowledged(disk.group, peer.disk())));
     }
 
     /**
@@ -126,6 +157,18 @@ final class HandOvers {
             trial = new Position(raft.proposeNothing(), raft.term());
         }
         return raft.log().commitIndex() >= trial.index();
+    }
+
+    private boolean majorityCanFlush() {
+        List<String> healthy = peers.present().stream()
+                .filter(peer -> peer.standing().diskHealthy())
+                .map(peer -> peer.seat)
+                .toList();
+        return context.roster().hasMajority(seat -> seat.equals(context.name()) || healthy.contains(seat));
+    }
+
+    private static long acknowledged(Group group, Member member) {
+        return votes(group, member).map(Progress::acknowledged).orElse(0L);
     }
 
     private boolean anyone(Predicate<Peer> matches) {

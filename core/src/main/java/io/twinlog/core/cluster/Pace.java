@@ -28,6 +28,26 @@ record Pace(long silence) {
         return silence / 400;
     }
 
+    /** A round trip or a wake-up that takes this long may be a sign of a sick machine. */
+    long sluggish() {
+        return silence / 40;
+    }
+
+    /** Between a loop's looks at the clock, while it is being examined. */
+    long glance() {
+        return silence / 80;
+    }
+
+    /** The stretch of time for which the timings of an examination are judged together. */
+    long slice() {
+        return silence * 2;
+    }
+
+    /** For how long a machine that was sick is the last choice for the lead. */
+    long quarantine() {
+        return silence * 1500;
+    }
+
     Tuning tuning(ClusterSettings.Sizes sizes) {
         return new Tuning(heartbeat(), silence, silence / 40, notice(), sizes.appendBytes(), sizes.inFlightBytes());
     }

@@ -31,6 +31,11 @@ final class Peer {
 
     Lead lead = Lead.NONE;
 
+    final ProbedPath path = new ProbedPath();
+
+    /** When it last said that its machine is too sick to lead. */
+    long sickAt = NEVER;
+
     Peer(String seat, Context context) {
         this.seat = seat;
         this.context = context;
@@ -156,6 +161,10 @@ final class Peer {
     /** Whether it is heard, and hears us. */
     boolean inTouch() {
         return heard() && context.now() - answeredAfter < context.pace.patience();
+    }
+
+    boolean wasSick() {
+        return context.now() - sickAt < context.pace.quarantine();
     }
 
     /** The highest feature level that its last process said it can follow. */

@@ -11,6 +11,8 @@ import io.twinlog.core.cluster.PeerMessage.EngineNote;
 import io.twinlog.core.cluster.PeerMessage.News;
 import io.twinlog.core.cluster.PeerMessage.OrderReply;
 import io.twinlog.core.cluster.PeerMessage.Place;
+import io.twinlog.core.cluster.PeerMessage.Probe;
+import io.twinlog.core.cluster.PeerMessage.ProbeReply;
 import io.twinlog.core.cluster.PeerMessage.Pull;
 import io.twinlog.core.cluster.PeerMessage.Pulled;
 import io.twinlog.core.cluster.PeerMessage.WarmUp;
@@ -43,6 +45,8 @@ final class PeerCodec {
     private static final int CHANGE_SEATS = 10;
     private static final int ORDER_REPLY = 11;
     private static final int WARM_UP = 12;
+    private static final int PROBE = 13;
+    private static final int PROBE_REPLY = 14;
 
     private PeerCodec() {}
 
@@ -119,6 +123,11 @@ final class PeerCodec {
                 out.writeBoolean(m.result().done()).writeString(m.result().message());
             }
             case WarmUp _ -> out.writeByte(WARM_UP);
+            case Probe m -> out.writeByte(PROBE).writeLong(m.sentAt()).writeBoolean(m.callsExamination()).writeBoolean(m.sick());
+            case ProbeReply m -> {
+                out.writeByte(PROBE_REPLY).writeLong(m.sentAt()).writeBoolean(m.timed()).writeVarLong(m.awayNanos());
+                Optionals.write(m.vitals(), Vitals::write, out);
+            }
         }
         return parts.finish();
     }
@@ -187,6 +196,8 @@ final class PeerCodec {
             case ORDER_REPLY ->
                 new OrderReply(in.readLong(), in.readBoolean(), new OrderResult(in.readBoolean(), in.readString()));
             case WARM_UP -> new WarmUp();
+            case PROBE -> new Probe(in.readLong(), in.readBoolean(), in.readBoolean());
+            case PROBE_REPLY -> new ProbeReply(in.readLong(), in.readBoolean(), in.readVarLong(), Optionals.read(in, Vitals::read));
             default -> throw new MalformedException("no peer message " + kind);
         };
     }

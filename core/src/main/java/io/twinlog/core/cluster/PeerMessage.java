@@ -125,6 +125,30 @@ sealed interface PeerMessage {
 
     record OrderReply(long id, boolean finished, OrderResult result) implements PeerMessage {}
 
+    /**
+     * Is answered at once; see {@link Probes}.
+     *
+     * @param callsExamination whether the sender leads, and wants the receiver to probe the others too
+     * @param sick whether the sender is about to give up the lead because its machine is sick
+     */
+    record Probe(long sentAt, boolean callsExamination, boolean sick) implements PeerMessage {
+        @Override
+        public int level() {
+            return FeatureLevel.RELEASE_0_3;
+        }
+    }
+
+    /**
+     * @param timed whether the sender was watching its loop
+     * @param awayNanos if so, the longest that the probe can have waited for that loop
+     */
+    record ProbeReply(long sentAt, boolean timed, long awayNanos, @Nullable Vitals vitals) implements PeerMessage {
+        @Override
+        public int level() {
+            return FeatureLevel.RELEASE_0_3;
+        }
+    }
+
     /** Opens a connection before a failover needs it. */
     record WarmUp() implements PeerMessage {}
 }

@@ -7,6 +7,8 @@ import io.twinlog.core.cluster.PeerMessage.Consensus;
 import io.twinlog.core.cluster.PeerMessage.Declined;
 import io.twinlog.core.cluster.PeerMessage.Order;
 import io.twinlog.core.cluster.PeerMessage.OrderReply;
+import io.twinlog.core.cluster.PeerMessage.Probe;
+import io.twinlog.core.cluster.PeerMessage.ProbeReply;
 import io.twinlog.core.cluster.PeerMessage.Pulled;
 import io.twinlog.core.port.Lane;
 import io.twinlog.raft.Configuration;
@@ -36,6 +38,7 @@ final class SeatedNode implements Participant {
     private final Voters voters;
     private final LossEvidence evidence;
     private final Steward steward;
+    private final Checkup checkup;
     private final HandOvers handOvers;
     private final Leadership leadership;
     private @Nullable MemoryMember memory;
@@ -58,7 +61,8 @@ final class SeatedNode implements Participant {
         this.voters = new Voters(context, peers);
         this.evidence = new LossEvidence(context, peers, this::testimony);
         this.steward = new Steward(context, peers, evidence);
-        this.handOvers = new HandOvers(context, peers);
+        this.checkup = new Checkup(context, peers);
+        this.handOvers = new HandOvers(context, peers, checkup);
         this.leadership = new Leadership(context);
         this.levelRaiser = new LevelRaiser(context, peers, disk);
     }
@@ -130,6 +134,8 @@ final class SeatedNode implements Participant {
             case CheckpointPart part -> disk.onCheckpointPart(part);
             case Order order -> carryOut(order, reply -> context.send(from, Lane.CONTROL, reply));
             case OrderReply reply -> orders.onReply(reply);
+            case Probe probe -> checkup.onProbe(from, probe);
+            case ProbeReply reply -> checkup.probes.onReply(from, reply);
             default -> {}
         }
     }
@@ -165,6 +171,7 @@ final class SeatedNode implements Participant {
 
     @Override
     public long poll() {
+        long checkupAt = checkup.poll(leadership() == 0 ? null : memoryGroup());
         long next = runMembers();
         if (context.reviewWanted() || context.now() >= reviewAt || gossip.hasNews(standing())) {
             review();
@@ -174,7 +181,7 @@ final class SeatedNode implements Participant {
         if (member != null && memory != null && leadership.begin(member, memory, tables)) {
             return 0;
         }
-        return context.reviewWanted() ? 0 : Math.min(next, reviewAt);
+        return context.reviewWanted() ? 0 : Math.min(next, Math.min(reviewAt, checkupAt));
     }
 
     @Override
@@ -373,17 +380,19 @@ final class SeatedNode implements Participant {
 
     private void reviewDisk(DiskMember member, Standing own) {
         member.group.raft.setWilling(willing());
+        member.group.raft.setReluctant(checkup.wasSick());
         if (own.leadsDisk()) {
             if (!stopping) {
                 voters.tendDisk(member);
             }
             steward.review(member, own);
         }
-        handOvers.reviewDiskLeadership(member, own, memory != null && memory.group.raft.isEstablishedLeader());
+        handOvers.reviewDiskLeadership(member, memoryGroup(), own);
     }
 
     private void reviewMemory(Group group) {
         group.raft.setWilling(willing());
+        group.raft.setReluctant(checkup.wasSick());
         if (group.raft.isLeader()) {
             voters.tendMemory(group);
             handOvers.followDiskLeader(group, diskLeader());

@@ -7,4 +7,9 @@ public interface Clock {
 
     /** Milliseconds since 1970. It may jump. */
     long wallMillis();
+
+    /** The processor time that the calling thread has used. In a simulation, work takes none. */
+    default long workNanos() {
+        return 0;
+    }
 }

@@ -1,9 +1,12 @@
 package io.twinlog.server.runtime;
 
 import io.twinlog.core.port.Clock;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 
 /** The machine's clocks. */
 public final class SystemClock implements Clock {
+    private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
     private final long origin = System.nanoTime();
 
     @Override
@@ -14,5 +17,10 @@ public final class SystemClock implements Clock {
     @Override
     public long wallMillis() {
         return System.currentTimeMillis();
+    }
+
+    @Override
+    public long workNanos() {
+        return threads.getCurrentThreadCpuTime();
     }
 }

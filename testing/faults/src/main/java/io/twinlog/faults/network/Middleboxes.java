@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 
-/** Firewalls and proxies between the nodes of a private network, made with nft and socat. Clients pass them by. */
+/** Firewalls and proxies between the nodes of a private network, made with nft and socat. Clients pass them by, apart from loss. */
 public final class Middleboxes {
     private static final int PROXY_PORT = 7500;
 
@@ -27,6 +27,15 @@ public final class Middleboxes {
                 "filter",
                 "input",
                 "ip saddr { %s } tcp dport %d reject with tcp reset".formatted(sources, PrivateNetwork.SEAT_PORT)));
+    }
+
+    /** Drops this share of what the node sends, where it arrives: a sender would be told of a drop on its own host. */
+    public void lose(String node, int percent) {
+        network.hosts().forEach(host -> addRule(
+                host,
+                "filter",
+                "input",
+                "ether saddr %s numgen random mod 100 < %d drop".formatted(network.hardwareAddressOf(node), percent)));
     }
 
     /** Sends the other nodes' new connections to this one through a proxy. */

@@ -27,8 +27,9 @@ public final class PrivateNetwork implements AutoCloseable {
     public static final String CLIENTS = "clients";
     public static final int SEAT_PORT = 7400;
 
+    static final String DEVICE = "eth0";
+
     private static final String INSIDE = "twinlog.faults.inside";
-    private static final String DEVICE = "eth0";
     private static final String NOBODY = "02:00:00:00:ff:ff";
     private static final int MTU = 65_000;
 
@@ -62,6 +63,7 @@ public final class PrivateNetwork implements AutoCloseable {
     private final Map<String, Host> hosts = new LinkedHashMap<>();
     private final List<Process> holders = new ArrayList<>();
     private final Middleboxes middleboxes = new Middleboxes(this);
+    private final PoorLinks poorLinks = new PoorLinks(this);
     private final Path hostsFile;
 
     /** Whether this process was started by {@link #runInside}. */
@@ -157,6 +159,10 @@ public final class PrivateNetwork implements AutoCloseable {
         return middleboxes;
     }
 
+    public PoorLinks poorLinks() {
+        return poorLinks;
+    }
+
     private ProcessHandle newNamespace() {
         try {
             // cat ends when this process does, however that happens, since its input then closes.
@@ -184,6 +190,15 @@ public final class PrivateNetwork implements AutoCloseable {
         return host(node).address();
     }
 
+    String hardwareAddressOf(String node) {
+        return host(node).hardwareAddress();
+    }
+
+    /** The nodes' hosts, and that of the clients. */
+    Collection<String> hosts() {
+        return hosts.keySet();
+    }
+
     /** The command that runs a program on the node's host. */
     public List<String> prefixFor(String node) {
         return host(node).enter();
@@ -201,6 +216,7 @@ public final class PrivateNetwork implements AutoCloseable {
 
     public void heal() {
         middleboxes.removeAll();
+        poorLinks.removeAll();
         List<String> all = hosts.values().stream()
                 .flatMap(host -> neighbours(host, host.hardwareAddress()))
                 .toList();
@@ -228,6 +244,7 @@ public final class PrivateNetwork implements AutoCloseable {
     @Override
     public void close() {
         middleboxes.killProxies();
+        poorLinks.endTraffic();
         holders.forEach(Process::destroy);
     }
 }

@@ -30,6 +30,7 @@ public final class Catalogue {
         groups.put("network", NetworkFaults.ALL);
         groups.put("middleboxes", MiddleboxFaults.ALL);
         groups.put("relays", RelayFaults.ALL);
+        groups.put("sick-machines", SickMachines.ALL);
         groups.put("copies", CopyFaults.ALL);
         groups.put("seats", SeatChanges.ALL);
         groups.put("clocks", List.of(ClockJumps.with(libfaketime)));

@@ -43,6 +43,21 @@ public final class Links {
         disturbed().middleboxes().reject(callers, called);
     }
 
+    public void delay(String node, int millis) {
+        chronicle.fault("delay what " + node + " sends by " + millis + " ms");
+        disturbed().poorLinks().delay(node, millis);
+    }
+
+    public void lose(String node, int percent) {
+        chronicle.fault("lose " + percent + "% of what " + node + " sends");
+        disturbed().middleboxes().lose(node, percent);
+    }
+
+    public void narrow(String node, int megabits) {
+        chronicle.fault("narrow the link of " + node + " to " + megabits + " Mbit/s");
+        disturbed().poorLinks().narrow(node, megabits);
+    }
+
     public void startProxy(String node) {
         chronicle.fault("put a proxy in front of " + node);
         disturbed().middleboxes().startProxy(node);

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -29,6 +30,7 @@ public final class Nodes implements AutoCloseable {
     private final Set<String> running = ConcurrentHashMap.newKeySet();
     private final Set<String> watched = ConcurrentHashMap.newKeySet();
     private final Set<String> exitedUnasked = ConcurrentHashMap.newKeySet();
+    private final List<Rationing> rationings = new ArrayList<>();
     private volatile long faults;
     private volatile boolean closed;
 
@@ -71,6 +73,16 @@ public final class Nodes implements AutoCloseable {
 
     public void wake(List<String> names) {
         act("wake", names, cluster::resume);
+    }
+
+    public synchronized void starve(String name) {
+        chronicle.fault("starve " + name);
+        rationings.add(new Rationing(cluster.handle(name).orElseThrow()));
+    }
+
+    synchronized void endStarving() {
+        rationings.forEach(Rationing::close);
+        rationings.clear();
     }
 
     private synchronized void end(String verb, List<String> names, Consumer<String[]> how) {
@@ -158,6 +170,7 @@ public final class Nodes implements AutoCloseable {
     @Override
     public synchronized void close() {
         closed = true;
+        endStarving();
         running.clear();
         downSince.forEach((name, since) -> history.add(new Downtime(name, since, Long.MAX_VALUE)));
         downSince.clear();

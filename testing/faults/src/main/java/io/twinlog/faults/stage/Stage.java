@@ -230,6 +230,7 @@ public final class Stage implements AutoCloseable {
     public void repair() {
         links.heal();
         disks.mend();
+        nodes.endStarving();
         cluster.resume();
         nodes.start(seats);
         awaitReady(seats);

@@ -19,6 +19,8 @@ public enum FaultKind {
     FAILING_RELAY,
     DROPPED_CONNECTIONS,
     BAD_LINKS,
+    /** For long enough that a leader leaves, a machine has delay, loss or a narrow link, or wakes late. */
+    SICK_MACHINE,
     SLOW_DISK,
     HUNG_DISK,
     FULL_DISK,

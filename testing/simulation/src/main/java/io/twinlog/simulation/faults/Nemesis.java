@@ -7,6 +7,7 @@ import io.twinlog.core.port.Lane;
 import io.twinlog.simulation.SimulatedCluster;
 import io.twinlog.simulation.SimulatedNode;
 import io.twinlog.simulation.world.Dice;
+import io.twinlog.simulation.world.Uplink;
 import io.twinlog.simulation.world.World;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -130,6 +131,7 @@ public final class Nemesis {
             case FAILING_RELAY -> victims.forEach(node -> ifRunning(node, this::failWhileRelaying));
             case DROPPED_CONNECTIONS -> victims.forEach(node -> ifRunning(node, network::dropConnections));
             case BAD_LINKS -> network.worsenLinks();
+            case SICK_MACHINE -> victims.forEach(this::sicken);
             case SLOW_DISK -> victims.forEach(disks::slowDown);
             case HUNG_DISK -> victims.forEach(disks::hang);
             case FULL_DISK -> victims.forEach(disks::fill);
@@ -280,6 +282,23 @@ public final class Nemesis {
         world.trace().note("* {} wakes up to {} ms late", node, wakeUp / MILLISECOND);
         node.setLongestWakeUp(wakeUp);
         episodes.endLater(() -> node.setLongestWakeUp(50 * MICROSECOND));
+    }
+
+    private void sicken(SimulatedNode node) {
+        Uplink.Condition link = dice.pick(List.of(
+                Uplink.Condition.PERFECT,
+                Uplink.Condition.delayed(dice.spread(silence / 20, silence)),
+                Uplink.Condition.lossy(dice.nextDouble(0.03, 0.3)),
+                Uplink.Condition.narrow(dice.spread(50_000, 5_000_000))));
+        long wakeUp = link.equals(Uplink.Condition.PERFECT) ? dice.spread(silence / 10, silence / 3) : 50 * MICROSECOND;
+        world.trace().note("* {} is sick: its link is {}, and it wakes up to {} ms late", node, link, wakeUp / MILLISECOND);
+        node.host().uplink().set(link);
+        node.setLongestWakeUp(wakeUp);
+        episodes.endAfter(dice.between(8 * silence, 20 * silence), () -> {
+            world.trace().note("* {} is well again", node);
+            node.host().uplink().set(Uplink.Condition.PERFECT);
+            node.setLongestWakeUp(50 * MICROSECOND);
+        });
     }
 
     private void jumpClocks(SimulatedNode node) {

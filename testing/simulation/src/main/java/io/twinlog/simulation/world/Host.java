@@ -10,6 +10,7 @@ public final class Host {
     private final World world;
     private final String name;
     final int number;
+    private final Uplink uplink;
     private boolean powered = true;
     private long wallOffsetMillis = START_OF_RUN_MILLIS;
     private @Nullable Task task;
@@ -19,6 +20,7 @@ public final class Host {
         this.world = world;
         this.name = name;
         this.number = number;
+        this.uplink = new Uplink(world);
     }
 
     public String name() {
@@ -27,6 +29,10 @@ public final class Host {
 
     public String address() {
         return name + ":7100";
+    }
+
+    public Uplink uplink() {
+        return uplink;
     }
 
     public boolean powered() {

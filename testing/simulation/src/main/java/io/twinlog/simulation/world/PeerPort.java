@@ -176,7 +176,8 @@ public final class PeerPort implements PeerNetwork {
             if (dice.chance(weather.stragglers())) {
                 straggle(message);
             } else if (!dice.chance(weather.loss())) {
-                long arrival = Math.max(lastArrival[lane.ordinal()], world.now() + network.delay());
+                long delay = network.delay() + task.host().uplink().carry(message.length);
+                long arrival = Math.max(lastArrival[lane.ordinal()], world.now() + delay);
                 lastArrival[lane.ordinal()] = arrival;
                 world.at(arrival, () -> arrive(message));
             }

@@ -124,7 +124,7 @@ public final class Socket {
         unsentBytes += bytes.length;
         if (!sending) {
             sending = true;
-            world.after(network.delay(), this::send);
+            world.after(network.delay() + owner.host().uplink().carry(bytes.length), this::send);
         }
     }
 

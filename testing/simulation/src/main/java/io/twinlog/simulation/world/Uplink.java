@@ -1,0 +1,50 @@
+package io.twinlog.simulation.world;
+
+/** The link by which one host sends. It is perfect until it is given a condition. */
+public final class Uplink {
+    /**
+     * @param loss the share of messages that have to be sent again, and hold up those behind them on their connection
+     */
+    public record Condition(long delay, double loss, long bytesPerSecond) {
+        public static final Condition PERFECT = new Condition(0, 0, Long.MAX_VALUE);
+
+        public static Condition delayed(long delay) {
+            return new Condition(delay, 0, Long.MAX_VALUE);
+        }
+
+        public static Condition lossy(double loss) {
+            return new Condition(0, loss, Long.MAX_VALUE);
+        }
+
+        public static Condition narrow(long bytesPerSecond) {
+            return new Condition(0, 0, bytesPerSecond);
+        }
+    }
+
+    private static final int PACKET_BYTES = 1500;
+    private static final long LONGEST_QUEUE = 50 * Time.MILLISECOND;
+    private static final long QUICKEST_RESEND = 40 * Time.MILLISECOND;
+    private static final long SLOWEST_RESEND = 200 * Time.MILLISECOND;
+
+    private final World world;
+    private Condition condition = Condition.PERFECT;
+    private long busyUntil;
+
+    Uplink(World world) {
+        this.world = world;
+    }
+
+    public void set(Condition newCondition) {
+        condition = newCondition;
+        busyUntil = 0;
+    }
+
+    /** Takes a message, and returns how much later it arrives than over a perfect link. All connections share one queue,
+     * but a large transfer keeps most of itself in its own socket, so a single packet waits only so long. */
+    long carry(long bytes) {
+        busyUntil = Math.max(busyUntil, world.now()) + bytes * Time.SECOND / condition.bytesPerSecond();
+        boolean lost = condition.loss() > 0 && world.dice().chance(condition.loss());
+        long wait = busyUntil - world.now();
+        return (bytes > PACKET_BYTES ? wait : Math.min(wait, LONGEST_QUEUE)) + condition.delay() + (lost ? world.dice().between(QUICKEST_RESEND, SLOWEST_RESEND) : 0);
+    }
+}

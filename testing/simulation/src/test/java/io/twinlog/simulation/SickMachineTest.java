@@ -1,0 +1,197 @@
+package io.twinlog.simulation;
+
+import static io.twinlog.client.Columns.with;
+import static io.twinlog.simulation.world.Time.MICROSECOND;
+import static io.twinlog.simulation.world.Time.MILLISECOND;
+import static io.twinlog.simulation.world.Time.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinlog.client.Steps;
+import io.twinlog.client.TableBuilder;
+import io.twinlog.client.Twinlog;
+import io.twinlog.protocol.ColumnType;
+import io.twinlog.simulation.world.Uplink.Condition;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** The lead leaves a machine that is slow but not dead, and stays where moving it would not help. */
+class SickMachineTest {
+    private static final long BETWEEN_CALLS = 10 * MILLISECOND;
+    private static final int MOST_OPEN_CALLS = 64;
+    private static final long HEALTHY_CALL = 10 * MILLISECOND;
+
+    enum Sickness {
+        DELAY(Condition.delayed(100 * MILLISECOND)),
+        LONG_DELAY(Condition.delayed(300 * MILLISECOND)),
+        LOSS(Condition.lossy(0.05)),
+        HEAVY_LOSS(Condition.lossy(0.2)),
+        NARROW_LINK(Condition.narrow(1_500_000)),
+        STARVED(Condition.PERFECT);
+
+        @SuppressWarnings("ImmutableEnumChecker") // A record of numbers.
+        private final Condition link;
+
+        Sickness(Condition link) {
+            this.link = link;
+        }
+
+        void strike(SimulatedNode node) {
+            node.host().uplink().set(link);
+            node.setLongestWakeUp(this == STARVED ? 40 * MILLISECOND : 50 * MICROSECOND);
+        }
+    }
+
+    private final List<SimulatedNode> leaders = new ArrayList<>();
+    private SimulatedCluster cluster;
+    private Twinlog db;
+    private int rowBytes = 10;
+    private int openCalls;
+    private long slowestCall;
+
+    @AfterEach
+    void stop() {
+        cluster.close();
+    }
+
+    static Stream<Arguments> everySicknessAndSize() {
+        return Stream.of(Sickness.values())
+                .flatMap(sickness -> Stream.of(3, 9).map(seats -> Arguments.of(sickness, seats)));
+    }
+
+    @ParameterizedTest
+    @MethodSource("everySicknessAndSize")
+    void theLeadLeavesASickMachine(Sickness sickness, int seats) {
+        SimulatedNode sick = start(seats, sickness);
+        sickness.strike(sick);
+        // Two followers take longer to lose enough probes.
+        run(sickness == Sickness.LOSS && seats == 3 ? 15 * SECOND : 5 * SECOND);
+        assertThat(leaders).hasSize(2);
+        run(2 * SECOND);
+        slowestCall = 0;
+        run(5 * SECOND);
+        assertThat(slowestCall).isBetween(1L, HEALTHY_CALL);
+        assertThat(leaders).hasSize(2);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"DELAY", "LOSS", "STARVED"})
+    void theLeadStaysWhenAllAreSick(Sickness sickness) {
+        start(5, sickness);
+        cluster.nodes().forEach(sickness::strike);
+        run(60 * SECOND);
+        assertThat(leaders).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"DELAY", "LOSS", "STARVED"})
+    void theLeadStaysWhenFollowersAreSick(Sickness sickness) {
+        SimulatedNode leader = start(5, sickness);
+        cluster.nodesExcept(List.of(leader)).subList(0, 2).forEach(sickness::strike);
+        run(30 * SECOND);
+        assertThat(leaders).hasSize(1);
+    }
+
+    @Test
+    void aShortTroubleMovesNothing() {
+        SimulatedNode leader = start(5, Sickness.DELAY);
+        for (int i = 0; i < 5; i++) {
+            Sickness.DELAY.strike(leader);
+            run(2 * SECOND);
+            leader.host().uplink().set(Condition.PERFECT);
+            run(2 * SECOND);
+        }
+        assertThat(leaders).hasSize(1);
+    }
+
+    @Test
+    void aLoadThatFillsEveryLinkMovesTheLeadOnceAtMost() {
+        start(5, Sickness.NARROW_LINK);
+        cluster.nodes().forEach(Sickness.NARROW_LINK::strike);
+        run(40 * SECOND);
+        assertThat(leaders).hasSizeLessThan(3);
+    }
+
+    @Test
+    void aSickFollowerIsPassedOver() {
+        SimulatedNode leader = start(5, Sickness.DELAY);
+        List<SimulatedNode> followers = cluster.nodesExcept(List.of(leader));
+        Sickness.STARVED.strike(followers.getFirst());
+        Sickness.DELAY.strike(leader);
+        run(10 * SECOND);
+        assertThat(leaders).hasSize(2).doesNotContain(followers.getFirst());
+    }
+
+    @Test
+    void theLeadDoesNotGoBackToAMachineThatWasJustSick() {
+        SimulatedNode first = start(3, Sickness.DELAY);
+        for (int i = 0; i < 3; i++) {
+            SimulatedNode leader = cluster.awaitLeader();
+            Sickness.DELAY.strike(leader);
+            run(8 * SECOND);
+            leader.host().uplink().set(Condition.PERFECT);
+        }
+        assertThat(leaders).hasSize(3).doesNotHaveDuplicates().startsWith(first);
+    }
+
+    @Test
+    void aMachineThatWasSickStandsLastInAnElection() {
+        SimulatedNode sick = start(5, Sickness.DELAY);
+        Sickness.DELAY.strike(sick);
+        run(6 * SECOND);
+        sick.host().uplink().set(Condition.PERFECT);
+        for (int i = 0; i < 5; i++) {
+            SimulatedNode leader = cluster.awaitLeader();
+            leader.kill();
+            run(SECOND);
+            leader.start();
+            run(3 * SECOND);
+        }
+        assertThat(leaders).hasSize(7).containsOnlyOnce(sick);
+    }
+
+    private SimulatedNode start(int seats, Sickness coming) {
+        cluster = SimulatedCluster.start(Long.getLong("seed", 1), seats);
+        db = cluster.connect();
+        cluster.await(db.tables()
+                .createAsync(TableBuilder.memoryTable("rows")
+                        .key("id", ColumnType.INT64)
+                        .column("filler", ColumnType.BYTES)
+                        .build()));
+        if (coming == Sickness.NARROW_LINK) {
+            rowBytes = 20_000;
+        }
+        run(6 * SECOND);
+        assertThat(leaders).hasSize(1);
+        return leaders.getFirst();
+    }
+
+    /** Writes steadily, and notes each new lock manager. */
+    private void run(long duration) {
+        for (long end = cluster.world().now() + duration; cluster.world().now() < end; ) {
+            if (openCalls < MOST_OPEN_CALLS) {
+                write();
+            }
+            cluster.world().runFor(BETWEEN_CALLS);
+            cluster.findLeader()
+                    .filter(leader -> leaders.isEmpty() || leader != leaders.getLast())
+                    .ifPresent(leaders::add);
+        }
+    }
+
+    private void write() {
+        Steps steps = new Steps();
+        steps.put("rows", with("id", (long) openCalls++).and("filler", new byte[rowBytes])).quiet();
+        long begun = cluster.world().now();
+        var _ = db.runAsync(steps).whenComplete((_, _) -> {
+            openCalls--;
+            slowestCall = Math.max(slowestCall, cluster.world().now() - begun);
+        });
+    }
+}
