@@ -122,6 +122,11 @@ final class Checkup {
         return finding != null && isBetter(peer, finding) && peer.path.lastAnswered() >= foundAt;
     }
 
+    /** Whether it has just given up the lead for that reason. */
+    boolean isSick() {
+        return context.now() - sickAt < pace.patience();
+    }
+
     boolean wasSick() {
         return context.now() - sickAt < pace.quarantine();
     }

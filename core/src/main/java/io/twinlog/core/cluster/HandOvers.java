@@ -30,6 +30,8 @@ final class HandOvers {
     private Position trial = Position.START;
 
     private long nextAttemptAt;
+    private @Nullable String heir;
+    private long heirUntil = Peer.NEVER;
 
     HandOvers(Context context, Peers peers, Checkup checkup) {
         this.context = context;
@@ -45,7 +47,7 @@ final class HandOvers {
         if (peer.heard()
                 && !peer.standing().stopping()
                 // A sick node hands over both logs at once, and the disk log's election takes longer.
-                && context.now() - peer.sickAt > context.pace.patience()
+                && !peer.isSick()
                 && votes(memory, peer.process()).isPresent()) {
             LOG.debug("The memory log's leadership follows the disk log's");
             memory.raft.handOver(peer.process());
@@ -66,6 +68,9 @@ final class HandOvers {
             // Merely winning the memory log does not count: a node whose entries cannot pass wins it again and again.
             apartSince = Long.MAX_VALUE;
         }
+        if (apart && memory != null && now - apartSince > context.pace.heartbeat()) {
+            deposeIfSick(memory);
+        }
         if (own.diskHealthy()) {
             trial = Position.START;
         }
@@ -84,7 +89,8 @@ final class HandOvers {
                 .ifPresent(successor -> {
                     trial = Position.START;
                     LOG.info("{} hands the lead to {}, because {}", context.name(), successor.seat, reason);
-                    disk.group.raft.handOver(successor.disk());
+                    // The others do not hand the memory log back to a node that is stopping, so it need not go second.
+                    begin(successor, disk.group, own.stopping() ? memory : null);
                     // Nothing commits during an attempt, so those that fail must be rare.
                     nextAttemptAt = own.stopping() ? now : now + context.pace.patience();
                 });
@@ -103,10 +109,33 @@ final class HandOvers {
                         .thenComparing(peer -> acknowledged(memory, peer.process())))
                 .ifPresent(successor -> {
                     LOG.warn("{} hands the lead to {}, because {}", context.name(), successor.seat, symptom.words);
-                    disk.raft.handOver(successor.disk());
-                    memory.raft.handOver(successor.process());
+                    begin(successor, disk, memory);
                     nextAttemptAt = context.now() + context.pace.patience();
                 });
+    }
+
+    /** A sick node may need many seconds to send the end of its log. What it has not committed can be done again. */
+    private void deposeIfSick(Group memory) {
+        String leader = memory.leaderSeat();
+        if (leader != null && peers.get(leader).isSick()) {
+            memory.raft.advanceTerm(memory.raft.term() + 1);
+            memory.raft.standFirst();
+        }
+    }
+
+    /** The seat that this node has just begun to hand the lead to, or null. */
+    @Nullable
+    String heir() {
+        return context.now() < heirUntil ? heir : null;
+    }
+
+    private void begin(Peer successor, Group disk, @Nullable Group memory) {
+        disk.raft.handOver(successor.disk());
+        if (memory != null) {
+            memory.raft.handOver(successor.process());
+        }
+        heir = successor.seat;
+        heirUntil = context.now() + context.pace.silence();
     }
 
     /** Whether some other node could be the lock manager. */
@@ -123,9 +152,7 @@ final class HandOvers {
         }
         boolean hopeless = (!own.up() || !own.memoryWhole())
                 && anyone(peer -> peer.standing().leadsMemory());
-        // A sick node may need seconds to send the end of the memory log.
-        boolean comingFromSick = anyone(peer -> peer.standing().leadsMemory() && peer.wasSick());
-        if (hopeless || apartNanos > 2 * (comingFromSick ? context.pace.patience() : context.pace.silence())) {
+        if (hopeless || apartNanos > 2 * (anyone(Peer::isSick) ? context.pace.patience() : context.pace.silence())) {
             return "it cannot lead the memory log";
         }
         return null;

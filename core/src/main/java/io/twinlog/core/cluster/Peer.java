@@ -163,6 +163,11 @@ final class Peer {
         return heard() && context.now() - answeredAfter < context.pace.patience();
     }
 
+    /** Whether it is giving up the lead for that reason, or has just done so. */
+    boolean isSick() {
+        return context.now() - sickAt < 2 * context.pace.patience();
+    }
+
     boolean wasSick() {
         return context.now() - sickAt < context.pace.quarantine();
     }

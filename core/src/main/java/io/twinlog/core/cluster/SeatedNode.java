@@ -237,6 +237,13 @@ final class SeatedNode implements Participant {
         return diskLeader == null ? "" : diskLeader;
     }
 
+    /** Where clients should turn. During a hand-over that is the successor, so that they connect while it is elected. */
+    String lockManagerToBe() {
+        String known = lockManager();
+        String heir = handOvers.heir();
+        return heir != null && (known.isEmpty() || known.equals(context.name())) ? heir : known;
+    }
+
     @Override
     public List<String> upstream() {
         return List.of();
@@ -400,7 +407,7 @@ final class SeatedNode implements Participant {
     }
 
     private boolean willing() {
-        return !stopping && peers.seatsAndForeseen().contains(context.name());
+        return !stopping && !checkup.isSick() && peers.seatsAndForeseen().contains(context.name());
     }
 
     /** Whether this node leads a group in which a running node has yet to get its vote. */
