@@ -24,7 +24,7 @@ final class Checkup {
     enum Symptom {
         DELAY("its network is slow", Vitals::pathNanos),
         LOSS("its network loses packets", Vitals::stallsPerThousand),
-        NARROW_LINK("its link is too narrow", Vitals::pathNanos),
+        NARROW_LINK("messages queue on its link", Vitals::pathNanos),
         STARVED("it is short of processor time", Vitals::lateNanos);
 
         final String words;
@@ -56,8 +56,9 @@ final class Checkup {
     private long backlogAt = Peer.NEVER;
     private long leadingSince = Long.MAX_VALUE;
     private long symptomAt;
+    private long leaderTroubledAt = Peer.NEVER;
 
-    /** Whether it took over from a sick node and has not been well since. The trouble then came with the load. */
+    /** Whether it took over from a troubled leader and has not been well since. The trouble then came with the load. */
     private boolean onTrial;
 
     /** The round trip that came with the load; zero until a symptom has shown. */
@@ -99,7 +100,7 @@ final class Checkup {
             if (led != null) {
                 judge(now);
             }
-            probes.sendRound(suspicious, finding != null);
+            probes.sendRound(new Probe(now, suspicious, finding != null, led != null && onTrial && delayOnTrial > 0));
         }
         return probes.nextDeadline(now);
     }
@@ -107,6 +108,9 @@ final class Checkup {
     void onProbe(String from, Probe probe) {
         if (probe.sick()) {
             peers.get(from).sickAt = context.now();
+        }
+        if (probe.sick() || probe.overloaded()) {
+            leaderTroubledAt = context.now();
         }
         probes.onProbe(from, probe);
     }
@@ -135,7 +139,7 @@ final class Checkup {
         if (leadingSince == Long.MAX_VALUE) {
             leadingSince = now;
             symptomAt = now;
-            onTrial |= peers.seated().stream().anyMatch(peer -> now - peer.sickAt < 4 * pace.patience());
+            onTrial |= now - leaderTroubledAt < 4 * pace.patience();
             delayOnTrial = 0;
         }
         if (led.raft.log().lastIndex() != seenIndex) {

@@ -130,8 +130,9 @@ sealed interface PeerMessage {
      *
      * @param callsExamination whether the sender leads, and wants the receiver to probe the others too
      * @param sick whether the sender is about to give up the lead because its machine is sick
+     * @param overloaded whether it keeps the lead because its trouble came with the load
      */
-    record Probe(long sentAt, boolean callsExamination, boolean sick) implements PeerMessage {
+    record Probe(long sentAt, boolean callsExamination, boolean sick, boolean overloaded) implements PeerMessage {
         @Override
         public int level() {
             return FeatureLevel.RELEASE_0_3;

@@ -77,15 +77,15 @@ final class Probes {
         return now < examinedUntil ? Math.min(dueAt, now + pace.glance()) : dueAt;
     }
 
-    void sendRound(boolean callsExamination, boolean sick) {
-        long now = context.now();
+    void sendRound(Probe probe) {
+        long now = probe.sentAt();
         lateness.add(now, now - dueAt);
         if (now - dueAt > pace.sluggish()) {
             slowAt = now;
         }
         for (Peer peer : peers.present()) {
             peer.path.onSent(now);
-            context.send(peer.seat, Lane.CONTROL, new Probe(now, callsExamination, sick));
+            context.send(peer.seat, Lane.CONTROL, probe);
         }
         // An uneven pause keeps the rounds out of step with a processor that is rationed by the clock.
         long pause = examining() ? pace.heartbeat() / 2 : pace.heartbeat();

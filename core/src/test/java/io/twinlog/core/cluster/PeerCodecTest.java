@@ -186,7 +186,7 @@ class PeerCodecTest {
                 new DeclareLost(1, 2, List.of("n1")),
                 new ChangeSeats(1, List.of("n1"), SEATS),
                 new OrderReply(1, true, new OrderResult(false, "no")),
-                new PeerMessage.Probe(5, true, false),
+                new PeerMessage.Probe(5, true, false, true),
                 new PeerMessage.ProbeReply(5, true, 7, new Vitals(1, 2, 3)),
                 new PeerMessage.ProbeReply(5, false, 0, null),
                 new WarmUp());

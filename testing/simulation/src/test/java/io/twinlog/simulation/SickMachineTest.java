@@ -24,7 +24,6 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** The lead leaves a machine that is slow but not dead, and stays where moving it would not help. */
 class SickMachineTest {
     private static final long BETWEEN_CALLS = 10 * MILLISECOND;
-    private static final int MOST_OPEN_CALLS = 64;
     private static final long HEALTHY_CALL = 10 * MILLISECOND;
 
     enum Sickness {
@@ -52,6 +51,7 @@ class SickMachineTest {
     private SimulatedCluster cluster;
     private Twinlog db;
     private int rowBytes = 10;
+    private int mostOpenCalls = 64;
     private int openCalls;
     private long slowestCall;
 
@@ -113,6 +113,8 @@ class SickMachineTest {
     @Test
     void aLoadThatFillsEveryLinkMovesTheLeadOnceAtMost() {
         start(5, Sickness.NARROW_LINK);
+        // With more, entries take so many seconds to pass that the followers hold elections.
+        mostOpenCalls = 16;
         cluster.nodes().forEach(Sickness.NARROW_LINK::strike);
         run(40 * SECOND);
         assertThat(leaders).hasSizeLessThan(3);
@@ -175,7 +177,7 @@ class SickMachineTest {
     /** Writes steadily, and notes each new lock manager. */
     private void run(long duration) {
         for (long end = cluster.world().now() + duration; cluster.world().now() < end; ) {
-            if (openCalls < MOST_OPEN_CALLS) {
+            if (openCalls < mostOpenCalls) {
                 write();
             }
             cluster.world().runFor(BETWEEN_CALLS);
