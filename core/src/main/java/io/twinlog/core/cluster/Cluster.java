@@ -271,7 +271,8 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
 
     @Override
     public String leaderAddress() {
-        return context.addressOf(participant instanceof SeatedNode node ? node.lockManagerToBe() : participant.lockManager());
+        return context.addressOf(
+                participant instanceof SeatedNode node ? node.lockManagerToBe() : participant.lockManager());
     }
 
     @Override

@@ -104,7 +104,8 @@ final class HandOvers {
         }
         peers.present().stream()
                 .filter(peer -> fit(peer) && peer.standing().memoryCaughtUp() && checkup.wouldCure(peer))
-                .filter(peer -> votes(disk, peer.disk()).isPresent() && votes(memory, peer.process()).isPresent())
+                .filter(peer -> votes(disk, peer.disk()).isPresent()
+                        && votes(memory, peer.process()).isPresent())
                 .max(Comparator.comparing((Peer peer) -> peer.standing().diskQuick())
                         .thenComparing(peer -> acknowledged(memory, peer.process())))
                 .ifPresent(successor -> {

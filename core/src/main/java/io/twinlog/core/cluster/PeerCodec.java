@@ -123,9 +123,17 @@ final class PeerCodec {
                 out.writeBoolean(m.result().done()).writeString(m.result().message());
             }
             case WarmUp _ -> out.writeByte(WARM_UP);
-            case Probe m -> out.writeByte(PROBE).writeLong(m.sentAt()).writeBoolean(m.callsExamination()).writeBoolean(m.sick()).writeBoolean(m.overloaded());
+            case Probe m ->
+                out.writeByte(PROBE)
+                        .writeLong(m.sentAt())
+                        .writeBoolean(m.callsExamination())
+                        .writeBoolean(m.sick())
+                        .writeBoolean(m.overloaded());
             case ProbeReply m -> {
-                out.writeByte(PROBE_REPLY).writeLong(m.sentAt()).writeBoolean(m.timed()).writeVarLong(m.awayNanos());
+                out.writeByte(PROBE_REPLY)
+                        .writeLong(m.sentAt())
+                        .writeBoolean(m.timed())
+                        .writeVarLong(m.awayNanos());
                 Optionals.write(m.vitals(), Vitals::write, out);
             }
         }
@@ -197,7 +205,8 @@ final class PeerCodec {
                 new OrderReply(in.readLong(), in.readBoolean(), new OrderResult(in.readBoolean(), in.readString()));
             case WARM_UP -> new WarmUp();
             case PROBE -> new Probe(in.readLong(), in.readBoolean(), in.readBoolean(), in.readBoolean());
-            case PROBE_REPLY -> new ProbeReply(in.readLong(), in.readBoolean(), in.readVarLong(), Optionals.read(in, Vitals::read));
+            case PROBE_REPLY ->
+                new ProbeReply(in.readLong(), in.readBoolean(), in.readVarLong(), Optionals.read(in, Vitals::read));
             default -> throw new MalformedException("no peer message " + kind);
         };
     }

@@ -143,7 +143,11 @@ sealed interface PeerMessage {
      * @param timed whether the sender was watching its loop
      * @param awayNanos if so, the longest that the probe can have waited for that loop
      */
-    record ProbeReply(long sentAt, boolean timed, long awayNanos, @Nullable Vitals vitals) implements PeerMessage {
+    record ProbeReply(
+            long sentAt,
+            boolean timed,
+            long awayNanos,
+            @Nullable Vitals vitals) implements PeerMessage {
         @Override
         public int level() {
             return FeatureLevel.RELEASE_0_3;

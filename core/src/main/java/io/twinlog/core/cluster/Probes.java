@@ -134,7 +134,8 @@ final class Probes {
     }
 
     long stallsPerThousand(ProbedPath path, long since) {
-        return 1000L * path.roundTrips.stalls(since, 2 * pace.sluggish()).size()
+        return 1000L
+                * path.roundTrips.stalls(since, 2 * pace.sluggish()).size()
                 / Math.max(1, path.roundTrips.count(since));
     }
 

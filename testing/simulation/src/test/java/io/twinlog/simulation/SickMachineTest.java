@@ -189,7 +189,8 @@ class SickMachineTest {
 
     private void write() {
         Steps steps = new Steps();
-        steps.put("rows", with("id", (long) openCalls++).and("filler", new byte[rowBytes])).quiet();
+        steps.put("rows", with("id", (long) openCalls++).and("filler", new byte[rowBytes]))
+                .quiet();
         long begun = cluster.world().now();
         var _ = db.runAsync(steps).whenComplete((_, _) -> {
             openCalls--;

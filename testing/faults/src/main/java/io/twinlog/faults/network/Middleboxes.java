@@ -31,11 +31,13 @@ public final class Middleboxes {
 
     /** Drops this share of what the node sends, where it arrives: a sender would be told of a drop on its own host. */
     public void lose(String node, int percent) {
-        network.hosts().forEach(host -> addRule(
-                host,
-                "filter",
-                "input",
-                "ether saddr %s numgen random mod 100 < %d drop".formatted(network.hardwareAddressOf(node), percent)));
+        network.hosts()
+                .forEach(host -> addRule(
+                        host,
+                        "filter",
+                        "input",
+                        "ether saddr %s numgen random mod 100 < %d drop"
+                                .formatted(network.hardwareAddressOf(node), percent)));
     }
 
     /** Sends the other nodes' new connections to this one through a proxy. */

@@ -34,15 +34,19 @@ public final class PoorLinks {
     public void delay(String node, int millis) {
         shape(node, CROWDED_MEGABITS, 10 * millis);
         long queueBytes = CROWDED_MEGABITS * 1000L / 8 * millis;
-        String sink = "UDP4-SENDTO:%s:9,sndbuf=%d".formatted(network.addressOf(PrivateNetwork.CLIENTS), CROWD_BUFFER_BYTES);
+        String sink =
+                "UDP4-SENDTO:%s:9,sndbuf=%d".formatted(network.addressOf(PrivateNetwork.CLIENTS), CROWD_BUFFER_BYTES);
         for (long queued = 0; queued < queueBytes; queued += QUEUED_BY_EACH_BYTES) {
-            crowd.add(Commands.start(network.prefixFor(node), List.of("socat", "-u", "-b", "60000", "/dev/zero", sink)));
+            crowd.add(
+                    Commands.start(network.prefixFor(node), List.of("socat", "-u", "-b", "60000", "/dev/zero", sink)));
         }
     }
 
     private void shape(String node, int megabits, int longestQueueMillis) {
-        tc(node, "qdisc replace dev %s root tbf rate %dmbit burst 128k latency %dms"
-                .formatted(PrivateNetwork.DEVICE, megabits, longestQueueMillis));
+        tc(
+                node,
+                "qdisc replace dev %s root tbf rate %dmbit burst 128k latency %dms"
+                        .formatted(PrivateNetwork.DEVICE, megabits, longestQueueMillis));
         shaped.add(node);
     }
 

@@ -15,11 +15,27 @@ final class SickMachines {
     private static final int STAY_SECONDS = 15;
 
     static final List<Scenario> ALL = List.of(
-            leaves("slow-network", "what the lock manager sends waits 100 ms", (stage, node) -> stage.links().delay(node, 100)).cutting(),
-            leaves("lossy-network", "the lock manager's machine loses 5% of its packets", (stage, node) -> stage.links().lose(node, 5)).cutting(),
-            leaves("narrow-link", "the lock manager's link carries half of what the load needs", SickMachines::narrow).cutting(),
-            leaves("starved", "the lock manager runs for 10 ms in every 50", (stage, node) -> stage.nodes().starve(node)),
-            Scenario.of("all-lossy", "every machine loses 2% of its packets; the lead must stay", SickMachines::allLossy).cutting());
+            leaves(
+                            "slow-network",
+                            "what the lock manager sends waits 100 ms",
+                            (stage, node) -> stage.links().delay(node, 100))
+                    .cutting(),
+            leaves(
+                            "lossy-network",
+                            "the lock manager's machine loses 5% of its packets",
+                            (stage, node) -> stage.links().lose(node, 5))
+                    .cutting(),
+            leaves("narrow-link", "the lock manager's link carries half of what the load needs", SickMachines::narrow)
+                    .cutting(),
+            leaves(
+                    "starved",
+                    "the lock manager runs for 10 ms in every 50",
+                    (stage, node) -> stage.nodes().starve(node)),
+            Scenario.of(
+                            "all-lossy",
+                            "every machine loses 2% of its packets; the lead must stay",
+                            SickMachines::allLossy)
+                    .cutting());
 
     private SickMachines() {}
 

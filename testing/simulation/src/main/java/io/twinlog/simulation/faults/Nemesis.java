@@ -291,7 +291,8 @@ public final class Nemesis {
                 Uplink.Condition.lossy(dice.nextDouble(0.03, 0.3)),
                 Uplink.Condition.narrow(dice.spread(50_000, 5_000_000))));
         long wakeUp = link.equals(Uplink.Condition.PERFECT) ? dice.spread(silence / 10, silence / 3) : 50 * MICROSECOND;
-        world.trace().note("* {} is sick: its link is {}, and it wakes up to {} ms late", node, link, wakeUp / MILLISECOND);
+        world.trace()
+                .note("* {} is sick: its link is {}, and it wakes up to {} ms late", node, link, wakeUp / MILLISECOND);
         node.host().uplink().set(link);
         node.setLongestWakeUp(wakeUp);
         episodes.endAfter(dice.between(8 * silence, 20 * silence), () -> {

@@ -45,6 +45,8 @@ public final class Uplink {
         busyUntil = Math.max(busyUntil, world.now()) + bytes * Time.SECOND / condition.bytesPerSecond();
         boolean lost = condition.loss() > 0 && world.dice().chance(condition.loss());
         long wait = busyUntil - world.now();
-        return (bytes > PACKET_BYTES ? wait : Math.min(wait, LONGEST_QUEUE)) + condition.delay() + (lost ? world.dice().between(QUICKEST_RESEND, SLOWEST_RESEND) : 0);
+        return (bytes > PACKET_BYTES ? wait : Math.min(wait, LONGEST_QUEUE))
+                + condition.delay()
+                + (lost ? world.dice().between(QUICKEST_RESEND, SLOWEST_RESEND) : 0);
     }
 }

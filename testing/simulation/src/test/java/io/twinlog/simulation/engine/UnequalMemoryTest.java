@@ -57,6 +57,8 @@ class UnequalMemoryTest extends EngineScenario {
         assertFails(CompletableFuture.allOf(put(-1), put(-2)), ErrorCode.MEMORY_FULL, Long.toString(SMALL));
         small.resume();
         cluster.awaitReady(cluster.nodes());
+        // It may be ready before its next beacon has reached the lock manager.
+        cluster.runFor(SECOND);
         assertThat(status(manager()).memoryLimitBytes()).isEqualTo(SMALL);
         assertThat(manager().node().cluster().status().seats())
                 .extracting(ClusterStatus.SeatStatus::tableLimitBytes)
