@@ -14,6 +14,9 @@ final class DeliveryChoice {
     /** Bytes that cross between racks count this many times. */
     private static final int RACK_WEIGHT = 8;
 
+    /** Pairs are hardly quicker than rotation, and so not worth a link that is nearly full. */
+    private static final double PAIRED_WEIGHT = 1.5;
+
     private final long burstNanos;
     private final long periodNanos;
     private final long narrowForNanos;
@@ -49,7 +52,7 @@ final class DeliveryChoice {
         }
         periodBytes += bytes;
         excessBytes = Math.max(0, excessBytes - allowance * (now - lastAt))
-                + bytes * (double) cost(delivery, followers, acrossRacks);
+                + bytes * cost(delivery, followers, acrossRacks);
         lastAt = now;
         if (excessBytes > allowance * burstNanos && delivery != Delivery.ROTATING) {
             change(DELIVERIES[delivery.ordinal() + 1], now);
@@ -81,8 +84,13 @@ final class DeliveryChoice {
         }
     }
 
-    private static int cost(Delivery of, int followers, boolean acrossRacks) {
-        return of.copies(followers) * (acrossRacks && of == Delivery.DIRECT ? RACK_WEIGHT : 1);
+    private static double cost(Delivery of, int followers, boolean acrossRacks) {
+        return of.copies(followers)
+                * switch (of) {
+                    case DIRECT -> acrossRacks ? RACK_WEIGHT : 1;
+                    case PAIRED -> PAIRED_WEIGHT;
+                    case ROTATING -> 1;
+                };
     }
 
     private void change(Delivery next, long now) {

@@ -13,9 +13,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Dispatcher {
     /** A relay sends an entry many times over before the last follower has it, so entries hold only this much time. */
-    private static final long ROTATED_ENTRY_NANOS = 250_000;
+    private static final long RELAYED_ENTRY_NANOS = 250_000;
 
-    private static final int LEAST_ROTATED_ENTRY_BYTES = 16 << 10;
+    private static final int LEAST_RELAYED_ENTRY_BYTES = 16 << 10;
 
     private final Member self;
     private final long term;
@@ -72,8 +72,8 @@ final class Dispatcher {
     }
 
     private void updateFlow() {
-        int entryBytes = choice.delivery() == Delivery.ROTATING
-                ? Math.max(LEAST_ROTATED_ENTRY_BYTES, (int) (queue.bytesPerNano() * ROTATED_ENTRY_NANOS))
+        int entryBytes = choice.delivery() != Delivery.DIRECT
+                ? Math.max(LEAST_RELAYED_ENTRY_BYTES, (int) (queue.bytesPerNano() * RELAYED_ENTRY_NANOS))
                 : Integer.MAX_VALUE;
         if (flow.delivery() != choice.delivery()
                 || flow.entryBytes() != entryBytes

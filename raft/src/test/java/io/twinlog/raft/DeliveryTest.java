@@ -54,7 +54,7 @@ class DeliveryTest {
 
     @Test
     void theLoadChoosesTheDelivery() {
-        start(LinkPolicy.byLoad(30_000_000));
+        start(LinkPolicy.byLoad(35_000_000));
         for (int gapMillis : new int[] {10, 2, 1, 2, 10}) {
             for (long end = group.now + 1500 * MS; group.now < end; group.run(gapMillis * MS)) {
                 propose();

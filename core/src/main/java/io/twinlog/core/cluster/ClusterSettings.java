@@ -77,8 +77,8 @@ public record ClusterSettings(
      * @param policy how it sends the memory log while it leads
      */
     public record Links(String rack, LinkPolicy policy) {
-        /** A leader keeps within half of a gigabit link, which it may share with a broker. */
-        public static final Links DEFAULT = new Links("", LinkPolicy.byLoad(60_000_000));
+        /** Relays cost a hop, so a leader sends directly what fits a gigabit link, unless it finds its own to be narrower. */
+        public static final Links DEFAULT = new Links("", LinkPolicy.byLoad(125_000_000));
 
         public Links {
             if (!rack.matches("[A-Za-z0-9._-]{0,64}")) {
