@@ -25,9 +25,10 @@ final class Gaps {
     private long seenMatched;
     private long waitingSince = NEVER;
     private long askAt = NEVER;
-    private long longestWait;
-    private long longestWaitBefore;
-    private long forgetAt;
+
+    // Moving averages, like those from which TCP takes its timeout.
+    private long usualWait;
+    private long usualDeviation;
 
     Gaps(Tuning tuning) {
         this.tuning = tuning;
@@ -60,7 +61,9 @@ final class Gaps {
     void onFilledByRelay(long now) {
         if (waitingSince != NEVER) {
             // A pause of this member's own looks like a long wait, so one wait counts for little.
-            longestWait = Math.max(longestWait, Math.min(now - waitingSince, patience(now)));
+            long surprise = Math.min(now - waitingSince, 2 * patience()) - usualWait;
+            usualWait += surprise / 16;
+            usualDeviation += (Math.abs(surprise) - usualDeviation) / 16;
         }
     }
 
@@ -71,7 +74,7 @@ final class Gaps {
             askAt = NEVER;
         } else if (waitingSince == NEVER || matched != seenMatched) {
             waitingSince = now;
-            askAt = now + patience(now);
+            askAt = now + patience();
         }
         seenMatched = matched;
         if (now < askAt) {
@@ -85,13 +88,7 @@ final class Gaps {
         return askAt;
     }
 
-    private long patience(long now) {
-        if (now >= forgetAt) {
-            longestWaitBefore = now >= forgetAt + tuning.silenceNanos() ? 0 : longestWait;
-            longestWait = 0;
-            forgetAt = now + tuning.silenceNanos();
-        }
-        return Math.clamp(
-                2 * Math.max(longestWait, longestWaitBefore), tuning.relayPatienceNanos(), tuning.heartbeatNanos());
+    private long patience() {
+        return Math.clamp(usualWait + 4 * usualDeviation, tuning.relayPatienceNanos(), tuning.heartbeatNanos());
     }
 }
