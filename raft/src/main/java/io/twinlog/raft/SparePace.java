@@ -27,6 +27,7 @@ final class SparePace {
 
     private long nextCommitAt;
     private boolean holding;
+    private boolean wasSlow;
 
     SparePace(RaftLog log, Tuning tuning, long now) {
         this.log = log;
@@ -65,7 +66,10 @@ final class SparePace {
         Feed spare = spareOf(feeds);
         double gaining =
                 spare == null || !spare.isBehind() ? 0 : GAINING_SHARE * spare.recentlyAcknowledgedBytes / period;
-        bytesPerNano = gaining >= LEAST_SHARE * freeBytesPerNano && gaining < freeBytesPerNano ? gaining : 0;
+        boolean slow = gaining >= LEAST_SHARE * freeBytesPerNano && gaining < freeBytesPerNano;
+        // A voter that has only paused looks slow for one period.
+        bytesPerNano = slow && wasSlow ? gaining : 0;
+        wasSlow = slow;
         feeds.forEach(feed -> feed.recentlyAcknowledgedBytes = 0);
         committedBytes = 0;
         reviewedAt = now;

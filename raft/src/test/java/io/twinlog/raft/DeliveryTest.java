@@ -132,6 +132,20 @@ class DeliveryTest {
     }
 
     @Test
+    void norForOneThatHasOnlyPaused() {
+        for (int before = 1000; before < 1400; before += 50) {
+            group = new TestGroup(1, 3, 0, TUNING);
+            start(LinkPolicy.always(Delivery.DIRECT));
+            group.intakes.put(followers().getFirst().id, 12_000L);
+            load(before);
+            group.isolate(followers().getFirst());
+            long most = load(250);
+            group.heal();
+            assertThat(Math.max(most, load(1000))).isLessThan(3);
+        }
+    }
+
+    @Test
     void aFullLinkKeepsItsQueueShortAndStaysFull() {
         start(LinkPolicy.always(Delivery.DIRECT));
         followers().forEach(member -> group.intakes.put(member.id, 50_000L));
