@@ -51,8 +51,8 @@ final class DeliveryChoice {
             allowance = Math.min(allowance, narrowBytesPerNano);
         }
         periodBytes += bytes;
-        excessBytes = Math.max(0, excessBytes - allowance * (now - lastAt))
-                + bytes * cost(delivery, followers, acrossRacks);
+        excessBytes =
+                Math.max(0, excessBytes - allowance * (now - lastAt)) + bytes * cost(delivery, followers, acrossRacks);
         lastAt = now;
         if (excessBytes > allowance * burstNanos && delivery != Delivery.ROTATING) {
             change(DELIVERIES[delivery.ordinal() + 1], now);

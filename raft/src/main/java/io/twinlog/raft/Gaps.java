@@ -25,10 +25,9 @@ final class Gaps {
     private long seenMatched;
     private long waitingSince = NEVER;
     private long askAt = NEVER;
-
-    // Moving averages, like those from which TCP takes its timeout.
-    private long usualWait;
-    private long usualDeviation;
+    private long longestWait;
+    private long longestWaitBefore;
+    private long forgetAt;
 
     Gaps(Tuning tuning) {
         this.tuning = tuning;
@@ -61,9 +60,7 @@ final class Gaps {
     void onFilledByRelay(long now) {
         if (waitingSince != NEVER) {
             // A pause of this member's own looks like a long wait, so one wait counts for little.
-            long surprise = Math.min(now - waitingSince, 2 * patience()) - usualWait;
-            usualWait += surprise / 16;
-            usualDeviation += (Math.abs(surprise) - usualDeviation) / 16;
+            longestWait = Math.max(longestWait, Math.min(now - waitingSince, patience(now)));
         }
     }
 
@@ -74,7 +71,7 @@ final class Gaps {
             askAt = NEVER;
         } else if (waitingSince == NEVER || matched != seenMatched) {
             waitingSince = now;
-            askAt = now + patience();
+            askAt = now + patience(now);
         }
         seenMatched = matched;
         if (now < askAt) {
@@ -88,7 +85,13 @@ final class Gaps {
         return askAt;
     }
 
-    private long patience() {
-        return Math.clamp(usualWait + 4 * usualDeviation, tuning.relayPatienceNanos(), tuning.heartbeatNanos());
+    private long patience(long now) {
+        if (now >= forgetAt) {
+            longestWaitBefore = now >= forgetAt + tuning.silenceNanos() ? 0 : longestWait;
+            longestWait = 0;
+            forgetAt = now + tuning.silenceNanos();
+        }
+        return Math.clamp(
+                2 * Math.max(longestWait, longestWaitBefore), tuning.relayPatienceNanos(), tuning.heartbeatNanos());
     }
 }
