@@ -45,8 +45,18 @@ In the simulator that takes a few milliseconds. The first real runs took 240 to 
 | Before the rehearsal | 362, 324, 240, 446, 307 |
 | With it | 136, 98, 72, 118 |
 
-The rehearsal costs about a second of one core at each start, and 450 lines. An ahead-of-time class cache was the other way. We did
-not try it: it needs a training run in every build.
+The rehearsal costs about a second of one core at each start, and 450 lines. The JDK's ahead-of-time cache is the other way. We trained one on a node that
+played the rehearsal and served a wave, and ran `bench measure failover-idle --nodes 3` with each choice in turn. The machine was overloaded, so these are hints.
+
+| | gap after `kill -9`, ms | median |
+| --- | --- | --- |
+| Neither | 219, 251, 272, 348, 411 | 272 |
+| The rehearsal | 99, 114, 130, 151, 153 | 130 |
+| The cache | 83, 119, 125, 167, 173 | 125 |
+| Both | 70, 78, 79, 115, 209 | 79 |
+
+The cache alone does as well as the rehearsal, and no better. It is 49 MB, fits one JDK build and one class path, and needs a JVM flag, so it can neither ship in the tarball
+nor serve a node inside an application. Its training also used the rehearsal. The rehearsal stays. Both together may be better, which five noisy runs do not show.
 
 ## The kernel's share
 
