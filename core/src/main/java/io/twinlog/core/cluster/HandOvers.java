@@ -1,5 +1,6 @@
 package io.twinlog.core.cluster;
 
+import io.twinlog.core.port.NodeLog;
 import io.twinlog.raft.Member;
 import io.twinlog.raft.Position;
 import io.twinlog.raft.Progress;
@@ -10,14 +11,13 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Brings both leaderships to one healthy node. The memory log's follows the disk log's, and the disk log's moves only
  * when its holder is stopping, has a stalled disk or a sick machine, or cannot have the memory log.
  */
 final class HandOvers {
-    private static final Logger LOG = LoggerFactory.getLogger(HandOvers.class);
+    private static final Logger LOG = NodeLog.of(HandOvers.class);
 
     private final Context context;
     private final Peers peers;

@@ -11,6 +11,7 @@ import io.twinlog.core.cluster.PeerMessage.Probe;
 import io.twinlog.core.cluster.PeerMessage.ProbeReply;
 import io.twinlog.core.cluster.PeerMessage.Pulled;
 import io.twinlog.core.port.Lane;
+import io.twinlog.core.port.NodeLog;
 import io.twinlog.raft.Configuration;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,14 +19,13 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * A node that has a seat, or is to have one. Each pass runs its two members. The slow work of keeping the cluster whole
  * is done in a {@link #review}, when something has changed and otherwise at the pace of the beacons.
  */
 final class SeatedNode implements Participant {
-    private static final Logger LOG = LoggerFactory.getLogger(SeatedNode.class);
+    private static final Logger LOG = NodeLog.of(SeatedNode.class);
 
     final Peers peers;
     final DiskSide disk;
