@@ -1,24 +1,25 @@
 package io.twinlog.bench.tables;
 
-import picocli.CommandLine.Option;
-import picocli.CommandLine.Command;
-import picocli.CommandLine;
+import io.twinlog.core.memory.MemoryStore;
+import io.twinlog.core.memory.MemoryTable;
+import io.twinlog.core.memory.RowKey;
+import io.twinlog.core.memory.TableAccess;
+import io.twinlog.protocol.ByteSink;
+import io.twinlog.protocol.Keys;
+import io.twinlog.protocol.Limits;
+import io.twinlog.protocol.StoredRow;
+import io.twinlog.protocol.Values;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.util.BitSet;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
 import java.util.stream.DoubleStream;
 import java.util.stream.Stream;
-import java.util.concurrent.Callable;
-import java.util.SplittableRandom;
-import java.util.BitSet;
-import java.lang.management.ThreadMXBean;
-import java.lang.management.ManagementFactory;
-import io.twinlog.protocol.Values;
-import io.twinlog.protocol.StoredRow;
-import io.twinlog.protocol.Limits;
-import io.twinlog.protocol.Keys;
-import io.twinlog.protocol.ByteSink;
-import io.twinlog.core.memory.TableAccess;
-import io.twinlog.core.memory.RowKey;
-import io.twinlog.core.memory.MemoryTable;
-import io.twinlog.core.memory.MemoryStore;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
 /** Puts and deletes rows at random on one thread, as a follower does, and prints what an index or leases add to each write. */
 @Command(name = "upkeep", description = "Measures what indexes and leases cost the memory tables.")
 public final class UpkeepBenchmark implements Callable<Integer> {
@@ -56,13 +57,20 @@ public final class UpkeepBenchmark implements Callable<Integer> {
 
     @Override
     public Integer call() {
-        try (MemoryStore store = new MemoryStore(random.nextLong()); TableAccess access = store.newAccess(TableAccess.Mode.LATCHING)) {
+        try (MemoryStore store = new MemoryStore(random.nextLong());
+                TableAccess access = store.newAccess(TableAccess.Mode.LATCHING)) {
             store.keepRosters(store.createOrdered());
             MemoryTable table = ordered ? store.createOrdered() : store.createHashed();
-            MemoryTable counted = indexed ? store.createIndex(table, UpkeepBenchmark::appendGroup, Limits.KEY_BYTES) : table;
+            MemoryTable counted =
+                    indexed ? store.createIndex(table, UpkeepBenchmark::appendGroup, Limits.KEY_BYTES) : table;
             nanosPerWrite(table, access, WARM_UP_BATCHES);
-            double[] rounds = DoubleStream.generate(() -> nanosPerWrite(table, access, BATCHES_PER_ROUND)).limit(ROUNDS).sorted().toArray();
-            System.out.printf("%.0f ns a write (%.0f in the best rounds), %.1f B a row%n", rounds[ROUNDS / 2], rounds[ROUNDS / 50], store.usedBytes() / (double) table.rowCount());
+            double[] rounds = DoubleStream.generate(() -> nanosPerWrite(table, access, BATCHES_PER_ROUND))
+                    .limit(ROUNDS)
+                    .sorted()
+                    .toArray();
+            System.out.printf(
+                    "%.0f ns a write (%.0f in the best rounds), %.1f B a row%n",
+                    rounds[ROUNDS / 2], rounds[ROUNDS / 50], store.usedBytes() / (double) table.rowCount());
             return counted.rowCount() == present.cardinality() ? 0 : 1;
         }
     }
@@ -101,7 +109,10 @@ public final class UpkeepBenchmark implements Callable<Integer> {
             }
             keys[i].set(images.array(), keyAt, KEY_LETTERS, table.hash(images.array(), keyAt, KEY_LETTERS));
             images.writeVarLong(leases == 0 ? 0 : FIRST_LEASE + random.nextInt(leases));
-            images.writeByte(Values.INT64).writeLong(random.nextInt(GROUPS)).writeByte(Values.BYTES).writeBytes(FILLER);
+            images.writeByte(Values.INT64)
+                    .writeLong(random.nextInt(GROUPS))
+                    .writeByte(Values.BYTES)
+                    .writeBytes(FILLER);
             valueLengths[i] = random.nextBoolean() ? MemoryTable.ABSENT : images.size() - keyAt - KEY_LETTERS;
         }
     }

@@ -22,7 +22,10 @@ import org.jspecify.annotations.Nullable;
  * one are found by a {@link LeaseSearch}. It works in small steps with pauses between them, since each delete stops the workers.
  */
 final class LeaseSweeper {
-    private static final long PAUSE_NANOS = TimeUnit.MICROSECONDS.toNanos(250);
+    /** A step is followed by a pause of this much for each transaction since the step before, so an idle cluster hardly pauses. */
+    private static final long PAUSE_PER_COMMIT_NANOS = TimeUnit.MICROSECONDS.toNanos(3);
+
+    private static final long LONGEST_PAUSE_NANOS = TimeUnit.MICROSECONDS.toNanos(250);
     private static final int LEASES_PER_STEP = 64;
     private static final int DELETES_IN_FLIGHT = 64;
 
@@ -48,6 +51,7 @@ final class LeaseSweeper {
     private @Nullable Round round;
     private int inFlight;
     private long notBeforeNanos;
+    private long positionAfterStep;
 
     LeaseSweeper(EngineContext context, Scheduler scheduler) {
         this.context = context;
@@ -67,12 +71,16 @@ final class LeaseSweeper {
     /** Returns the nanoseconds until its pause is over, if it is in one. */
     long poll(long nowNanos) {
         if (hasWork()) {
+
             if (inFlight < DELETES_IN_FLIGHT) {
                 search();
                 deleteListed();
             }
             removeEmptied();
-            notBeforeNanos = context.clock().nowNanos() + PAUSE_NANOS;
+            long pauseNanos = Math.min(
+                    LONGEST_PAUSE_NANOS, (context.memory().position() - positionAfterStep) * PAUSE_PER_COMMIT_NANOS);
+            notBeforeNanos = context.clock().nowNanos() + pauseNanos;
+            positionAfterStep = context.memory().position();
         }
         return notBeforeNanos > nowNanos ? notBeforeNanos - nowNanos : Long.MAX_VALUE;
     }

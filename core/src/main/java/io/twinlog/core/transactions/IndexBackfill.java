@@ -45,7 +45,6 @@ public final class IndexBackfill implements Operation {
             next = page.size() == PAGE_ROWS || bytes >= PAGE_BYTES ? row.key() : null;
             return next == null;
         });
-        Indexes indexes = new Indexes(table);
-        page.forEach(row -> indexes.addExisting(workspace, index.id(), row));
+        new Indexes(table).addExisting(workspace, index.id(), page);
     }
 }

@@ -13,6 +13,7 @@ import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.StoredRow;
 import io.twinlog.protocol.Table;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,17 +67,27 @@ final class Indexes {
         }
     }
 
-    /** For a row that is older than the index. It may have its entry already. */
-    void addExisting(Workspace workspace, int indexId, StoredRow row) {
-        for (Kept index : kept) {
-            if (index.entries.id() == indexId) {
-                ByteSink entry = entry(index, new RowKey(row.key()), row.value(), 0, workspace.newEntry);
-                checkSize(entry);
-                if (mustBeAlone(index, entry)) {
-                    checkAlone(workspace, index, entry, entry.size() - row.key().length);
-                }
-                workspace.overwrite(index.entries, entry.toByteArray(), ENTRY_VALUE);
+    /** For rows that are older than the index. They may have their entries already. */
+    void addExisting(Workspace workspace, int indexId, List<StoredRow> rows) {
+        Kept index = Arrays.stream(kept)
+                .filter(one -> one.entries.id() == indexId)
+                .findFirst()
+                .orElseThrow();
+        KeyList entries = workspace.foundKeys;
+        entries.clear();
+        for (StoredRow row : rows) {
+            ByteSink entry = entry(index, new RowKey(row.key()), row.value(), 0, workspace.newEntry);
+            checkSize(entry);
+            entries.add(entry.array(), 0, entry.size());
+        }
+        for (int i = 0; i < rows.size(); i++) {
+            entries.prefetchFrom(i, index.entries, workspace);
+            byte[] key = entries.get(i).toByteArray();
+            ByteSink entry = new ByteSink(key.length).writeRaw(key);
+            if (mustBeAlone(index, entry)) {
+                checkAlone(workspace, index, entry, key.length - rows.get(i).key().length);
             }
+            workspace.overwrite(index.entries, key, ENTRY_VALUE);
         }
     }
 
