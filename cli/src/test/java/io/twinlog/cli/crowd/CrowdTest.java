@@ -36,13 +36,13 @@ class CrowdTest {
             List<String> tokens = venue.addCredentials(300, "write:*,admin:*");
             String manager = venue.lockManagerAddress();
             try (Visit idle = new Visit(venue, tokens, -1, SEED)) {
-                IntStream.range(0, IDLE_CONNECTIONS)
-                        .parallel()
-                        .forEach(i -> stayIdle(idle, manager, tokens.get(i % tokens.size())));
                 Stock.create(venue.root);
                 Stock.createWide(venue.root, WIDE_TABLES);
                 Stock.fill(venue.root, "base");
                 Stock.unfill(venue.root, "base", FREED_BATCHES);
+                IntStream.range(0, IDLE_CONNECTIONS)
+                        .parallel()
+                        .forEach(i -> stayIdle(idle, manager, tokens.get(i % tokens.size())));
                 standBy(venue, bystander, new Crowd(venue, tokens, CALLERS, SEED));
             }
             venue.assertUnharmed();
@@ -54,7 +54,7 @@ class CrowdTest {
 
     private static void stayIdle(Visit visit, String address, String token) {
         try {
-            var _ = new RawCaller(visit.dial(address), token, Wire.HIGHEST_VERSION);
+            new RawCaller(visit.dial(address), token, Wire.HIGHEST_VERSION).keepReading();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -68,7 +68,8 @@ class CrowdTest {
                     bystander.takeTurn();
                     Thread.sleep(20);
                 }
-                System.out.println("Most resident " + venue.peakResident() + "; " + bystander.report());
+                System.out.println("Most resident " + venue.peakResident() + "; " + venue.mostConnections()
+                        + " connections; " + bystander.report());
             }
         } finally {
             crowd.outcomes().forEach((act, outcomes) -> System.out.println(act + ": " + outcomes));

@@ -11,6 +11,7 @@ import io.twinlog.protocol.wire.Wire;
 import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.Socket;
 import java.util.List;
 
@@ -51,6 +52,20 @@ final class RawCaller {
                 throw new EOFException(reply.toString());
             }
         }
+    }
+
+    /** Takes the schema, and from then on drops whatever comes until the socket is closed. */
+    void keepReading() throws IOException {
+        await(Reply.SchemaChanged.class);
+        frame = new ByteSource(new byte[0]);
+        socket.setSoTimeout(0);
+        Thread.startVirtualThread(() -> {
+            try {
+                socket.getInputStream().transferTo(OutputStream.nullOutputStream());
+            } catch (IOException _) {
+                // The test is over.
+            }
+        });
     }
 
     private Reply read() throws IOException {

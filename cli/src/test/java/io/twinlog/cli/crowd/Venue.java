@@ -201,6 +201,13 @@ final class Venue implements AutoCloseable {
                 .orElseThrow();
     }
 
+    int mostConnections() {
+        return cluster.seatAddresses().stream()
+                .mapToInt(address -> status(address).counts().connections())
+                .max()
+                .orElseThrow();
+    }
+
     boolean allRun() {
         return cluster.handles().size() == memories.size();
     }

@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
@@ -254,14 +255,21 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
 
     @Override
     public long smallestTableLimit(long usedBytes) {
-        List<Peer> others = participant instanceof SeatedNode node ? node.peers.expected() : List.of();
-        return others.stream()
-                .filter(peer -> peer.lastBeacon() != null)
-                .map(Peer::report)
+        return reportsOfOthers()
                 .filter(report -> report.tableLimitBytes() != Report.UNKNOWN_LIMIT)
                 .filter(report -> report.standing().memoryWhole() || Logs.canHold(report.tableLimitBytes(), usedBytes))
                 .mapToLong(Report::tableLimitBytes)
                 .reduce(tables.limitBytes(), Math::min);
+    }
+
+    @Override
+    public long largestTableLimit() {
+        return reportsOfOthers().mapToLong(Report::tableLimitBytes).reduce(tables.limitBytes(), Math::max);
+    }
+
+    private Stream<Report> reportsOfOthers() {
+        List<Peer> others = participant instanceof SeatedNode node ? node.peers.expected() : List.of();
+        return others.stream().filter(peer -> peer.lastBeacon() != null).map(Peer::report);
     }
 
     @Override

@@ -56,6 +56,9 @@ public interface Logs {
      */
     long smallestTableLimit(long usedBytes);
 
+    /** The largest limit that any seat has declared. */
+    long largestTableLimit();
+
     /** The same rows take a little more room on one node than on another, so a node may pass its limit by a little. */
     static boolean canHold(long limitBytes, long usedBytes) {
         return usedBytes <= limitBytes + limitBytes / 32;

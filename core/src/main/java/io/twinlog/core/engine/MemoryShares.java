@@ -53,7 +53,8 @@ final class MemoryShares {
         long used = tables.usedBytes();
         tableLimitBytes = logs.smallestTableLimit(used);
         // A seat that holds whole tables stays, since the others may count on it. The lock manager keeps to its limit.
-        if (!Logs.canHold(settings.tableBytes(), used) && (applier.isCopying() || logs.replicaSource() != null)) {
+        boolean joinsWithLess = applier.isCopying() && logs.largestTableLimit() > settings.tableBytes();
+        if (used > settings.sharedBytes() && (joinsWithLess || logs.replicaSource() != null)) {
             logs.halt("the memory tables are larger than the " + (settings.tableBytes() >> 20)
                     + " MiB that this node has for them, so it takes no part. Start it with a larger --memory");
         }

@@ -47,8 +47,8 @@ public final class Room {
     public @Nullable Failure refusalToCommit(
             WritingWorkspace workspace, @Nullable ClientRecord client, int resultBytes) {
         long growth = workspace.growthBytes();
-        // A direct run has written its rows already.
-        long toCome = reservedBytes + (workspace instanceof LockingWorkspace ? growth : 0);
+        // The store counts a worker's rows only when its batch ends.
+        long toCome = reservedBytes + growth;
         if (growth > 0 && memory.tables().store().usedBytes() + toCome > tableBytes) {
             return ErrorCode.MEMORY_FULL.failure(
                     "the memory tables are at their limit of " + tableBytes + " bytes; deletes still work");

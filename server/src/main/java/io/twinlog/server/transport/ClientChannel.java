@@ -41,6 +41,7 @@ final class ClientChannel extends ChannelInboundHandlerAdapter implements Outlet
     /** Once it is in the pipeline. */
     void moveToWorker(Authenticator authenticator, ReadSizes sizes) {
         channel.config().setAutoRead(false);
+        Sockets.limitUnsent(channel);
         // The session decides when too much is unsent, and learns how much that is from the distance to this mark.
         channel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(0, Integer.MAX_VALUE));
         EventLoop acceptor = channel.eventLoop();
@@ -124,6 +125,8 @@ final class ClientChannel extends ChannelInboundHandlerAdapter implements Outlet
         if (gently && unsentBytes() < CHUNK_BYTES) {
             channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
             var _ = channel.eventLoop().schedule(() -> Sockets.close(channel), LAST_WORDS_SECONDS, TimeUnit.SECONDS);
+        } else if (unsentBytes() > 0) {
+            Sockets.reset(channel);
         } else {
             Sockets.close(channel);
         }

@@ -2,6 +2,7 @@ package io.twinlog.server.transport;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelConfig;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -26,6 +27,7 @@ import jdk.net.ExtendedSocketOptions;
 public final class Sockets {
     private static final boolean EPOLL = Epoll.isAvailable();
     private static final int PROBE_SECONDS = 12;
+    private static final long MOST_UNSENT_BYTES = 128 << 10;
 
     private Sockets() {}
 
@@ -73,6 +75,22 @@ public final class Sockets {
                         then.run();
                     }
                 }));
+    }
+
+    /** Otherwise the kernel holds megabytes for each client that does not read, and the node never learns of it. */
+    static void limitUnsent(Channel channel) {
+        if (EPOLL) {
+            channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MOST_UNSENT_BYTES);
+        }
+    }
+
+    /** Closes at once, and drops what is unsent. TLS and the kernel would each keep that for a while. */
+    static void reset(Channel channel) {
+        ChannelHandlerContext first = channel.pipeline().firstContext();
+        if (first != null && channel.isOpen()) {
+            channel.config().setOption(ChannelOption.SO_LINGER, 0);
+            var _ = first.close();
+        }
     }
 
     /** Netty's futures need no reader when the connection's own events tell the outcome. */
