@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Builds a message as a series of arrays, so that a large payload goes to every follower without being copied here. */
 final class PartsWriter {
-    private static final int WORTH_A_PART_BYTES = 2048;
+    /** Low enough for the usual disk commit, which would otherwise be copied on the loop once for each follower. */
+    private static final int WORTH_A_PART_BYTES = 192;
 
     private final ByteSink sink = new ByteSink();
     private final List<byte[]> parts = new ArrayList<>(4);

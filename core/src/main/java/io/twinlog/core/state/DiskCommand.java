@@ -41,7 +41,8 @@ public sealed interface DiskCommand {
             implements DiskCommand {}
 
     default byte[] encode() {
-        ByteSink out = new ByteSink().writeByte(FORMAT).writeVarLong(registration());
+        int bytes = this instanceof Commit commit ? commit.writes().length + commit.result().length : 0;
+        ByteSink out = new ByteSink(bytes + 64).writeByte(FORMAT).writeVarLong(registration());
         switch (this) {
             case Register _ -> out.writeByte(REGISTER);
             case Commit commit -> {
