@@ -14,6 +14,7 @@ import io.twinlog.core.port.NodeLog;
 import io.twinlog.core.port.PeerNetwork;
 import io.twinlog.core.port.Ports;
 import io.twinlog.core.port.Store;
+import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.MalformedException;
 import io.twinlog.raft.Flow;
 import java.time.Duration;
@@ -316,19 +317,24 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
 
     @Override
     public void onMessage(byte[] bytes) {
+        onMessage(bytes, bytes.length);
+    }
+
+    @Override
+    public void onMessage(byte[] bytes, int length) {
         try {
             if (halted == null) {
-                receive(bytes);
+                receive(bytes, length);
             }
         } catch (UnreadableEntryException unreadable) {
             halt(unreadable);
         }
     }
 
-    private void receive(byte[] bytes) {
+    private void receive(byte[] bytes, int length) {
         PeerCodec.Envelope envelope;
         try {
-            envelope = PeerCodec.decode(bytes, context.levels.highest());
+            envelope = PeerCodec.decode(new ByteSource(bytes, 0, length), context.levels.highest());
         } catch (MalformedException malformed) {
             if (PeerCodec.levelOf(bytes) > context.levels.highest()) {
                 context.levels.noteUnreadable(PeerCodec.levelOf(bytes));

@@ -142,7 +142,11 @@ final class PeerCodec {
 
     /** Throws {@link MalformedException} for anything but a whole message of a level up to the given one. */
     static Envelope decode(byte[] bytes, int highestLevel) {
-        ByteSource in = new ByteSource(bytes);
+        return decode(new ByteSource(bytes), highestLevel);
+    }
+
+    /** The message shares no array with the source. */
+    static Envelope decode(ByteSource in, int highestLevel) {
         int level = in.readByte();
         if (level < FeatureLevel.LOWEST || level > highestLevel) {
             throw new MalformedException(

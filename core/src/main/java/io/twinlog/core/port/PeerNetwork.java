@@ -1,5 +1,7 @@
 package io.twinlog.core.port;
 
+import java.util.Arrays;
+
 /** Messages between nodes, named by the {@code host:port} of their seats. Any may be lost, delayed or repeated. */
 public interface PeerNetwork {
     int MAX_MESSAGE_BYTES = 256 << 20;
@@ -25,6 +27,11 @@ public interface PeerNetwork {
         long process();
 
         void onMessage(byte[] message);
+
+        /** The same, for a message at the start of an array that is used again after this call. */
+        default void onMessage(byte[] buffer, int length) {
+            onMessage(Arrays.copyOf(buffer, length));
+        }
 
         /** A connection to the address was accepted. */
         void onConnected(String address);

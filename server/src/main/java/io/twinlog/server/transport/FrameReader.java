@@ -38,6 +38,11 @@ abstract class FrameReader extends ChannelInboundHandlerAdapter {
 
     protected abstract void onFrame(byte[] frame);
 
+    /** Where an admitted frame is read to, from the start. Whoever returns a longer array must remember the length. */
+    protected byte[] arrayFor(int frameLength) {
+        return new byte[frameLength];
+    }
+
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
         ByteBuf bytes = (ByteBuf) message;
@@ -84,7 +89,7 @@ abstract class FrameReader extends ChannelInboundHandlerAdapter {
 
     private void startFrame() {
         if (admit(length)) {
-            body = new byte[length];
+            body = arrayFor(length);
         } else {
             paused = true;
             channel.config().setAutoRead(false);

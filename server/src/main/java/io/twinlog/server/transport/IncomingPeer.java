@@ -5,6 +5,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.ssl.SslHandler;
+import io.twinlog.core.port.Lane;
 import io.twinlog.core.port.PeerNetwork;
 import io.twinlog.protocol.MalformedException;
 import io.twinlog.protocol.wire.Wire;
@@ -16,11 +17,16 @@ final class IncomingPeer extends FrameReader {
     /** Whatever arrives this long after the last receipt gets one, so the sender can tell that the path works. */
     static final long RECEIPT_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 
+    /** Entries of the memory log up to this size are read into one array, which stays in the processor's cache. */
+    private static final int MOST_REUSED_BYTES = 512 << 10;
+
     private final TcpPeerNetwork peers;
     private final Loop loop;
     private final Runnable onOpen;
     private @Nullable PeerHello hello;
     private long receiptSentAt;
+    private byte[] reused = new byte[0];
+    private int messageLength;
 
     IncomingPeer(Channel channel, TcpPeerNetwork peers, Loop loop, Runnable onOpen) {
         super(channel);
@@ -43,6 +49,18 @@ final class IncomingPeer extends FrameReader {
     }
 
     @Override
+    protected byte[] arrayFor(int frameLength) {
+        messageLength = frameLength;
+        if (hello == null || hello.lane() != Lane.MEMORY_LOG || frameLength > MOST_REUSED_BYTES) {
+            return new byte[frameLength];
+        }
+        if (reused.length < frameLength) {
+            reused = new byte[Math.min(2 * frameLength, MOST_REUSED_BYTES)];
+        }
+        return reused;
+    }
+
+    @Override
     protected void onFrame(byte[] frame) {
         if (hello == null) {
             greet(PeerHello.decode(frame));
@@ -53,7 +71,7 @@ final class IncomingPeer extends FrameReader {
 
     private void deliver(byte[] message) {
         try {
-            peers.listener().onMessage(message);
+            peers.listener().onMessage(message, messageLength);
         } catch (MalformedException e) {
             channel.pipeline().fireExceptionCaught(e);
         }
