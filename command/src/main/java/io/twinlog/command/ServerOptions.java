@@ -64,7 +64,7 @@ final class ServerOptions {
             names = "--workers",
             paramLabel = "N",
             description =
-                    "Threads that run calls; with 0 the node's loop does. Default: one for every four cores, at most 8.")
+                    "The most threads that run calls; with 0 the loop does. Default: three for every eight cores, up to 12.")
     private int workers = WorkerThreads.countForThisMachine();
 
     @Option(

@@ -44,7 +44,7 @@ public final class WorkerThreads implements Threads, AutoCloseable {
 
     /** The loop and the threads that send entries need cores too, and so may the application beside the node. */
     public static int countForThisMachine() {
-        return Math.min(Runtime.getRuntime().availableProcessors() / 4, 8);
+        return Math.min(Runtime.getRuntime().availableProcessors() * 3 / 8, 12);
     }
 
     /** Comes before the first connection. */
