@@ -47,7 +47,7 @@ final class AcceptedClient implements Outlet, Socket.Reader {
     private boolean reading = true;
 
     AcceptedClient(Task task, Socket socket, Worker worker, List<SimulatedNode.Observer> observers) {
-        this.observers = observers;
+        this.observers = List.copyOf(observers);
         this.task = task;
         this.socket = socket;
         this.session = worker.open(this, Authenticator.OPEN);

@@ -35,7 +35,7 @@ public final class SimulatedClient implements Driver {
     private final List<Socket> sockets = new ArrayList<>();
 
     SimulatedClient(World world, Network network, Host host, List<Observer> observers) {
-        this.observers = observers;
+        this.observers = List.copyOf(observers);
         this.world = world;
         this.network = network;
         this.task = host.spawn();

@@ -12,6 +12,8 @@ import io.twinlog.client.Prepared;
 import io.twinlog.client.Scan;
 import io.twinlog.client.Twinlog;
 import io.twinlog.protocol.Outcome;
+import io.twinlog.simulation.SimulatedNode;
+import io.twinlog.simulation.checks.NoDeadCall;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -33,8 +35,16 @@ class StormTest extends EngineScenario {
     private long unknown;
     private long open;
 
+    /** Among those of the clients that connect from now on. */
+    private void lookForDeadCalls() {
+        NoDeadCall noDeadCall = new NoDeadCall(cluster.world());
+        cluster.observe(noDeadCall);
+        cluster.observeClients(noDeadCall);
+    }
+
     /** A simulated call takes no time, but a worker runs only one batch each time that its process wakes. */
     private void gatherCrowdAndSlowTheLockManager() {
+        lookForDeadCalls();
         crowd = many(CLIENTS, _ -> connectWithoutRetries());
         manager().setLongestWakeUp(20 * MILLISECOND);
     }
@@ -135,6 +145,24 @@ class StormTest extends EngineScenario {
         cluster.runFor(SECOND);
 
         assertThat(List.of(count(MEMORY, "a"), count(DISK, "a"))).containsExactly(1L, 0L);
+    }
+
+    @Test
+    void callsThatDieInTheQueueOfAClientThatHasFrozenNeverRun() {
+        lookForDeadCalls();
+        Twinlog client = connectWithoutRetries();
+        cluster.nodesExcept(List.of(manager())).forEach(SimulatedNode::pause);
+        var large = many(10, number -> db.runAsync(steps(steps -> steps.put(MEMORY, id("large" + number).and("data", new byte[1 << 20])).quiet())));
+        cluster.runFor(20 * MILLISECOND);
+        var _ = many(100, _ -> increment(client.withTimeout(Duration.ofMillis(50)), "a", MEMORY));
+        cluster.runFor(5 * MILLISECOND);
+        cluster.clients().getLast().task().pause();
+        cluster.runFor(100 * MILLISECOND);
+        cluster.nodes().forEach(SimulatedNode::resume);
+        await(allOf(large));
+        cluster.runFor(100 * MILLISECOND);
+
+        assertThat(count(MEMORY, "a")).isZero();
     }
 
     @Test
