@@ -93,10 +93,12 @@ public final class NoDeadCall implements SimulatedNode.Observer, SimulatedClient
             reigns.put(life, reign);
         }
         noteRuns(reign, workers);
-        while (reign.checkedIndex < node.lastMemoryIndex()) {
-            byte[] entry = node.memoryEntry(++reign.checkedIndex);
+        for (long index = reign.checkedIndex + 1; index <= node.lastMemoryIndex(); index++) {
+            // An entry can be read only once it has been applied.
+            byte[] entry = node.memoryEntry(index);
             if (entry != null) {
                 checkCommits(new MemoryEntry(entry), reign);
+                reign.checkedIndex = index;
             }
         }
     }

@@ -152,7 +152,11 @@ class StormTest extends EngineScenario {
         lookForDeadCalls();
         Twinlog client = connectWithoutRetries();
         cluster.nodesExcept(List.of(manager())).forEach(SimulatedNode::pause);
-        var large = many(10, number -> db.runAsync(steps(steps -> steps.put(MEMORY, id("large" + number).and("data", new byte[1 << 20])).quiet())));
+        var large = many(
+                10,
+                number -> db.runAsync(steps(steps -> steps.put(
+                                MEMORY, id("large" + number).and("data", new byte[1 << 20]))
+                        .quiet())));
         cluster.runFor(20 * MILLISECOND);
         var _ = many(100, _ -> increment(client.withTimeout(Duration.ofMillis(50)), "a", MEMORY));
         cluster.runFor(5 * MILLISECOND);
