@@ -1,5 +1,6 @@
 package io.twinlog.simulation.world;
 
+import io.twinlog.core.state.DiskKeys;
 import io.twinlog.core.port.Store;
 import io.twinlog.core.port.TallyStore;
 import io.twinlog.core.port.WriteBatch;
@@ -118,10 +119,10 @@ public final class DiskStore implements Store {
         read(() -> page(disk.rows(), from, to, maxRows, maxBytes), disk.scanTime(), done);
     }
 
-    /** Where scans are slow, only one within a prefix is brief. */
+    /** Where scans are slow, only one within some leading key columns is brief. */
     @Override
     public void scanBriefly(byte[] from, byte[] to, int maxRows, int maxBytes, Consumer<Optional<Page>> done) {
-        boolean brief = disk.scanTime() == 0 || Arrays.equals(to, Keys.endOfPrefix(from));
+        boolean brief = disk.scanTime() == 0 || (DiskKeys.keyOf(from).length > 0 && Arrays.equals(to, Keys.endOfPrefix(from)));
         read(() -> Optional.of(page(disk.rows(), from, to, maxRows, maxBytes)).filter(_ -> brief), done);
     }
 

@@ -12,7 +12,6 @@ import io.twinlog.client.Page;
 import io.twinlog.client.Row;
 import io.twinlog.client.Scan;
 import io.twinlog.client.Twinlog;
-import io.twinlog.simulation.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -30,13 +29,11 @@ class DiskReadsTest extends EngineScenario {
         create(counters(diskTable("other")));
         run(steps -> steps.put(DISK, row("a", 1)));
         cluster.runFor(2 * SECOND);
-        SimulatedNode slow = follower();
-        slow.tableDisk().setScanTime(1500 * MILLISECOND);
+        cluster.nodes().forEach(node -> node.tableDisk().setScanTime(1500 * MILLISECOND));
 
-        CompletableFuture<Page> scan = on(slow).withTimeout(Duration.ofSeconds(20))
+        CompletableFuture<Page> scan = db.withTimeout(Duration.ofSeconds(20))
                 .reads()
                 .scanAsync(Scan.of(DISK).limit(1));
-        manager().tableDisk().setScanTime(3 * SECOND);
         for (int write = 0; write < 100 && !scan.isDone(); write++) {
             await(increment(db, numbered(write), table));
             cluster.runFor(100 * MILLISECOND);

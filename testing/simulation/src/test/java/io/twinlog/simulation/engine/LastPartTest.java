@@ -62,6 +62,28 @@ class LastPartTest extends EngineScenario {
     }
 
     @Test
+    void itDoesNotCommitIfItLosesItsLocksWhileItWaitsForTheDisk() {
+        OpenTransaction older = begin();
+        OpenTransaction younger = begin();
+        await(older.tx().getAsync(MEMORY, id("c")));
+        await(younger.tx().getAsync(MEMORY, id("a")));
+        manager().tableDisk().hang(500 * MILLISECOND, true);
+        Steps last = steps(steps -> {
+            steps.get(DISK, id("not cached"));
+            steps.put(MEMORY, row("b", 1));
+        });
+        younger.tx().runAtCommit(last.prepare(), Arguments.of());
+        CompletableFuture<Committed<Boolean>> commit = younger.commit();
+        assertWaits(commit);
+
+        older.tx().add(MEMORY, id("a"), "count", 1);
+        await(older.commit());
+
+        cluster.await("it ends or is tried again", () -> commit.isDone() || younger.attempts() == 2);
+        assertThat(count(MEMORY, "b")).isZero();
+    }
+
+    @Test
     void oneThatFailsLetsItsLocksGo() {
         OpenTransaction open = begin();
         await(open.tx().getAsync(MEMORY, id("a")));
