@@ -44,3 +44,31 @@ log round would halve that time on other keys but not on this one, where the row
 Wound-wait compared a client's wall clock with the lock manager's, so a client 60 s ahead lost 46 attempts in a row and failed at its deadline. Capping an age at the
 lock manager's own time does not help, since each retry would be born anew. Sending the time since the first attempt would be exact, and needs a new version of the protocol.
 Instead the lock manager keeps the greatest lead that it has seen in each client's ages, which a first attempt shows in full, and subtracts it. What remains is a client whose clock is set back while it runs.
+
+## With several workers
+
+Everything that takes locks still runs on the loop, now with the gate shut. At first that made it slower than in 0.2.0. The figures below are single runs of three nodes
+on a machine that was busy with other work, each beside 0.2.0 at the same moment unless it says otherwise.
+
+**A hot counter that mixed transactions lock.** Each blocked write was decoded, handed to the loop, and run again there at every release. It now waits on its worker.
+Making the whole session wait in order would be cheaper still, but its other calls would wait for a flush, and it could stand before the very commit that frees the lock. That was not built.
+Waiting on the worker alone lets a queue of mixed transactions starve the writes, since the loop takes the lock again before the gate opens. So the next in line waits 2 µs for each blocked write, up to 4 ms.
+With 100 mixed transactions a second, the counter kept 0.97 of its rate (779,000 against 805,000, one after the other).
+
+**Interactive admissions**, flat out on distinct keys:
+
+| | Against 0.2.0 |
+| --- | --- |
+| Handed calls run together, with a lookahead and one wake-up for each worker | 59,000 against 90,000 |
+| At most 96 in a pass, and fewer searches of a transaction's own locks | 51,000 against 78,000 |
+| The last part runs on the worker | 64,000 to 70,000 against 58,000 |
+
+The first two guesses, wake-ups and cache misses, were each about 15% of the loop, and removing them did not close the gap. The profiles of the two releases had the same flat shape, and the heap's size made little difference.
+The cause of that gap was not found. What helped was to do less: the commit of a transaction that has only read took several locks and kept private rows for no reason, since it runs in one step.
+Twice the rate of 0.2.0 was not reached. The first part, the lock table and the release are still the loop's, and the one hot client ID described above still bounds the rate within 10 ms.
+
+**Disk commits.** A worker held back every memory write of a session until the loop had taken that session's last disk write, to keep their order. That ties the wave to
+the loop's queue, so it now does so only if both name the same memory table. Its effect alone was not measured. The loop's profile is flat, with nothing over 5%, and each commit makes about 20 KB of garbage;
+a fifth of that was a copy for each follower, which is gone. 25,000 to 30,000 a second held in some runs and not in others, and 40,000 was not shown.
+
+**Renewals and trimming** no longer shut the gate. A renewal reads a row that only the loop writes, and the recent writes are trimmed when a publish has shut the gate anyway.

@@ -1,9 +1,9 @@
 package io.twinlog.simulation.world;
 
-import io.twinlog.core.state.DiskKeys;
 import io.twinlog.core.port.Store;
 import io.twinlog.core.port.TallyStore;
 import io.twinlog.core.port.WriteBatch;
+import io.twinlog.core.state.DiskKeys;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.Keys;
@@ -122,7 +122,8 @@ public final class DiskStore implements Store {
     /** Where scans are slow, only one within some leading key columns is brief. */
     @Override
     public void scanBriefly(byte[] from, byte[] to, int maxRows, int maxBytes, Consumer<Optional<Page>> done) {
-        boolean brief = disk.scanTime() == 0 || (DiskKeys.keyOf(from).length > 0 && Arrays.equals(to, Keys.endOfPrefix(from)));
+        boolean brief =
+                disk.scanTime() == 0 || (DiskKeys.keyOf(from).length > 0 && Arrays.equals(to, Keys.endOfPrefix(from)));
         read(() -> Optional.of(page(disk.rows(), from, to, maxRows, maxBytes)).filter(_ -> brief), done);
     }
 
