@@ -1,0 +1,78 @@
+# A counted budget, and the rest of the 2 GB
+
+[The design before](heap-budgets.md) measured the live heap and refused work when it was high. Legal callers still ended nodes: 64 HTTP
+watchers that did not read, or a wide schema with a copy for each credential. A node with full tables reached 2,191 MiB against its 2,048,
+although the tables had only 954.
+
+## Why counting works now
+
+That entry rejected a counted budget because each part had to guess at its copies. Three things have changed.
+
+- A call stays in its frame until it runs, and its answer is bytes. So what waits is an array whose length is known, and no guess.
+- What cannot be counted, the working memory of a large run, is not shared out but taken in turns: a worker's run stops at 512 KiB and
+  starts again under the node's one permit.
+- One rule serves every pool: nobody may hold more than is still free. The largest holder is refused first, with no sizes to tune for each part.
+
+The pools add up to 112 MiB of a heap of 352. The rest is for one large run, one large frame, entries on their way, clients' records and connections.
+
+## What counting missed
+
+Counting is only as good as the list of what is counted. These were found by reading for anything whose size a caller chooses, and in heap dumps under `CrowdTest`.
+
+| Not counted | Size | Now |
+| --- | --- | --- |
+| The buffers of a run that was undone, and a worker's reference to those of its last batch | 38 MiB in one dump; up to 32 MiB for each of 8 workers | Shrunk in place |
+| Scratch buffers that kept their largest size | About 30 MiB in one dump | They keep 512 KiB at most |
+| Slots of prepared programs, and exceptions of confirmations | Up to 36 KB and 512 KiB a connection, by arithmetic | Counted |
+| Spare room in clients' records | Up to 256 KiB a client, by arithmetic | 8 MiB in all |
+| Prefixes of watches | Up to 256 MiB, by arithmetic | 20 MiB with the watches |
+| The first 4 KiB of each account | Up to 160 MiB for 10,000 connections, by arithmetic | 1 KiB |
+| A large message to each peer, copied and encrypted whole | 16 MiB for each peer | Fed to the socket in pieces |
+| The kernel's buffers for clients that do not read | 8 GB for 9,000 connections | 128 KiB unsent for each |
+
+## The process
+
+The wrong guess was that the heap was the hard part. The first split gave the heap 384 MiB and the rest of the process 184, and the first crowd took
+nodes of `1g` to 1,451 MiB. Three nodes with TLS and all callers shared one overloaded machine, and each row is one run of 20 to 60 s.
+
+| Step | Most resident of `1g`, MiB |
+| --- | --- |
+| The first split | 1,451 |
+| glibc's threshold for mapped blocks fixed, so that it stops keeping RocksDB's freed blocks of many megabytes | 1,184 |
+| Heap of 352, pieces to peers, exact RocksDB batches, and a trim of the C heap every 5 s; with 900 wide tables and 40 callers | 1,067 |
+
+What was left is real: about 50 MiB of mapped files, 100 of classes, code, stacks and the collector's tables, up to 45 of socket buffers, and RocksDB's copies
+of a 16 MiB write. So the process's share became 272 MiB. That share is measured and not counted, which is the weak point of the bound.
+
+G1 was tried once beside the parallel collector, on the same crowd. The lock manager spent 19 s of the run in pauses against 21 s, and G1's own tables took
+49 MiB against 19. The parallel collector stays.
+
+## Lending
+
+With 1,251 MiB for tables, fixed shares would have left the window, the history and the cache 85 MiB together, for ever. They now borrow
+whatever the tables have not reserved. The rings give chunks back at once. The cache gives memory back only as it is compacted, so the rings make up for it meanwhile.
+The price is paid with full tables, where all three are smaller than in 0.2.0. Compaction also works harder near the limit, since it used to tolerate a quarter of waste.
+
+A seat that is too small could refuse to start, limit the others, or pass its setting. It limits the others if it can hold the tables, and otherwise stays out,
+so that one mistyped setting cannot stop all growth of a cluster that is already larger.
+
+## Schemas
+
+Each change sent the whole schema to both logs, the store and every connection, and each receiver built a copy of it.
+
+| Option | Result |
+| --- | --- |
+| A session keeps the last schema that it sent, and gets the difference | Not built. A connection that does not read would keep every dropped table alive |
+| **A session keeps a revision; the node keeps the last 256 edits and one encoded schema** | Chosen. Frames are shared, and fed to a socket 8 KiB at a time |
+| Send only the tables that a reply names | Not built. The client decides from its schema whether a call commits only on disk |
+
+An edit holds whole tables, so a later change to a table's encoding needs no new kind of edit. `Table.read` returns the equal table that the process already has. Its first
+form built the table and then looked it up, and that was about a fifth of the lock manager's garbage under the crowd. It now compares bytes first.
+
+## What is left
+
+- A large disk write still exists as arguments, private rows, a command, an entry and a publish. Under a crowd of them the lock manager spends much of its time in full
+  collections of 60 to 300 ms.
+- Connections, clients, leases and watches have limits on their numbers, and no pool. At all of those limits at once, beside full pools, the sum is more than the heap.
+- On one disk shared by three nodes and other work, the crowd's writes made flushes take over a second, and the lead was handed over three times in 90 s. The same happened
+  once or twice a run on a tmpfs, with the machine's load above its number of cores and before the leaks above were closed.
