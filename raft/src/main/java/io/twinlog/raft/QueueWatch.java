@@ -6,6 +6,7 @@ package io.twinlog.raft;
  */
 final class QueueWatch {
     private static final long LEAST_LIMIT_BYTES = 128 << 10;
+    private static final double FADING = 0.95;
     private static final long UNKNOWN = Long.MAX_VALUE;
 
     private final RaftLog log;
@@ -26,6 +27,10 @@ final class QueueWatch {
 
     private long limitBytes = Flow.UNLIMITED.uncommittedBytes();
     private double bytesPerNano;
+
+    /** It fades slowly. If the delay is not of our making, a limit by the last period's rate would lower that rate again and again. */
+    private double bestBytesPerNano;
+
     private boolean wasSlow;
 
     QueueWatch(RaftLog log, Tuning tuning, long now) {
@@ -58,6 +63,7 @@ final class QueueWatch {
             return false;
         }
         bytesPerNano = committedBytes / (double) (now - periodBegan);
+        bestBytesPerNano = Math.max(bytesPerNano, bestBytesPerNano * FADING);
         // With next to nothing in flight, a slow commit means that the path itself has become longer.
         boolean drained = bytesPerNano * quickestInPeriod <= 2 * LEAST_LIMIT_BYTES;
         quickest = drained ? quickestInPeriod : Math.min(quickest, quickestInPeriod);
@@ -65,7 +71,7 @@ final class QueueWatch {
         boolean queued = slow && wasSlow;
         wasSlow = slow;
         limitBytes = Math.clamp(
-                queued ? (long) (bytesPerNano * (quickest + toleratedNanos)) : limitBytes + limitBytes / 4,
+                queued ? (long) (bestBytesPerNano * 2 * (quickest + toleratedNanos)) : limitBytes + limitBytes / 4,
                 LEAST_LIMIT_BYTES,
                 Flow.UNLIMITED.uncommittedBytes());
         periodBegan = now;

@@ -158,9 +158,27 @@ class DeliveryTest {
                 propose();
             }
             group.run(MS);
-            assertThat(uncommitted()).isLessThan(millis < 1000 ? 500 : 100);
+            assertThat(uncommitted()).isLessThan(millis < 1000 ? 500 : 125);
         }
         assertThat(group.committed.size() - before).isGreaterThan(4900);
+    }
+
+    @Test
+    void aSpellOfDelayOnALinkWithRoomCostsNoThroughput() {
+        start(LinkPolicy.always(Delivery.DIRECT));
+        int refused = 0;
+        for (int millis = 0; millis < 2000; millis++) {
+            group.hopNanos = millis < 1000 ? MS : 7 * MS;
+            for (int i = 0; i < 6; i++) {
+                if (uncommitted() * ENTRY_BYTES < leader.raft.flow().uncommittedBytes()) {
+                    propose();
+                } else {
+                    refused++;
+                }
+            }
+            group.run(MS);
+        }
+        assertThat(refused).isZero();
     }
 
     /** In four seconds, after two to settle. */

@@ -43,6 +43,7 @@ final class TestGroup {
     LinkPolicy policy;
 
     int racks = 1;
+    long hopNanos = MS / 5;
 
     private final PriorityQueue<Event> events =
             new PriorityQueue<>(Comparator.comparingLong(Event::at).thenComparingLong(Event::order));
@@ -124,7 +125,7 @@ final class TestGroup {
         TestMember receiver = members.get((int) to.id());
         long queued = queue(to, bytes);
         do {
-            long delay = queued + (mischievous() ? random.nextLong(1000 * MS) : MS / 5);
+            long delay = queued + (mischievous() ? random.nextLong(1000 * MS) : hopNanos);
             after(delay, () -> receiver.step(() -> receiver.raft.receive(from, message)));
         } while (mischievous());
     }
