@@ -114,7 +114,13 @@ public final class LockManager {
 
     /** Keeps a call that a worker could not finish, until the next {@link #poll}. */
     public void call(Link link, HandedCall handed) {
-        arrivals.add(link, handed);
+        if (handed.request().command() instanceof Command.RenewLease) {
+            // A backlog of other calls must not cost anybody a lease.
+            take(link, handed);
+            handed.onTaken().run();
+        } else {
+            arrivals.add(link, handed);
+        }
     }
 
     /** A call from an earlier binding is dropped, since it will be sent again. */
