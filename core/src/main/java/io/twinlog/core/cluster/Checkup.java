@@ -91,8 +91,9 @@ final class Checkup {
         } else {
             noteLeading(led, now);
         }
-        // An idle cluster is left in peace.
-        if (probes.poll(led != null && now - usedAt <= 2 * pace.heartbeat(), now)) {
+        // An idle cluster is left in peace, and so is a new leader while it works off what waited for it.
+        boolean wanted = led != null && now - usedAt <= 2 * pace.heartbeat() && now - leadingSince > pace.silence();
+        if (probes.poll(wanted, now)) {
             boolean suspicious = led != null && isSuspicious(led, now);
             if (suspicious) {
                 probes.examine();
