@@ -209,9 +209,11 @@ final class Checkup {
         if (delay > (backlog ? pace.sluggish() / 2 : pace.sluggish())) {
             return new Finding(backlog ? Symptom.NARROW_LINK : Symptom.DELAY, delay);
         }
-        long late = lasting(probes.lateness::usual, now);
+        long late = probes.lateness.usual(now - SLICES * pace.slice(), Long.MAX_VALUE);
+        // One slice has so few wake-ups that it may look better than it was.
+        boolean lateThroughout = lasting(probes.lateness::usual, now) > pace.sluggish() / 2;
         // A loop that is late because it works most of the time would be as late on any machine.
-        if (late > pace.sluggish() && lasting(spareTime::usual, now) > 1e9 / 2) {
+        if (late > pace.sluggish() && lateThroughout && lasting(spareTime::usual, now) > 1e9 / 2) {
             return new Finding(Symptom.STARVED, late);
         }
         return findLoss(followers, now);
