@@ -43,7 +43,8 @@ class SickMachineTest {
 
         void strike(SimulatedNode node) {
             node.host().uplink().set(link);
-            node.setLongestWakeUp(this == STARVED ? 40 * MILLISECOND : 50 * MICROSECOND);
+            // Whichever of its alarm and a message comes first wakes a loop, so this makes it about 20 ms late.
+            node.setLongestWakeUp(this == STARVED ? 80 * MILLISECOND : 50 * MICROSECOND);
         }
     }
 

@@ -1,0 +1,64 @@
+# Moving the lead off a sick machine
+
+Release 0.2 replaced only a leader that was silent. On nine machines, 100 ms of delay on the lock manager gave a median of 220 ms, and 5% loss a p99 of
+0.2 s, for as long as the fault lasted. The aim was to move the lead within 5 s, and never when that would not help.
+
+All figures below are from one 32-core machine at a load average of 40 to 55. They show that the mechanism works, and are no measure of speed.
+
+## What to judge by
+
+Only the last option was built. The others were rejected on paper.
+
+| option | why not |
+| --- | --- |
+| The time that commits take | Slow followers and too much load look the same |
+| The echo in the beacons | One sample in 700 ms cannot show 5% loss within seconds |
+| All nodes probe each other all the time | An idle cluster would pay for it |
+| The kernel's counts of retransmissions and run-queue time | They are Linux's alone, and the simulator could not run that code |
+| **The leader probes while it works, and calls an examination when anything looks slow** | |
+
+A round trip includes the time for which either loop was busy, and a pause looks just like a lost packet. So during an examination each loop looks at the clock
+every 5 ms, and its absences are subtracted. A starved node sends only while it runs, so its round trips look fine. Its lateness is therefore counted from when the probe was due.
+
+Nothing that we measure tells a narrow link from a load that would fill any link, since an idle follower's capacity is unknown. We let one hand-over be the
+experiment. If the trouble follows the lead, the successor keeps it.
+
+## What went wrong
+
+| guess | what happened | change |
+| --- | --- | --- |
+| An ordinary hand-over would do | On a link of 16 Mbit/s the memory log's end took seconds to leave. The successor had the disk log, gave up waiting, and handed it back. The lead stayed for all 30 s | The successor raises the memory log's term after 100 ms, and the sick node does not stand. Uncommitted calls are sent again |
+| Load cannot make a path longer, so delay is always the machine's | With every simulated link full, the lead moved about every 5 s. The queue passed for delay, because the log's flow control had not flagged it | A successor blames the load for any symptom, unless a delay grows fourfold |
+| A third of the round trips being slow means delay | With 5% loss everywhere the lead moved once in a simulated minute. The leader's connections carry more, so probably more of its probes wait behind a loss | Two thirds must be slow, unless the log has a backlog |
+| The symptom names the cause | A narrow link drops packets and was reported as loss. A standing queue of other traffic was reported as a narrow link | The log line names only what was seen |
+
+## Results
+
+Five processes, the wave at 10,000 a second, `twinlog faults sick-machines`. Seconds until another node was the lock manager, in every run:
+
+| fault | seconds |
+| --- | --- |
+| A standing queue of 100 ms | 3.3, 3.4, 3.6 |
+| 5% loss | 5.8, 5.2: **over the aim** |
+| A link of 16 Mbit/s, before the successor could depose | Never, and 2.0 by an election |
+| The same, after | 3.0, 3.2, and 1.7 by an election |
+| Running for 10 ms in every 50 | 4.3, 5.3: **once over the aim** |
+| 2% loss on every machine, for 15 s | The lead stayed, twice |
+
+Loss is slow to prove with few followers, since it takes six stalls. Three nodes flat out for 90 s and for 100 s made no hand-over. Each of those runs had one
+new lock manager by election, outside the timed part; in the one that we looked into, the leader had been silent for 400 ms. Thirty busy minutes and separate machines were not tried.
+The kernel had no netem, so the runner makes delay with a token bucket and other traffic, and 300 ms was tried only in the simulator.
+
+## A planned hand-over
+
+The memory log used to follow the disk log, which took 14 ms more in one trace. Now a stopping node hands over both at once, and names its successor to clients
+before the election, so that they connect meanwhile. Three nodes at 10,000 a second, alternately:
+
+| | slowest call, ms | longest gap, ms |
+| --- | --- | --- |
+| Before | 181, 203, 474 | 92, 67, 207 |
+| After | 278, 130, 143 | 173, 113, 88 |
+| After, the leader killed instead | 276, 258 | 184, 146 |
+
+The noise is larger than any gain, and **the aim of 50 ms is not met**. In two further traces the successor had registered after 48 and 76 ms, and the slowest calls took 283 and 601 ms. It
+was still loading classes 200 ms later, about 80 to 100 in that second. So most of the cost seems to be a successor that has not run the request path at speed.
