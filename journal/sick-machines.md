@@ -28,7 +28,7 @@ experiment. If the trouble follows the lead, the successor keeps it.
 | guess | what happened | change |
 | --- | --- | --- |
 | An ordinary hand-over would do | On a link of 16 Mbit/s the memory log's end took seconds to leave. The successor had the disk log, gave up waiting, and handed it back. The lead stayed for all 30 s | The successor raises the memory log's term after 100 ms, and the sick node does not stand. Uncommitted calls are sent again |
-| Load cannot make a path longer, so delay is always the machine's | With every simulated link full, the lead moved about every 5 s. The queue passed for delay, because the log's flow control had not flagged it | A successor blames the load for any symptom, unless a delay grows fourfold |
+| Load cannot make a path longer, so delay is always the machine's | With every simulated link full, the lead moved every few seconds. The queue passed for delay, because the log's flow control had not flagged it | A successor blames the load for any symptom, unless a delay grows fourfold |
 | A third of the round trips being slow means delay | With 5% loss everywhere the lead moved once in a simulated minute. The leader's connections carry more, so probably more of its probes wait behind a loss | Two thirds must be slow, unless the log has a backlog |
 | The symptom names the cause | A narrow link drops packets and was reported as loss. A standing queue of other traffic was reported as a narrow link | The log line names only what was seen |
 
@@ -38,15 +38,15 @@ Five processes, the wave at 10,000 a second, `twinlog faults sick-machines`. Sec
 
 | fault | seconds |
 | --- | --- |
-| A standing queue of 100 ms | 3.3, 3.4, 3.6 |
-| 5% loss | 5.8, 5.2: **over the aim** |
+| A standing queue of 100 ms | 3.9, 3.3, 3.4, 3.6 |
+| 5% loss | 4.0, 5.8, 5.2: **twice over the aim** |
 | A link of 16 Mbit/s, before the successor could depose | Never, and 2.0 by an election |
 | The same, after | 3.0, 3.2, and 1.7 by an election |
 | Running for 10 ms in every 50 | 4.3, 5.3: **once over the aim** |
 | 2% loss on every machine, for 15 s | The lead stayed, twice |
 
 Loss is slow to prove with few followers, since it takes six stalls. Three nodes flat out for 90 s and for 100 s made no hand-over. Each of those runs had one
-new lock manager by election, outside the timed part; in the one that we looked into, the leader had been silent for 400 ms. Thirty busy minutes and separate machines were not tried.
+new lock manager by election, outside the timed part; in the one that we looked into, the old leader heard of it 400 ms late, so it had probably been paused. Thirty busy minutes and separate machines were not tried.
 The kernel had no netem, so the runner makes delay with a token bucket and other traffic, and 300 ms was tried only in the simulator.
 
 ## A planned hand-over
