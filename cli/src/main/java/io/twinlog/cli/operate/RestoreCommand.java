@@ -1,7 +1,7 @@
 package io.twinlog.cli.operate;
 
 import io.twinlog.command.Progress;
-import io.twinlog.core.cluster.RestoreMark;
+import io.twinlog.core.cluster.disk.RestoreMark;
 import io.twinlog.server.storage.Restore;
 import java.io.IOException;
 import java.nio.file.Files;

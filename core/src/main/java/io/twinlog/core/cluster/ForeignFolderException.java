@@ -4,7 +4,7 @@ package io.twinlog.core.cluster;
 public final class ForeignFolderException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
-    ForeignFolderException(String message) {
+    public ForeignFolderException(String message) {
         super(message);
     }
 }

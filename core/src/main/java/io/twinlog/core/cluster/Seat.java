@@ -37,7 +37,7 @@ public record Seat(String name, String address) {
         return seats.stream().sorted(Comparator.comparing(Seat::name)).toList();
     }
 
-    static String checkedName(String name) {
+    public static String checkedName(String name) {
         if (!NAME.matcher(name).matches()) {
             throw new IllegalArgumentException(
                     "a seat's name is up to 63 letters, digits, dots, dashes or underscores");
@@ -45,14 +45,14 @@ public record Seat(String name, String address) {
         return name;
     }
 
-    static String checkedAddress(String address) {
+    public static String checkedAddress(String address) {
         if (!ADDRESS.matcher(address).matches()) {
             throw new IllegalArgumentException("a seat's address is of the form HOST:PORT");
         }
         return address;
     }
 
-    static List<String> names(List<Seat> seats) {
+    public static List<String> names(List<Seat> seats) {
         return seats.stream().map(Seat::name).toList();
     }
 
@@ -64,11 +64,11 @@ public record Seat(String name, String address) {
         return new Seat(parts[0], parts[1]);
     }
 
-    void write(ByteSink out) {
+    public void write(ByteSink out) {
         out.writeString(name).writeString(address);
     }
 
-    static Seat read(ByteSource in) {
+    public static Seat read(ByteSource in) {
         try {
             return new Seat(in.readString(), in.readString());
         } catch (IllegalArgumentException invalid) {

@@ -6,6 +6,7 @@ import io.twinlog.core.disk.Fetched;
 import io.twinlog.core.disk.Wanted;
 import io.twinlog.core.locks.LockOwner;
 import io.twinlog.core.locks.LockTable;
+import io.twinlog.core.port.NodeLog;
 import io.twinlog.core.transactions.DirectWorkspace;
 import io.twinlog.core.transactions.LockingWorkspace;
 import io.twinlog.core.transactions.Operation;
@@ -24,14 +25,13 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Runs transactions. A run goes from start to end without a break; one that meets a lock or misses a disk row is
  * discarded, waits on its own, and is run again from the start.
  */
 final class Scheduler {
-    private static final Logger LOG = LoggerFactory.getLogger(Scheduler.class);
+    private static final Logger LOG = NodeLog.of(Scheduler.class);
     private static final byte[] NO_RESULT = {};
     /** A transaction without locks that is passed over this often takes locks, and with them a place in line. */
     private static final int BLOCKS_BEFORE_LOCKING = 8;

@@ -1,6 +1,7 @@
 package io.twinlog.core.manager;
 
 import io.twinlog.core.callers.Binding;
+import io.twinlog.core.port.NodeLog;
 import io.twinlog.core.state.ClientRecord;
 import io.twinlog.core.state.MemoryEntry;
 import io.twinlog.core.state.Outcomes;
@@ -16,11 +17,10 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Binds each client's session to one connection at a time, and drops the sessions of clients that are gone. */
 final class SessionKeeper {
-    private static final Logger LOG = LoggerFactory.getLogger(SessionKeeper.class);
+    private static final Logger LOG = NodeLog.of(SessionKeeper.class);
     private static final int MAX_SESSIONS = 100_000;
     private static final int CONFIRM_EXCEPTIONS = 4_096;
     private static final int EXCEPTIONS_WHEN_SHORT = 16;

@@ -1,7 +1,7 @@
 package io.twinlog.core.node;
 
 import io.twinlog.core.callers.ClientConnection;
-import io.twinlog.core.cluster.Cluster;
+import io.twinlog.core.cluster.roles.Cluster;
 import io.twinlog.core.disk.DiskReader;
 import io.twinlog.core.disk.Found;
 import io.twinlog.core.disk.Wanted;

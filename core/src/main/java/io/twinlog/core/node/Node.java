@@ -1,7 +1,7 @@
 package io.twinlog.core.node;
 
-import io.twinlog.core.cluster.Cluster;
 import io.twinlog.core.cluster.MemoryMachine;
+import io.twinlog.core.cluster.roles.Cluster;
 import io.twinlog.core.engine.Engine;
 import io.twinlog.core.integrity.DiskChecksum;
 import io.twinlog.core.integrity.Integrity;

@@ -5,6 +5,7 @@ import io.twinlog.core.callers.RestingTransaction;
 import io.twinlog.core.commit.Gate;
 import io.twinlog.core.commit.Tail;
 import io.twinlog.core.disk.DiskRows;
+import io.twinlog.core.port.NodeLog;
 import io.twinlog.core.state.ClientRecord;
 import io.twinlog.core.state.MemoryState;
 import io.twinlog.core.transactions.DirectWorkspace;
@@ -19,7 +20,6 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Runs a batch of calls inside the gate, a step at a time. It first loads all their rows into the processor's cache. On
@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
  * worker ever waits while it holds a latch.
  */
 final class Runner {
-    private static final Logger LOG = LoggerFactory.getLogger(Runner.class);
+    private static final Logger LOG = NodeLog.of(Runner.class);
 
     static final int CALLS = 64;
 

@@ -3,6 +3,7 @@ package io.twinlog.core.worker;
 import io.twinlog.core.callers.Budget;
 import io.twinlog.core.callers.Pool;
 import io.twinlog.core.port.Authenticator;
+import io.twinlog.core.port.NodeLog;
 import io.twinlog.core.port.Outlet;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.Failure;
@@ -19,7 +20,6 @@ import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * One caller of a node, over a socket or within the process: its bytes, rights, programs and replies. Only its worker's
@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
  * not, and the {@link Intake} takes the rest in order.
  */
 public final class Session {
-    private static final Logger LOG = LoggerFactory.getLogger(Session.class);
+    private static final Logger LOG = NodeLog.of(Session.class);
 
     /** Room for a hello with the longest token. */
     private static final int FIRST_FRAME_BYTES = 4 * Wire.TOKEN_BYTES;

@@ -1,6 +1,6 @@
 package io.twinlog.server.storage;
 
-import io.twinlog.core.cluster.RestoreMark;
+import io.twinlog.core.cluster.disk.RestoreMark;
 import io.twinlog.core.port.Store.Page;
 import java.io.IOException;
 import java.nio.file.Path;

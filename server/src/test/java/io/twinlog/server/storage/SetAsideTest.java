@@ -4,7 +4,7 @@ import static io.twinlog.server.storage.DrivenStore.bytes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.twinlog.core.cluster.RestoreMark;
+import io.twinlog.core.cluster.disk.RestoreMark;
 import io.twinlog.core.port.WriteBatch;
 import java.io.IOException;
 import java.nio.file.Path;

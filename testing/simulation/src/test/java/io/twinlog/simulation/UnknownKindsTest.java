@@ -8,7 +8,7 @@ import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.client.Twinlog;
-import io.twinlog.core.cluster.Cluster;
+import io.twinlog.core.cluster.roles.Cluster;
 import io.twinlog.core.port.Lane;
 import java.util.List;
 import org.junit.jupiter.api.Test;

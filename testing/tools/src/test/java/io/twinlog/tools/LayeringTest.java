@@ -139,17 +139,29 @@ class LayeringTest {
     void onlyTheClusterLayerKnowsRaftAndItKnowsNoTransactions() {
         noClasses()
                 .that()
-                .resideOutsideOfPackages("io.twinlog.raft", "io.twinlog.core.cluster")
+                .resideOutsideOfPackages("io.twinlog.raft", "io.twinlog.core.cluster..")
                 .should()
                 .dependOnClassesThat()
                 .resideInAPackage("io.twinlog.raft")
                 .check(CODE);
         noClasses()
                 .that()
-                .resideInAPackage("io.twinlog.core.cluster")
+                .resideInAPackage("io.twinlog.core.cluster..")
                 .should()
                 .dependOnClassesThat(NODE_LOOP.and(not(resideInAnyPackage(
-                        "io.twinlog.core.cluster", "io.twinlog.core.offheap", "io.twinlog.core.port"))))
+                        "io.twinlog.core.cluster..", "io.twinlog.core.offheap", "io.twinlog.core.port"))))
+                .check(CODE);
+    }
+
+    /** Members of these packages are public only for each other. */
+    @Test
+    void theInsideOfTheClusterLayerIsReachedOnlyThroughItsTwoWaysIn() {
+        noClasses()
+                .that()
+                .resideOutsideOfPackage("io.twinlog.core.cluster..")
+                .should()
+                .dependOnClassesThat(resideInAPackage("io.twinlog.core.cluster.*")
+                        .and(not(simpleName("Cluster").or(simpleName("RestoreMark")))))
                 .check(CODE);
     }
 }

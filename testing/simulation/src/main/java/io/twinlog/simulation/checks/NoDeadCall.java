@@ -1,6 +1,6 @@
 package io.twinlog.simulation.checks;
 
-import io.twinlog.core.cluster.Cluster;
+import io.twinlog.core.cluster.roles.Cluster;
 import io.twinlog.core.commit.Tail;
 import io.twinlog.core.state.CallId;
 import io.twinlog.core.state.MemoryEntry;

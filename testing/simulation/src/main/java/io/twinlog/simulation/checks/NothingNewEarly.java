@@ -1,7 +1,7 @@
 package io.twinlog.simulation.checks;
 
-import io.twinlog.core.cluster.Cluster;
 import io.twinlog.core.cluster.Seat;
+import io.twinlog.core.cluster.roles.Cluster;
 import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.core.port.LifelineEnd;
 import io.twinlog.core.port.PeerNetwork;

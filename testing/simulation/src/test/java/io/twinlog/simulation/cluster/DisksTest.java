@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twinlog.core.cluster.ClusterSettings;
-import io.twinlog.core.cluster.RestoreMark;
+import io.twinlog.core.cluster.disk.RestoreMark;
 import io.twinlog.core.port.WriteBatch;
 import io.twinlog.simulation.world.Disk;
 import io.twinlog.simulation.world.DiskStore;

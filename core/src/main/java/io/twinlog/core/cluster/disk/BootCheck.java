@@ -1,0 +1,109 @@
+package io.twinlog.core.cluster.disk;
+
+import io.twinlog.core.cluster.membership.Context;
+import io.twinlog.core.cluster.membership.Peer;
+import io.twinlog.core.cluster.membership.Peers;
+import io.twinlog.core.cluster.messages.Boots;
+import io.twinlog.core.cluster.messages.DiskReport;
+import io.twinlog.core.cluster.messages.Sighting;
+import io.twinlog.raft.Configuration;
+import io.twinlog.raft.Member;
+import io.twinlog.raft.Position;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Decides, from what the other nodes remember, whether this disk is the one that they last saw. */
+final class BootCheck {
+    private static final int OPENING_PATIENCES = 3;
+
+    final Member disk;
+    final long begunAt;
+    private final Context context;
+    private final Peers peers;
+    private final Boots boots;
+
+    BootCheck(Context context, Peers peers, Member disk, Boots boots) {
+        this.context = context;
+        this.peers = peers;
+        this.disk = disk;
+        this.boots = boots;
+        this.begunAt = context.now();
+    }
+
+    /** Why the disk must be an old copy, or null. A node that was out of reach at the start may tell much later. */
+    @Nullable
+    String exposure(long lastIndex) {
+        for (Peer peer : witnesses()) {
+            for (Sighting seen : peer.report().disk().sightings()) {
+                if (!seen.disk().equals(disk) || Boots.eraOf(seen.bootCount()) < Boots.eraOf(boots.count())) {
+                    continue;
+                }
+                if (boots.lacks(seen.bootCount(), seen.bootId())) {
+                    return peer.seat + " saw a start of this node that the disk does not record";
+                }
+                if (seen.acknowledged() > lastIndex) {
+                    return peer.seat + " knows that it held entry " + seen.acknowledged() + ", but it ends at "
+                            + lastIndex;
+                }
+            }
+        }
+        return null;
+    }
+
+    /**
+     * Whether every seat in reach has had its say and a majority has flushed this boot. The voters may have changed while
+     * this node was away, so those of the most up-to-date log count too.
+     */
+    boolean passed(Position last, Configuration voters) {
+        if (peers.seated().stream().anyMatch(this::awaited) || mayBeSought(voters)) {
+            return false;
+        }
+        List<Member> confirming = Stream.concat(
+                        Stream.of(disk),
+                        witnesses().stream().filter(this::isFlushedBy).map(Peer::disk))
+                .toList();
+        return voters.hasQuorum(confirming::contains)
+                || witnesses().stream()
+                        .map(peer -> peer.report().disk())
+                        .max(Comparator.comparing(DiskReport::last))
+                        .filter(newest -> newest.last().compareTo(last) > 0)
+                        .filter(newest -> newest.configuration().hasQuorum(confirming::contains))
+                        .isPresent();
+    }
+
+    /** Boots that are later than any that a node in reach has seen of this disk. */
+    Boots nextEra() {
+        return Boots.ofEraAfter(witnesses().stream()
+                .flatMap(peer -> peer.report().disk().sightings().stream())
+                .filter(seen -> seen.disk().equals(disk))
+                .mapToLong(Sighting::bootCount)
+                .reduce(boots.count(), Math::max));
+    }
+
+    /** A lone voter has nobody to ask. If seats were added since, it hears of them only when their next beacons come. */
+    private boolean mayBeSought(Configuration voters) {
+        return boots.count() > 1
+                && voters.hasQuorum(disk::equals)
+                && context.now() - context.startedAt < context.pace.patience();
+    }
+
+    /** A node that is still reading its disk is in reach, and may be the only one that knows better. Its disk may also hang. */
+    private boolean awaited(Peer peer) {
+        long waited = context.now() - begunAt;
+        if (!peer.inTouch()) {
+            return !peer.refusing() && waited < context.pace.silence();
+        }
+        return peer.report().disk().diskId() == 0 && waited < OPENING_PATIENCES * context.pace.patience();
+    }
+
+    boolean isFlushedBy(Peer peer) {
+        return Objects.requireNonNull(peer.lastBeacon()).witnessedBoot() == boots.current();
+    }
+
+    private List<Peer> witnesses() {
+        return peers.heard().stream().filter(Peer::inOurCluster).toList();
+    }
+}

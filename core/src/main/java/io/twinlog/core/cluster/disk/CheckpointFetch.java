@@ -1,0 +1,111 @@
+package io.twinlog.core.cluster.disk;
+
+import io.twinlog.core.cluster.membership.Context;
+import io.twinlog.core.cluster.membership.Peer;
+import io.twinlog.core.cluster.messages.PeerMessage.CheckpointPart;
+import io.twinlog.core.cluster.messages.PeerMessage.CheckpointPull;
+import io.twinlog.core.port.Lane;
+import io.twinlog.core.port.NodeLog;
+import io.twinlog.core.port.Store;
+import java.util.HashMap;
+import java.util.Map;
+import org.slf4j.Logger;
+
+/** One attempt to fetch a checkpoint of the disk tables from one node, at a limited rate. */
+final class CheckpointFetch {
+    private static final Logger LOG = NodeLog.of(CheckpointFetch.class);
+    private static final int PARTS_AHEAD = 4;
+    private static final int MAX_REPEATS = 10;
+
+    private final Context context;
+    private final Peer source;
+    private final long atLeast;
+    private final long id;
+    private final Store.Installation installation;
+    private final Map<Integer, byte[]> arrived = new HashMap<>();
+    private int asked;
+    private int handedOver;
+    private int written;
+    private int repeats;
+    private long repeatAt;
+    private long throttledUntil;
+    private long sourceTerm;
+    private boolean complete;
+    private boolean refused;
+
+    CheckpointFetch(Context context, Peer source, long atLeast) {
+        this.context = context;
+        this.source = source;
+        this.atLeast = atLeast;
+        this.id = context.newId();
+        this.installation = context.ports.tableStore().install();
+        this.repeatAt = context.now() + context.pace.patience();
+        LOG.info("Fetching the disk tables from {}", source.seat);
+    }
+
+    /** Whether every part has been written, so that the installation can finish. */
+    boolean complete() {
+        return complete && written == handedOver;
+    }
+
+    boolean failed() {
+        return !complete && (refused || repeats > MAX_REPEATS || !source.inTouch());
+    }
+
+    String source() {
+        return source.seat;
+    }
+
+    long sourceTerm() {
+        return sourceTerm;
+    }
+
+    Store.Installation installation() {
+        return installation;
+    }
+
+    void onPart(CheckpointPart part) {
+        if (part.id() != id || part.part() < handedOver || part.part() >= asked || complete) {
+            return;
+        }
+        if (part.content() == null) {
+            refused = true;
+            return;
+        }
+        sourceTerm = Math.max(sourceTerm, part.term());
+        arrived.put(part.part(), part.content());
+        for (byte[] next = arrived.remove(handedOver); next != null; next = arrived.remove(handedOver)) {
+            if (next.length == 0) {
+                complete = true;
+                return;
+            }
+            handedOver++;
+            repeats = 0;
+            repeatAt = context.now() + context.pace.patience();
+            long nanos = next.length * 1_000_000_000L / context.settings.sizes().checkpointBytesPerSecond();
+            throttledUntil = Math.max(throttledUntil, context.now() - nanos) + nanos;
+            installation.write(next, () -> written++);
+        }
+    }
+
+    /** Asks for what is due, and returns when it next has work. */
+    long poll() {
+        long now = context.now();
+        if (complete) {
+            return Long.MAX_VALUE;
+        }
+        if (now >= repeatAt) {
+            repeats += asked > handedOver ? 1 : 0;
+            asked = handedOver;
+            repeatAt = now + context.pace.patience();
+        }
+        if (now < throttledUntil) {
+            return throttledUntil;
+        }
+        // The first part also makes the checkpoint, so nothing may overtake it.
+        for (int upTo = handedOver == 0 ? 1 : written + PARTS_AHEAD; asked < upTo; asked++) {
+            context.send(source.seat, Lane.CONTROL, new CheckpointPull(id, atLeast, asked));
+        }
+        return repeatAt;
+    }
+}

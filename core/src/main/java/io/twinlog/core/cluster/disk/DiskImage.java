@@ -1,0 +1,65 @@
+package io.twinlog.core.cluster.disk;
+
+import io.twinlog.core.cluster.messages.Charter;
+import io.twinlog.core.cluster.messages.Roster;
+import io.twinlog.core.cluster.messages.Sighting;
+import io.twinlog.protocol.StoredRow;
+import io.twinlog.raft.Ballot;
+import io.twinlog.raft.Configuration;
+import io.twinlog.raft.Entry;
+import io.twinlog.raft.RaftLog;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that a node reads from its two stores before it takes part in the disk log.
+ *
+ * @param logStart the stored entries begin after this
+ * @param tail the stored entries after the applied one, or null if the stored log does not lead up to that
+ */
+record DiskImage(
+        @Nullable Identity identity,
+        boolean restoreMark,
+        Ballot ballot,
+        long flushCount,
+        long commitIndex,
+        @Nullable String fork,
+        List<Sighting> sightings,
+        LogMark logStart,
+        LogMark applied,
+        DiskTables.@Nullable Header header,
+        List<StoredRow> engineState,
+        @Nullable List<Entry> tail) {
+
+    List<Entry> entries() {
+        return tail == null ? List.of() : tail;
+    }
+
+    /** Tells one backup from another. Zero is kept for a cluster that started empty. */
+    long fingerprint() {
+        return ((header == null ? 0 : header.clusterId()) + 2 * applied.index()) | 1;
+    }
+
+    RaftLog log(Charter charter) {
+        return new RaftLog(applied.position(), headerFor(charter).configuration(), entries(), commitIndex);
+    }
+
+    /** Restored tables, like empty ones, start from the charter. */
+    DiskTables.Header headerFor(Charter charter) {
+        return header != null && header.clusterId() == charter.clusterId()
+                ? header
+                : new DiskTables.Header(
+                        charter.clusterId(), Configuration.of(charter.founders()), Roster.first(charter.seats()));
+    }
+
+    /** Why the two stores cannot belong together, or null. */
+    @Nullable
+    String mismatch(Charter charter) {
+        if (applied.index() < logStart.index()) {
+            return "its tables end at entry " + applied.index() + ", but its log starts after " + logStart.index();
+        }
+        boolean ours =
+                header == null || header.clusterId() == charter.clusterId() || fingerprint() == charter.restoredFrom();
+        return ours ? null : "its tables are those of another cluster";
+    }
+}

@@ -1,0 +1,126 @@
+package io.twinlog.core.cluster.disk;
+
+import io.twinlog.core.cluster.messages.RaftCodec;
+import io.twinlog.core.cluster.messages.Sighting;
+import io.twinlog.core.port.Ports;
+import io.twinlog.core.port.Store;
+import io.twinlog.core.port.StoreKeys;
+import io.twinlog.protocol.ByteSource;
+import io.twinlog.protocol.MalformedException;
+import io.twinlog.protocol.StoredRow;
+import io.twinlog.raft.Ballot;
+import io.twinlog.raft.Entry;
+import io.twinlog.raft.Position;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a {@link DiskImage}, one store call after another. */
+final class DiskLoader {
+    private static final int PAGE_ROWS = 10_000;
+    private static final int PAGE_BYTES = 4 << 20;
+
+    private final Store logStore;
+    private final Store tableStore;
+    private final Consumer<DiskImage> loaded;
+    private final Consumer<String> damaged;
+
+    DiskLoader(Ports ports, Consumer<DiskImage> loaded, Consumer<String> damaged) {
+        this.logStore = ports.logStore();
+        this.tableStore = ports.tableStore();
+        this.loaded = loaded;
+        this.damaged = damaged;
+    }
+
+    void start() {
+        List<byte[]> logKeys = List.of(
+                LogKeys.IDENTITY,
+                LogKeys.RESTORE_MARK,
+                LogKeys.BALLOT,
+                LogKeys.WITNESSED,
+                LogKeys.LOG_START,
+                LogKeys.FLUSH_COUNT,
+                LogKeys.FORK,
+                LogKeys.COMMITTED);
+        logStore.get(
+                logKeys,
+                log -> tableStore.get(List.of(DiskTables.APPLIED, DiskTables.HEADER), tables -> readRows(log, tables)));
+    }
+
+    private void readRows(List<Optional<byte[]>> log, List<Optional<byte[]>> tables) {
+        LogMark applied = decode(tables.getFirst(), LogMark::read).orElse(LogMark.START);
+        byte[] engineEnd = {StoreKeys.ENGINE + 1};
+        scan(
+                tableStore,
+                new byte[] {StoreKeys.ENGINE},
+                engineEnd,
+                new ArrayList<>(),
+                engine -> scan(
+                        logStore, LogKeys.entry(applied.index()), LogKeys.ENTRIES_END, new ArrayList<>(), entries -> {
+                            DiskImage image;
+                            try {
+                                LogMark logStart =
+                                        decode(log.get(4), LogMark::read).orElse(LogMark.START);
+                                image = new DiskImage(
+                                        decode(log.get(0), Identity::read).orElse(null),
+                                        log.get(1).isPresent(),
+                                        decode(log.get(2), RaftCodec::readBallot)
+                                                .orElse(Ballot.NONE),
+                                        decode(log.get(5), ByteSource::readLong).orElse(0L),
+                                        decode(log.get(7), ByteSource::readLong).orElse(0L),
+                                        decode(log.get(6), ByteSource::readString)
+                                                .orElse(null),
+                                        decode(log.get(3), in -> in.readList(Sighting::read))
+                                                .orElse(List.of()),
+                                        logStart,
+                                        applied,
+                                        decode(tables.get(1), DiskTables.Header::read)
+                                                .orElse(null),
+                                        engine,
+                                        tailAfter(applied.position(), logStart.position(), entries));
+                            } catch (MalformedException malformed) {
+                                damaged.accept(String.valueOf(malformed.getMessage()));
+                                return;
+                            }
+                            loaded.accept(image);
+                        }));
+    }
+
+    /** The tables may be ahead of the log: they take committed entries that our own log has not flushed, and checkpoints. */
+    private static @Nullable List<Entry> tailAfter(Position applied, Position logStart, List<StoredRow> rows) {
+        List<Entry> entries = rows.stream()
+                .map(row -> RaftCodec.readEntry(new ByteSource(row.value())))
+                .toList();
+        if (!applied.equals(logStart)) {
+            if (entries.isEmpty() || !entries.getFirst().position().equals(applied)) {
+                return null;
+            }
+            entries = entries.subList(1, entries.size());
+        }
+        if (!entries.isEmpty() && entries.getLast().index() != applied.index() + entries.size()) {
+            throw new MalformedException("entries are missing from the log");
+        }
+        return entries;
+    }
+
+    private static void scan(
+            Store store, byte[] from, byte[] to, List<StoredRow> rows, Consumer<List<StoredRow>> done) {
+        store.scan(from, to, PAGE_ROWS, PAGE_BYTES, page -> {
+            rows.addAll(page.rows());
+            if (page.more()) {
+                byte[] last = rows.getLast().key();
+                scan(store, Arrays.copyOf(last, last.length + 1), to, rows, done);
+            } else {
+                done.accept(rows);
+            }
+        });
+    }
+
+    private static <T> Optional<T> decode(Optional<byte[]> value, Function<ByteSource, T> reader) {
+        return value.map(ByteSource::new).map(reader);
+    }
+}

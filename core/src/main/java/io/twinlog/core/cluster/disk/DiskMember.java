@@ -1,0 +1,109 @@
+package io.twinlog.core.cluster.disk;
+
+import io.twinlog.core.cluster.DiskMachine;
+import io.twinlog.core.cluster.membership.Context;
+import io.twinlog.core.cluster.membership.Group;
+import io.twinlog.core.cluster.messages.Charter;
+import io.twinlog.raft.Ballot;
+import io.twinlog.raft.Member;
+import io.twinlog.raft.RaftLog;
+
+/** This node's member of the disk group, from one reading of its stores until they are replaced. */
+public final class DiskMember {
+    /** A flush of the tables is much more work than one of the log. */
+    private static final int TABLE_STALL_FACTOR = 10;
+
+    public final Group group;
+    public final DiskTables tables;
+    private final Context context;
+    private final DiskLog log;
+    private final Retention retention;
+
+    DiskMember(Context context, DiskMachine machine, Member self, Charter charter, DiskImage image, Tally tally) {
+        this.context = context;
+        this.retention = new Retention(context);
+        this.tables = new DiskTables(context, machine, image, image.headerFor(charter));
+        RaftLog entries = image.log(charter);
+        this.log = new DiskLog(context, image, tally, entries::commitIndex, this::touch, this::congested);
+        long appliedTerm = image.applied().position().term();
+        Ballot ballot = image.ballot().term() < appliedTerm ? new Ballot(appliedTerm, null) : image.ballot();
+        this.group = new Group(context, Group.DISK_EPOCH, self, ballot, entries, log);
+    }
+
+    public long applied() {
+        return tables.applied().index();
+    }
+
+    long flushCount() {
+        return log.flushCount();
+    }
+
+    public boolean logStalled() {
+        return log.stalled();
+    }
+
+    public boolean logStuck() {
+        return log.stuck();
+    }
+
+    void logFailed() {
+        log.noteFailure();
+    }
+
+    public boolean quick() {
+        return log.quick();
+    }
+
+    boolean stalled() {
+        return logStalled()
+                || tables.waitedForWriteNanos()
+                        > TABLE_STALL_FACTOR
+                                * context.settings.timing().diskStall().toNanos();
+    }
+
+    /** Whether this node leads, and has applied every entry of earlier leaders. */
+    public boolean inCharge() {
+        return group.raft.isEstablishedLeader() && tables.applied().position().term() == group.raft.term();
+    }
+
+    /** Returns when it next has work. */
+    long poll() {
+        group.flush();
+        RaftLog entries = group.raft.log();
+        int batchBytes = context.settings.sizes().appendBytes();
+        if (mayApply()) {
+            boolean flush = tables.flushDue();
+            tables.apply(entries.entriesAfter(applied(), entries.commitIndex(), batchBytes), flush, written -> {
+                if (flush) {
+                    log.tablesFlushed(written);
+                }
+                log.releaseAcknowledgement();
+            });
+        }
+        group.raft.trim(applied(), batchBytes);
+        group.noteApplied(applied());
+        return mayApply() ? 0 : group.deadline();
+    }
+
+    void truncateLog(boolean someoneIsBehind) {
+        long keep = retention.bytesToKeep(tables.applied().bytes() - log.startBytes(), someoneIsBehind);
+        log.truncate(tables.applied().bytes(), keep, group.raft.durableIndex());
+    }
+
+    void close() {
+        log.close();
+        tables.close();
+    }
+
+    private boolean congested() {
+        return tables.congested() || group.backlogged(applied());
+    }
+
+    private boolean mayApply() {
+        return applied() < group.raft.log().commitIndex() && !tables.congested();
+    }
+
+    private void touch() {
+        group.touch();
+    }
+}

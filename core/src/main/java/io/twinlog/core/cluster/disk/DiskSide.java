@@ -1,0 +1,574 @@
+package io.twinlog.core.cluster.disk;
+
+import io.twinlog.core.cluster.DiskMachine;
+import io.twinlog.core.cluster.membership.Context;
+import io.twinlog.core.cluster.membership.Peer;
+import io.twinlog.core.cluster.membership.Peers;
+import io.twinlog.core.cluster.messages.Charter;
+import io.twinlog.core.cluster.messages.DiskPhase;
+import io.twinlog.core.cluster.messages.DiskReport;
+import io.twinlog.core.cluster.messages.DiskTestimony;
+import io.twinlog.core.cluster.messages.PeerMessage.CheckpointPart;
+import io.twinlog.core.cluster.messages.PeerMessage.CheckpointPull;
+import io.twinlog.core.cluster.messages.RaftCodec;
+import io.twinlog.core.port.NodeLog;
+import io.twinlog.core.port.Store;
+import io.twinlog.core.port.WriteBatch;
+import io.twinlog.protocol.ByteSink;
+import io.twinlog.raft.Ballot;
+import io.twinlog.raft.Configuration;
+import io.twinlog.raft.Member;
+import io.twinlog.raft.Position;
+import io.twinlog.raft.Progress;
+import io.twinlog.raft.Raft;
+import io.twinlog.raft.RaftLog;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+
+/**
+ * Takes a node's disk through its {@link DiskPhase phases}: reads it, finds its cluster, has it checked, runs its member
+ * of the disk group, replaces its tables with a checkpoint, and gives up its id if it is old or damaged.
+ */
+public final class DiskSide {
+    private static final Logger LOG = NodeLog.of(DiskSide.class);
+
+    private record SettingAside(Store store, Runnable done) {}
+
+    private final Context context;
+    private final Peers peers;
+    private final DiskMachine machine;
+    private final Witness witness;
+    private final DiskTrust trust;
+    private final Founding founding;
+    private final CheckpointSource checkpoints;
+    private final WriteFailure writeFailure;
+    private DiskPhase phase = DiskPhase.OPENING;
+    /** Counts the times that the disk was put down, so that the callbacks of an earlier life do nothing. */
+    private int life;
+
+    private @Nullable Identity identity;
+    /** What was read, until the member starts from it. */
+    private @Nullable DiskImage image;
+
+    private @Nullable RaftLog checkedLog;
+    private @Nullable BootCheck bootCheck;
+    private boolean bootAccepted;
+    private @Nullable DiskMember member;
+    private @Nullable CheckpointFetch fetch;
+    private long fetchAgainAt;
+    /** The sources whose checkpoints could not be stored. The fault may be in their files. */
+    private final Set<String> suspects = new HashSet<>();
+
+    private boolean joining;
+    /** The stores that are about to be set aside, whose faults are old news. */
+    private List<Store> doomed = List.of();
+
+    private @Nullable SettingAside settingAside;
+    private boolean setAsideDiscarded;
+    private int storedLevel;
+
+    public DiskSide(Context context, Peers peers, Witness witness, DiskTrust trust, DiskMachine machine) {
+        this.context = context;
+        this.peers = peers;
+        this.machine = machine;
+        this.witness = witness;
+        this.founding = new Founding(context, peers);
+        this.checkpoints = new CheckpointSource(context);
+        this.writeFailure = new WriteFailure(context);
+        this.trust = trust;
+        context.levels.onRise(this::keepLevel);
+    }
+
+    public DiskPhase phase() {
+        if (member != null && !trust.mayTakePart()) {
+            return DiskPhase.CHECKING;
+        }
+        return member != null && member.group.raft.needsCopy() ? DiskPhase.COPYING : phase;
+    }
+
+    /** Null until it may take part. Before that it only follows the fences that other disks ask for. */
+    public @Nullable DiskMember member() {
+        return trust.mayTakePart() ? member : null;
+    }
+
+    public boolean inDoubt() {
+        return trust.inDoubt();
+    }
+
+    public DiskTestimony testimony() {
+        if (member != null) {
+            return trust.testimony(member.group.raft.durableTerm());
+        }
+        return trust.testimony(image == null ? 0 : image.ballot().term());
+    }
+
+    public boolean healthy() {
+        return member != null && trust.mayTakePart() && !writeFailure.lasts() && !member.stalled();
+    }
+
+    /** Why this disk takes no part in the disk log, in one line; empty if it does. */
+    public String obstacle() {
+        if (writeFailure.lasts()) {
+            return "this node cannot write to its disk, and goes on by itself once it can: " + writeFailure.detail();
+        }
+        return switch (phase()) {
+            case OPENING -> "this node is reading its disk";
+            case BLANK, ORPHANED -> {
+                String obstacle = founding.obstacle(Objects.requireNonNull(identity));
+                yield obstacle.isEmpty() ? "the cluster is being founded" : obstacle;
+            }
+            case CHECKING ->
+                trust.obstacle().isEmpty()
+                        ? "this node's disk waits for a majority of the seats to note its start"
+                        : trust.obstacle();
+            case COPYING -> "this node is fetching the disk tables";
+            case ACTIVE -> healthy() ? trust.obstacle() : "this node's disk does not finish its writes";
+        };
+    }
+
+    public DiskReport report() {
+        RaftLog log = log();
+        if (identity == null) {
+            return DiskReport.NONE;
+        }
+        noteAcknowledgements();
+        return new DiskReport(
+                identity.diskId(),
+                identity.restoredFrom(),
+                identity.boots(),
+                log == null ? Position.START : log.last(),
+                log == null ? Configuration.UNKNOWN : log.configuration(),
+                member == null ? 0 : Math.min(member.group.raft.log().commitIndex(), member.group.raft.durableIndex()),
+                member == null ? 0 : member.applied(),
+                witness.sightings());
+    }
+
+    /** Flushes a feature level that is higher than the stored one. Does nothing while the disk takes no part in the log. */
+    public void storeLevel(int level, Runnable done) {
+        if (member != null && identity != null && level > storedLevel) {
+            identity = identity.atLeastAt(level);
+            store(identity, done);
+        }
+    }
+
+    /** The store keeps the order of writes, so the level is on the disk before any entry that needs it. */
+    private void keepLevel() {
+        storeLevel(context.levels.current(), () -> {});
+    }
+
+    private void open() {
+        putDown();
+        new DiskLoader(context.ports, inThisLife(this::onLoaded), inThisLife(this::giveUp)).start();
+    }
+
+    /** The tables differ from those of a majority. */
+    public void distrust(String reason) {
+        if (member != null) {
+            giveUpKeepingFiles(reason);
+        }
+    }
+
+    public void onCheckpointPull(String from, CheckpointPull pull) {
+        checkpoints.onPull(from, pull, writeFailure.lasts() ? null : member());
+    }
+
+    public void onCheckpointPart(CheckpointPart part) {
+        if (fetch != null) {
+            fetch.onPart(part);
+        }
+    }
+
+    public void onFault(Store store, Store.Fault fault, String detail) {
+        if (fault == Store.Fault.WRITE_FAILED) {
+            // The member stays: it still answers heartbeats, so memory transactions go on even with every disk full.
+            writeFailure.begin(detail);
+            if (member != null && store.equals(context.ports.logStore())) {
+                member.logFailed();
+            }
+            if (fetch != null) {
+                LOG.warn("The fetch from {} ends, and another source is preferred for the next", fetch.source());
+                suspects.add(fetch.source());
+            }
+            dropCheckpoints();
+            context.requestReview();
+        } else if (settingAside != null && settingAside.store().equals(store)) {
+            // A store that fails forgets what it was doing.
+            setAside(store, settingAside.done());
+        } else if (!doomed.contains(store)) {
+            giveUp("it is damaged: " + detail);
+        }
+    }
+
+    /** Returns when it next has work. */
+    public long poll() {
+        if (life == 0) {
+            open();
+        }
+        if (member == null) {
+            return Long.MAX_VALUE;
+        }
+        DiskMember running = member;
+        String fork = running.group.raft.fork();
+        if (fork != null) {
+            stopAtFork(fork);
+            return 0;
+        }
+        long next = running.poll();
+        boolean fetching = running.group.raft.needsCopy() && !writeFailure.lasts();
+        return fetching ? Math.min(next, fetchCheckpoint(running)) : next;
+    }
+
+    public void review() {
+        writeFailure.review(this::recover);
+        RaftLog log = log();
+        if (identity != null && image != null && identity.charter() == null && !joining) {
+            seekCluster(identity, image);
+        }
+        if (log == null || bootCheck == null) {
+            return;
+        }
+        witness.review(log.configuration());
+        Identity own = Objects.requireNonNull(identity);
+        String exposure = bootCheck.exposure(log.lastIndex());
+        if (trust.barred()) {
+            reviewBarred(own, bootCheck, log);
+        } else if (exposure != null && !trust.pardoned()) {
+            trust.barAsOld(own, "it is an old copy: " + exposure);
+            context.requestReview();
+            if (member != null) {
+                recover();
+            }
+        } else if (member != null) {
+            trust.reviewMember(bootCheck, own, member);
+            tend(member);
+        } else if (bootCheck.passed(log.last(), log.configuration())) {
+            bootAccepted = true;
+            identity = own.with(own.boots().accepted());
+            store(identity, () -> {});
+            startMember();
+        }
+    }
+
+    private void reviewBarred(Identity own, BootCheck check, RaftLog log) {
+        switch (trust.reviewBarred(check, log)) {
+            case WAIT -> {}
+            case REBUILD -> {
+                if (trust.forked()) {
+                    giveUpKeepingFiles(trust.bar());
+                } else {
+                    giveUp(trust.bar());
+                }
+            }
+            case RESUME -> {
+                trust.resume();
+                endBoot();
+                store(own.with(check.nextEra()), this::open);
+            }
+        }
+    }
+
+    /** The mark is stored, so that a restart does not mix the two histories after all. */
+    private void stopAtFork(String how) {
+        trust.barAsForked(how);
+        endBoot();
+        WriteBatch mark = new WriteBatch()
+                .put(LogKeys.FORK, new ByteSink().writeString(how).toByteArray());
+        context.ports.logStore().write(mark, true, inThisLife(this::open));
+    }
+
+    public void close() {
+        life++;
+        checkpoints.releaseAll();
+    }
+
+    private void onLoaded(DiskImage loaded) {
+        Identity found = loaded.identity();
+        Charter charter = found == null ? null : found.charter();
+        if (found != null && charter != null) {
+            context.levels.adoptStored(found.level());
+        }
+        if (loaded.restoreMark()) {
+            new Restoration(context, machine, trust.tally).prepare(loaded, inThisLife(this::open));
+        } else if (found == null && loaded.header() == null) {
+            begin(Identity.blank(context.newId(), 0));
+        } else if (found == null || found.diskId() == 0) {
+            LOG.warn("The disk tables have no log beside them, so they are set aside");
+            emptyTables(charter);
+        } else if (charter == null) {
+            trust.startAfresh();
+            identity = found;
+            image = loaded;
+            enter(found.mayFound() ? DiskPhase.BLANK : DiskPhase.ORPHANED);
+        } else {
+            context.join(charter);
+            peers.forgetOtherClusters();
+            String mismatch = loaded.mismatch(charter);
+            if (mismatch == null) {
+                boot(found, charter, loaded);
+            } else {
+                giveUpKeepingFiles(mismatch);
+            }
+        }
+    }
+
+    private void seekCluster(Identity homeless, DiskImage loaded) {
+        DiskTables.Header restored = loaded.header();
+        Charter charter = founding.find(
+                homeless, restored == null ? 0 : restored.roster().epoch().number());
+        if (charter != null) {
+            joining = true;
+            boolean founder = charter.founders().contains(new Member(context.name(), homeless.diskId()));
+            LOG.info("{} cluster {}", founder ? "Founding" : "Joining", Long.toHexString(charter.clusterId()));
+            Runnable join = () -> store(homeless.joining(charter), this::open);
+            if (!homeless.mayFound() && charter.restoredFrom() != 0) {
+                // The files that it set aside may be later than the backup that this cluster began with.
+                keepSetAside(join);
+            } else {
+                join.run();
+            }
+        }
+    }
+
+    private void boot(Identity found, Charter charter, DiskImage loaded) {
+        context.learn(loaded.headerFor(charter).roster());
+        DiskTables.amendmentsIn(loaded.entries()).forEach(peers::foresee);
+        witness.open(loaded.sightings());
+        if (bootAccepted) {
+            identity = found;
+            image = loaded;
+            startMember();
+            return;
+        }
+        Identity booted = found.with(found.boots().attempt(context.newId()));
+        store(booted, () -> {
+            identity = booted;
+            image = loaded;
+            trust.onBoot(booted, loaded);
+            checkedLog = loaded.log(charter);
+            bootCheck = new BootCheck(context, peers, new Member(context.name(), booted.diskId()), booted.boots());
+            enter(DiskPhase.CHECKING);
+        });
+    }
+
+    private void startMember() {
+        Member self =
+                new Member(context.name(), Objects.requireNonNull(identity).diskId());
+        member = new DiskMember(
+                context,
+                machine,
+                self,
+                Objects.requireNonNull(context.charter()),
+                Objects.requireNonNull(image),
+                trust.tally);
+        trust.onMemberStarted(member.group.raft);
+        image = null;
+        checkedLog = null;
+        keepLevel();
+        enter(DiskPhase.ACTIVE);
+    }
+
+    private void tend(DiskMember running) {
+        checkpoints.releaseIdle();
+        running.truncateLog(peers.heard().stream()
+                        .anyMatch(peer -> peer.standing().diskPhase() == DiskPhase.COPYING)
+                || peers.expected().stream()
+                        .anyMatch(peer -> peer.heard() && !peer.standing().diskCaughtUp()));
+        if (!setAsideDiscarded && !trust.inDoubt() && running.group.isSettledVoter() && running.group.caughtUp()) {
+            setAsideDiscarded = true;
+            context.ports.logStore().discardSetAside();
+            context.ports.tableStore().discardSetAside();
+        }
+    }
+
+    private long fetchCheckpoint(DiskMember running) {
+        if (fetch != null && fetch.failed()) {
+            LOG.debug("A checkpoint's source failed");
+            fetch.installation().abandon();
+            fetch = null;
+            // A suspect may be the only one that can serve.
+            suspects.clear();
+            fetchAgainAt = context.now() + context.pace.heartbeat();
+            // No source may be ahead of us, and none can get ahead if the majority needs us.
+            running.group.raft.abandonCopy();
+        }
+        if (fetch == null) {
+            if (context.now() < fetchAgainAt) {
+                return fetchAgainAt;
+            }
+            Peer source = peers.chooseSource(
+                    peer -> peer.standing().diskPhase() == DiskPhase.ACTIVE
+                            && peer.standing().diskHealthy()
+                            && !suspects.contains(peer.seat),
+                    peer -> peer.standing().diskCaughtUp() && !peer.standing().leadsDisk());
+            if (source == null) {
+                suspects.clear();
+                fetchAgainAt = context.now() + context.pace.urgent();
+                return fetchAgainAt;
+            }
+            fetch = new CheckpointFetch(
+                    context, source, running.group.raft.log().commitIndex() + 1);
+        }
+        if (!fetch.complete()) {
+            return fetch.poll();
+        }
+        install(fetch, running.group.raft.ballot());
+        return 0;
+    }
+
+    /** The term is stored first: no leader older than the checkpoint's source may be told that we hold its entries. */
+    private void install(CheckpointFetch fetched, Ballot ballot) {
+        fetch = null;
+        putDown();
+        Ballot next = fetched.sourceTerm() > ballot.term() ? new Ballot(fetched.sourceTerm(), null) : ballot;
+        Runnable finish = () -> fetched.installation().finish(inThisLife(this::open));
+        context.ports
+                .logStore()
+                .write(new WriteBatch().put(LogKeys.BALLOT, RaftCodec.encode(next)), true, inThisLife(finish));
+    }
+
+    /** For a disk whose content no other node may have. Its files stay until an operator deletes them. */
+    void giveUpKeepingFiles(String reason) {
+        endBoot();
+        keepSetAside(() -> giveUp(reason));
+    }
+
+    private void keepSetAside(Runnable done) {
+        context.ports
+                .logStore()
+                .keepSetAside(inThisLife(() -> context.ports.tableStore().keepSetAside(inThisLife(done))));
+    }
+
+    /** The id goes first, with the log, so that a crash half way leaves no voter that has forgotten something. */
+    private void giveUp(String reason) {
+        LOG.warn(
+                "This node's disk gives up its vote, sets its files aside and rejoins as a stranger, because {}",
+                reason);
+        identity = null;
+        trust.startAfresh();
+        setAsideDiscarded = false;
+        writeFailure.end();
+        doomed = List.of(context.ports.logStore(), context.ports.tableStore());
+        recover();
+    }
+
+    /** Starts from the files as a new process would, with a new boot to be checked. A doomed disk stays doomed. */
+    private void recover() {
+        endBoot();
+        settingAside = null;
+        Store log = context.ports.logStore();
+        Runnable replaceTables = inThisLife(() -> emptyTables(context.charter()));
+        if (doomed.contains(log)) {
+            setAside(log, replaceTables);
+        } else if (doomed.isEmpty()) {
+            log.reopen(inThisLife(() -> context.ports.tableStore().reopen(inThisLife(this::open))));
+        } else {
+            log.reopen(replaceTables);
+        }
+    }
+
+    private void emptyTables(@Nullable Charter charter) {
+        doomed = List.of(context.ports.tableStore());
+        Runnable rejoin = inThisLife(() -> {
+            doomed = List.of();
+            begin(Identity.stranger(context.newId(), charter));
+        });
+        store(Identity.stranger(0, charter), () -> setAside(context.ports.tableStore(), rejoin));
+    }
+
+    /** A new id has promised nothing, so nobody else needs to vouch for it. */
+    private void begin(Identity fresh) {
+        trust.startAfresh();
+        trust.tally.vouchFor(fresh, 0);
+        store(fresh, this::open);
+    }
+
+    private void endBoot() {
+        putDown();
+        bootCheck = null;
+        bootAccepted = false;
+    }
+
+    private void setAside(Store store, Runnable done) {
+        SettingAside attempt = new SettingAside(store, done);
+        settingAside = attempt;
+        store.setAside(() -> {
+            if (attempt.equals(settingAside)) {
+                settingAside = null;
+                done.run();
+            }
+        });
+    }
+
+    private void putDown() {
+        life++;
+        joining = false;
+        image = null;
+        enter(DiskPhase.OPENING);
+        dropCheckpoints();
+        DiskMember running = member;
+        member = null;
+        if (running != null) {
+            running.close();
+        }
+    }
+
+    private void dropCheckpoints() {
+        checkpoints.releaseAll();
+        if (fetch != null) {
+            fetch.installation().abandon();
+            fetch = null;
+        }
+    }
+
+    private void noteAcknowledgements() {
+        if (member != null) {
+            Raft raft = member.group.raft;
+            for (Progress progress : raft.progress()) {
+                witness.noteAcknowledged(
+                        progress.member(),
+                        Math.min(progress.acknowledged(), raft.log().commitIndex()));
+            }
+        }
+    }
+
+    private @Nullable RaftLog log() {
+        if (member != null) {
+            return member.group.raft.log();
+        }
+        return phase == DiskPhase.CHECKING ? checkedLog : null;
+    }
+
+    private void enter(DiskPhase next) {
+        phase = next;
+        context.requestReview();
+    }
+
+    private void store(Identity next, Runnable done) {
+        Identity stored = next.atLeastAt(context.levels.current());
+        storedLevel = stored.level();
+        context.ports.logStore().write(new WriteBatch().put(LogKeys.IDENTITY, stored.encode()), true, inThisLife(done));
+    }
+
+    private Runnable inThisLife(Runnable action) {
+        int during = life;
+        return () -> {
+            if (during == life) {
+                action.run();
+            }
+        };
+    }
+
+    private <T> Consumer<T> inThisLife(Consumer<T> action) {
+        int during = life;
+        return value -> {
+            if (during == life) {
+                action.accept(value);
+            }
+        };
+    }
+}

@@ -1,0 +1,192 @@
+package io.twinlog.core.cluster.disk;
+
+import io.twinlog.core.cluster.DiskMachine;
+import io.twinlog.core.cluster.membership.Context;
+import io.twinlog.core.cluster.messages.RaftCodec;
+import io.twinlog.core.cluster.messages.Roster;
+import io.twinlog.core.cluster.messages.UnreadableEntryException;
+import io.twinlog.core.port.NodeLog;
+import io.twinlog.core.port.StoreKeys;
+import io.twinlog.core.port.WriteBatch;
+import io.twinlog.protocol.ByteSink;
+import io.twinlog.protocol.ByteSource;
+import io.twinlog.protocol.MalformedException;
+import io.twinlog.raft.Configuration;
+import io.twinlog.raft.Entry;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+
+/** Applies committed entries of the disk log: the engine's to its machine, and the cluster's own to the roster. */
+public final class DiskTables {
+    static final byte[] APPLIED = {StoreKeys.CLUSTER, 'a'};
+    static final byte[] HEADER = {StoreKeys.CLUSTER, 'h'};
+
+    private static final Logger LOG = NodeLog.of(DiskTables.class);
+    private static final int ENGINE_COMMAND = 0;
+    /** The next roster. It is void unless it follows the very revision that its proposer saw. */
+    private static final int AMENDMENT = 1;
+
+    /** The cluster layer's state as of the applied entry. */
+    public record Header(long clusterId, Configuration configuration, Roster roster) {
+        byte[] encode() {
+            ByteSink out = new ByteSink().writeLong(clusterId);
+            RaftCodec.write(configuration, out);
+            roster.write(out);
+            return out.toByteArray();
+        }
+
+        static Header read(ByteSource in) {
+            return new Header(in.readLong(), RaftCodec.readConfiguration(in), Roster.read(in));
+        }
+    }
+
+    private final Context context;
+    private final DiskMachine machine;
+    /** When each unfinished write began. */
+    private final ArrayDeque<Long> writesBegunAt = new ArrayDeque<>();
+
+    private Header header;
+    private @Nullable Header storedHeader;
+    private LogMark applied;
+    private long writtenBytes;
+    private long flushAtBytes;
+    private boolean closed;
+
+    DiskTables(Context context, DiskMachine machine, DiskImage image, Header header) {
+        this.context = context;
+        this.machine = machine;
+        this.header = header;
+        this.storedHeader = image.header();
+        this.applied = image.applied();
+        this.writtenBytes = applied.bytes();
+        this.flushAtBytes = applied.bytes() + context.settings.sizes().tableFlushBytes();
+        machine.load(image.engineState());
+        machine.written(applied.index());
+    }
+
+    public static byte[] engineCommand(byte[] command) {
+        return new ByteSink(1 + command.length)
+                .writeByte(ENGINE_COMMAND)
+                .writeRaw(command)
+                .array();
+    }
+
+    public static byte[] amendment(Roster next) {
+        ByteSink out = new ByteSink().writeByte(AMENDMENT);
+        next.write(out);
+        return out.toByteArray();
+    }
+
+    /** The rosters that these entries propose. */
+    static List<Roster> amendmentsIn(List<Entry> entries) {
+        return entries.stream()
+                .map(Entry::payload)
+                .filter(payload -> payload != null && payload[0] == AMENDMENT)
+                .map(DiskTables::readAmendment)
+                .toList();
+    }
+
+    private static Roster readAmendment(byte[] payload) {
+        return Roster.read(new ByteSource(payload, 1, payload.length - 1));
+    }
+
+    LogMark applied() {
+        return applied;
+    }
+
+    public Header header() {
+        return header;
+    }
+
+    /** Whether the table store is so far behind that nothing more should be applied or acknowledged. */
+    boolean congested() {
+        return applied.bytes() - writtenBytes > 4L * context.settings.sizes().inFlightBytes();
+    }
+
+    long waitedForWriteNanos() {
+        return writesBegunAt.isEmpty() ? 0 : context.now() - writesBegunAt.getFirst();
+    }
+
+    /**
+     * Whether enough has been applied since the last flush to make the next write one. The very first is one, so that
+     * tables which have lost their log never pass for blank.
+     */
+    boolean flushDue() {
+        return storedHeader == null || applied.bytes() >= flushAtBytes;
+    }
+
+    /** It may stop short of the last entry, but applies at least one. */
+    void apply(List<Entry> entries, boolean flush, Consumer<LogMark> written) {
+        WriteBatch effects = new WriteBatch();
+        for (Entry entry : entries) {
+            if (entry.index() > entries.getFirst().index() && beginsBatch(entry.payload())) {
+                break;
+            }
+            applied = new LogMark(entry.position(), applied.bytes() + entry.sizeInBytes());
+            try {
+                apply(entry, effects);
+            } catch (MalformedException malformed) {
+                throw new UnreadableEntryException("disk", entry.index(), malformed);
+            }
+        }
+        if (!header.equals(storedHeader)) {
+            storedHeader = header;
+            effects.put(HEADER, header.encode());
+        }
+        if (flush) {
+            flushAtBytes = applied.bytes() + context.settings.sizes().tableFlushBytes();
+        }
+        LogMark upTo = applied;
+        writesBegunAt.addLast(context.now());
+        context.ports.tableStore().write(effects.put(APPLIED, upTo.encode()), flush, () -> {
+            if (!closed) {
+                writesBegunAt.removeFirst();
+                writtenBytes = upTo.bytes();
+                machine.written(upTo.index());
+                written.accept(upTo);
+            }
+        });
+    }
+
+    void close() {
+        if (!closed) {
+            closed = true;
+            machine.unload();
+        }
+    }
+
+    private boolean beginsBatch(byte @Nullable [] payload) {
+        return payload != null && payload.length > 1 && payload[0] == ENGINE_COMMAND && machine.beginsBatch(payload[1]);
+    }
+
+    private void apply(Entry entry, WriteBatch effects) {
+        byte[] payload = entry.payload();
+        if (entry.configuration() != null) {
+            header = new Header(header.clusterId(), entry.configuration(), header.roster());
+        } else if (payload != null && payload[0] == ENGINE_COMMAND) {
+            machine.apply(entry.index(), Arrays.copyOfRange(payload, 1, payload.length), effects);
+        } else if (payload != null && payload[0] == AMENDMENT) {
+            amend(entry.index(), readAmendment(payload), effects);
+        } else if (payload != null) {
+            throw new MalformedException("the disk log has an entry of kind " + payload[0]);
+        }
+    }
+
+    private void amend(long index, Roster next, WriteBatch effects) {
+        Roster before = header.roster();
+        if (next.revision() != before.revision() + 1) {
+            LOG.debug("Skipped an amendment of an older roster");
+            return;
+        }
+        header = new Header(header.clusterId(), header.configuration(), next);
+        context.learn(next);
+        context.requestReview();
+        if (next.epoch().number() != before.epoch().number()) {
+            machine.reset(index, next.epoch().number(), effects);
+        }
+    }
+}

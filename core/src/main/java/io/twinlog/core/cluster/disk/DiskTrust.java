@@ -1,0 +1,203 @@
+package io.twinlog.core.cluster.disk;
+
+import io.twinlog.core.cluster.membership.Context;
+import io.twinlog.core.cluster.membership.Peer;
+import io.twinlog.core.cluster.membership.Peers;
+import io.twinlog.core.cluster.messages.DiskTestimony;
+import io.twinlog.core.cluster.messages.DiskTestimony.Trust;
+import io.twinlog.core.port.NodeLog;
+import io.twinlog.raft.Position;
+import io.twinlog.raft.Raft;
+import io.twinlog.raft.RaftLog;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+
+/**
+ * How far this node trusts its own disk. The disk is current, or in {@link Doubt}, or <em>barred</em> because it is known
+ * to be old or forked. A barred disk takes no part, and keeps its files and its id until it is clear what should follow.
+ */
+public final class DiskTrust {
+    private static final Logger LOG = NodeLog.of(DiskTrust.class);
+
+    /** What a barred disk should do. */
+    enum Fate {
+        WAIT,
+        /** The cluster goes on without it, so it can rejoin as a stranger. */
+        REBUILD,
+        /** The cluster cannot go on without old disks, and the operator wants it to. */
+        RESUME
+    }
+
+    final Tally tally;
+    private final Context context;
+    private final Peers peers;
+    private final Supplier<List<String>> declaredLost;
+    private Trust trust = Trust.SOUND;
+    /** Why the disk is barred; empty if it is not. */
+    private String bar = "";
+
+    private boolean declaredOld;
+    private @Nullable Doubt doubt;
+    private List<String> awaited = List.of();
+    private boolean outnumbered;
+    private boolean pardoned;
+
+    public DiskTrust(Context context, Peers peers, Supplier<List<String>> declaredLost) {
+        this.context = context;
+        this.peers = peers;
+        this.declaredLost = declaredLost;
+        this.tally = new Tally(context.ports.logStore().tally(context.name()));
+        this.declaredOld = context.settings.diskRestored();
+    }
+
+    boolean barred() {
+        return !bar.isEmpty();
+    }
+
+    String bar() {
+        return bar;
+    }
+
+    boolean forked() {
+        return trust == Trust.FORKED;
+    }
+
+    /** Whether this boot went on by the operator's word. A lost seat that returns to contradict it is then the fork. */
+    boolean pardoned() {
+        return pardoned;
+    }
+
+    boolean inDoubt() {
+        return doubt != null;
+    }
+
+    boolean mayTakePart() {
+        return doubt == null || doubt.mayTakePart();
+    }
+
+    List<String> awaited() {
+        return awaited;
+    }
+
+    DiskTestimony testimony(long flushedTerm) {
+        return new DiskTestimony(flushedTerm, trust, doubt == null ? 0 : doubt.fence(), awaited, declaredLost.get());
+    }
+
+    /** Why the disk does not count in full, in one line; empty if it does. */
+    String obstacle() {
+        if (!barred()) {
+            return doubt == null ? "" : "this node checks with the other seats that its disk has forgotten nothing";
+        }
+        String state = "this node's disk takes no part, because " + bar;
+        if (!outnumbered) {
+            return state + ". It is rebuilt once the other seats have a leader";
+        }
+        return state + ". Too few other disks are current to rebuild it. "
+                + (forked()
+                        ? "Choose one history with: twinlog recover"
+                        : "To go on from the newest disk, start this node with --disk-restored");
+    }
+
+    /** For a disk that belongs to no cluster, or has been emptied. Nothing that was known of the last one holds. */
+    void startAfresh() {
+        trust = Trust.SOUND;
+        bar = "";
+        declaredOld = false;
+        doubt = null;
+        awaited = List.of();
+    }
+
+    /** Judges a disk whose new boot has been flushed. */
+    void onBoot(Identity booted, DiskImage image) {
+        doubt = null;
+        awaited = List.of();
+        pardoned = false;
+        Tally.Verdict verdict = tally.judge(booted, image.flushCount());
+        if (barred()) {
+            return;
+        }
+        if (image.fork() != null) {
+            barAsForked(image.fork());
+        } else if (declaredOld) {
+            barAsOld(booted, "the operator says that it was restored");
+        } else if (verdict == Tally.Verdict.OLD) {
+            barAsOld(booted, "it is an old copy: this machine has seen a later state of it");
+        } else if (verdict == Tally.Verdict.CURRENT) {
+            tally.vouchFor(booted, image.flushCount());
+        } else {
+            LOG.info("This machine cannot vouch for the disk, so the other seats are asked");
+            tally.forget();
+            doubt = new Doubt(context, trust == Trust.OLD);
+        }
+    }
+
+    void barAsOld(Identity disk, String reason) {
+        tally.condemn(disk);
+        bar(Trust.OLD, reason);
+    }
+
+    void barAsForked(String how) {
+        bar(Trust.FORKED, "its history has forked from the cluster's: " + how);
+    }
+
+    private void bar(Trust found, String reason) {
+        LOG.warn("This node's disk takes no part for now, because {}", reason);
+        trust = found;
+        bar = reason;
+        doubt = null;
+        outnumbered = false;
+    }
+
+    Fate reviewBarred(BootCheck boot, RaftLog log) {
+        Hearing hearing = hear(boot, log);
+        if (hearing.goesOnWithoutUs()) {
+            return Fate.REBUILD;
+        }
+        List<String> unheard = hearing.unheard();
+        awaited = context.now() - boot.begunAt > context.pace.silence() ? unheard : List.of();
+        outnumbered = unheard.isEmpty() && !hearing.soundMajority();
+        boolean ordered = declaredOld || hearing.anyoneDeclaredLost();
+        return outnumbered && ordered && !forked() ? Fate.RESUME : Fate.WAIT;
+    }
+
+    /** Lifts the bar. The disk's next boot is in doubt, and counts as old until it has caught up with the newest. */
+    void resume() {
+        LOG.warn("Too few disks are current, so the cluster goes on from the newest. Any later commits are lost");
+        bar = "";
+        declaredOld = false;
+        tally.forget();
+        context.noteRollBack();
+    }
+
+    void onMemberStarted(Raft raft) {
+        if (doubt != null) {
+            doubt.restrain(raft);
+        }
+    }
+
+    /** Helps other disks out of their doubts, and this one out of its own. */
+    void reviewMember(BootCheck boot, Identity disk, DiskMember member) {
+        Raft raft = member.group.raft;
+        peers.heard().stream()
+                .filter(Peer::inOurCluster)
+                .forEach(peer -> raft.advanceTerm(peer.report().diskTestimony().fence()));
+        if (doubt != null) {
+            doubt.review(hear(boot, raft.log()), raft);
+            awaited = doubt.awaited();
+            pardoned = doubt.restsOnOperatorsWord();
+            if (doubt.isOver(raft)) {
+                LOG.info("This node's disk holds all that it may have forgotten");
+                startAfresh();
+                raft.setVotingFloor(Position.START);
+                tally.vouchFor(disk, member.flushCount());
+            }
+        }
+        member.group.touch();
+    }
+
+    private Hearing hear(BootCheck boot, RaftLog log) {
+        return new Hearing(context, peers, boot, log, trust, declaredLost.get());
+    }
+}

@@ -1,0 +1,100 @@
+package io.twinlog.core.cluster.disk;
+
+import io.twinlog.core.cluster.membership.Context;
+import io.twinlog.core.port.NodeLog;
+import io.twinlog.raft.Position;
+import io.twinlog.raft.Raft;
+import io.twinlog.raft.RaftLog;
+import java.util.List;
+import org.slf4j.Logger;
+
+/**
+ * Restrains a member whose disk may be an old copy. It takes no part until a {@link Hearing} gives it a floor. From then
+ * on it votes only in new terms and for no log behind the floor. The doubt ends when its own log has reached the floor.
+ */
+final class Doubt {
+    private static final Logger LOG = NodeLog.of(Doubt.class);
+    private static final Position NO_FLOOR = new Position(Long.MAX_VALUE, Long.MAX_VALUE);
+
+    private final Context context;
+    /** Whether the disk is known to be old. Others may be too, so no overlap is enough. */
+    private final boolean needsEveryone;
+
+    private Position floor = NO_FLOOR;
+    /** The last term in which the disk may have voted. */
+    private long spentTerm;
+
+    private boolean restsOnOperatorsWord;
+    private long fence;
+    private long stuckSince = Long.MAX_VALUE;
+    private List<String> awaited = List.of();
+
+    Doubt(Context context, boolean needsEveryone) {
+        this.context = context;
+        this.needsEveryone = needsEveryone;
+    }
+
+    boolean mayTakePart() {
+        return !floor.equals(NO_FLOOR);
+    }
+
+    /** Whether the floor leaves out seats that were declared lost. */
+    boolean restsOnOperatorsWord() {
+        return restsOnOperatorsWord;
+    }
+
+    long fence() {
+        return fence;
+    }
+
+    List<String> awaited() {
+        return awaited;
+    }
+
+    void review(Hearing hearing, Raft raft) {
+        stuckSince = raft.leader() != null ? Long.MAX_VALUE : Math.min(stuckSince, context.now());
+        hearing.floorFromEveryone().ifPresent(found -> {
+            if (!mayTakePart()) {
+                spentTerm = Math.max(spentTerm, hearing.highestTerm());
+            }
+            restsOnOperatorsWord |= hearing.anyoneDeclaredLost();
+            lowerFloor(found);
+        });
+        boolean stuck = context.now() - stuckSince > (mayTakePart() ? context.pace.patience() : context.pace.silence());
+        if (stuck && fence == 0 && !needsEveryone && hearing.floorFromOverlap(0).isPresent()) {
+            // A candidate needs a majority in the term before, so the disk cannot have voted beyond this one.
+            fence = Math.max(raft.term(), hearing.highestTerm()) + 1;
+            spentTerm = fence;
+            LOG.info("Not every seat can vouch for this node's disk, so the disk log moves on to term {}", fence);
+        }
+        if (fence != 0) {
+            hearing.floorFromOverlap(fence).ifPresent(this::lowerFloor);
+        }
+        restrain(raft);
+        List<String> unheard = hearing.unheard();
+        awaited = !stuck ? List.of() : unheard.isEmpty() ? hearing.stalledAhead() : unheard;
+    }
+
+    /** To be called for each new member, before it does anything. */
+    void restrain(Raft raft) {
+        raft.setVotingFloor(floor);
+        raft.abstainThrough(spentTerm);
+    }
+
+    /** Whether the disk now holds all that it may have forgotten. */
+    boolean isOver(Raft raft) {
+        RaftLog log = raft.log();
+        return raft.ballotDurable() && log.positionAt(raft.durableIndex()).compareTo(floor) >= 0;
+    }
+
+    /** Each floor is safe by itself. A lower one matters when the node with the newest log has gone. */
+    private void lowerFloor(Position found) {
+        if (!mayTakePart()) {
+            stuckSince = Long.MAX_VALUE;
+            context.requestReview();
+        }
+        if (found.compareTo(floor) < 0) {
+            floor = found;
+        }
+    }
+}

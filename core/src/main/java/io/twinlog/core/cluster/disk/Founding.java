@@ -1,0 +1,98 @@
+package io.twinlog.core.cluster.disk;
+
+import io.twinlog.core.cluster.Seat;
+import io.twinlog.core.cluster.membership.Context;
+import io.twinlog.core.cluster.membership.Peer;
+import io.twinlog.core.cluster.membership.Peers;
+import io.twinlog.core.cluster.messages.Charter;
+import io.twinlog.core.cluster.messages.DiskPhase;
+import io.twinlog.raft.Member;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds a cluster for a disk that has none. The first seat by name founds one when every listed seat is there and blank,
+ * and no cluster has come looking for it for a while;
+ * the others, and any later stranger, take the charter from whoever has it. So a crash half way loses nothing: either the
+ * charter reached a disk and spreads from there, or it was never told.
+ */
+final class Founding {
+    private final Context context;
+    private final Peers peers;
+    private long listeningSince = Long.MAX_VALUE;
+
+    Founding(Context context, Peers peers) {
+        this.context = context;
+        this.peers = peers;
+    }
+
+    /** The charter that this disk should take now, if any. */
+    @Nullable
+    Charter find(Identity identity, long restoredEpoch) {
+        listeningSince = Math.min(listeningSince, context.now());
+        List<Peer> hosts =
+                peers.heard().stream().filter(peer -> mayJoin(peer, identity)).toList();
+        if (!hosts.isEmpty()) {
+            return hosts.stream()
+                    .filter(Peer::inTouch)
+                    .findFirst()
+                    .map(peer -> peer.report().charter())
+                    .orElse(null);
+        }
+        List<Seat> seats = context.settings.seats();
+        if (!seats.getFirst().name().equals(context.name())
+                || context.now() - listeningSince < context.pace.silence()
+                || !obstacle(identity).isEmpty()) {
+            return null;
+        }
+        List<Member> founders = Stream.concat(
+                        Stream.of(new Member(context.name(), identity.diskId())),
+                        peers.seated().stream().map(Peer::disk))
+                .toList();
+        context.levels.adopt(
+                peers.seated().stream().mapToInt(Peer::highestLevel).reduce(context.levels.highest(), Math::min));
+        long firstEpoch = identity.restoredFrom() == 0
+                ? 1
+                : Math.max(restoredEpoch + 1, context.ports.clock().wallMillis());
+        return new Charter(context.newId(), context.newId(), seats, founders, identity.restoredFrom(), firstEpoch);
+    }
+
+    /** Our list of seats may be from before the cluster grew, so a node that lists us counts as much as one that we list. */
+    private boolean mayJoin(Peer peer, Identity identity) {
+        Charter theirs = peer.report().charter();
+        return theirs != null
+                && (peers.seated().contains(peer)
+                        || peer.report().roster().allSeats().contains(context.name()))
+                // A restored folder must not be drawn into the cluster that it is meant to replace.
+                && (identity.restoredFrom() == 0 || identity.restoredFrom() == theirs.restoredFrom());
+    }
+
+    /** What stands in the way of founding a cluster; empty if nothing does. */
+    String obstacle(Identity identity) {
+        if (!identity.mayFound()) {
+            return "this node's disk was set aside, and no node of its cluster has been heard";
+        }
+        List<Peer> others = peers.seated();
+        List<String> absent = others.stream()
+                .filter(peer -> !peer.inTouch() || peer.standing().diskPhase() == DiskPhase.OPENING)
+                .map(peer -> peer.seat)
+                .toList();
+        if (!absent.isEmpty()) {
+            return "founding a cluster needs every seat, and " + String.join(", ", absent) + " did not answer yet";
+        }
+        for (Peer peer : others) {
+            if (peer.standing().diskPhase() != DiskPhase.BLANK || peer.report().charter() != null) {
+                return "no cluster can be founded, because " + peer.seat + " has belonged to one";
+            }
+            if (!peer.report().roster().allSeats().equals(context.roster().allSeats())) {
+                return "no cluster can be founded, because " + peer.seat + " was started with other seats";
+            }
+            if (peer.report().disk().restoredFrom() != identity.restoredFrom()) {
+                return "no cluster can be founded, because " + peer.seat
+                        + " and this node were not restored from one backup";
+            }
+        }
+        return "";
+    }
+}

@@ -1,0 +1,206 @@
+package io.twinlog.core.cluster.disk;
+
+import io.twinlog.core.cluster.Seat;
+import io.twinlog.core.cluster.membership.Context;
+import io.twinlog.core.cluster.membership.Peer;
+import io.twinlog.core.cluster.membership.Peers;
+import io.twinlog.core.cluster.messages.DiskPhase;
+import io.twinlog.core.cluster.messages.DiskReport;
+import io.twinlog.core.cluster.messages.DiskTestimony.Trust;
+import io.twinlog.core.cluster.messages.Roster;
+import io.twinlog.raft.Configuration;
+import io.twinlog.raft.Member;
+import io.twinlog.raft.Position;
+import io.twinlog.raft.RaftLog;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * What the other seats' answers, at one moment, prove to a disk that may be an old copy. A <em>floor</em> is a position
+ * that is at or beyond every entry that the disk may have helped to commit. {@code docs/consensus.md} has the argument.
+ */
+final class Hearing {
+    private record Log(Member disk, Position last, Configuration voters, Trust trust, boolean leads) {
+        static Log of(Peer peer) {
+            DiskReport disk = peer.report().disk();
+            return new Log(
+                    peer.disk(),
+                    disk.last(),
+                    disk.configuration(),
+                    peer.report().diskTestimony().trust(),
+                    peer.standing().leadsDisk());
+        }
+    }
+
+    private static final Comparator<Log> BY_LAST = Comparator.comparing(Log::last);
+
+    private final Context context;
+    private final Log own;
+    private final Predicate<Peer> knowsOurBoot;
+    private final List<String> declaredLost;
+    /** Those that have read their disks, and answered since every process that we hear was started. */
+    private final List<Peer> answering;
+    /** Those of them that hold a log of our cluster. */
+    private final List<Peer> witnesses;
+
+    Hearing(Context context, Peers peers, BootCheck boot, RaftLog log, Trust trust, List<String> declaredHere) {
+        this.context = context;
+        this.own = new Log(boot.disk, log.last(), log.configuration(), trust, false);
+        this.knowsOurBoot = peer -> trust != Trust.SOUND || boot.isFlushedBy(peer);
+        // A leader that has restarted may have committed, after an earlier answer, an entry that it no longer holds.
+        long since = peers.heard().stream().mapToLong(Peer::firstHeardAt).reduce(boot.begunAt, Math::max);
+        List<Peer> fresh = peers.heard().stream()
+                .filter(peer -> peer.answeredAfter() > since)
+                .toList();
+        this.declaredLost = Stream.concat(
+                        declaredHere.stream(),
+                        fresh.stream()
+                                .filter(Peer::inOurCluster)
+                                .flatMap(peer -> peer.report().diskTestimony().declaredLost().stream()))
+                .toList();
+        this.answering = fresh.stream()
+                .filter(peer -> peer.standing().diskPhase() != DiskPhase.OPENING)
+                .filter(peer -> !(stalled(peer) && declaredLost.contains(peer.seat)))
+                .toList();
+        this.witnesses = answering.stream()
+                .filter(peer ->
+                        peer.inOurCluster() && peer.standing().diskPhase().holdsLog())
+                .toList();
+    }
+
+    boolean anyoneDeclaredLost() {
+        return !declaredLost.isEmpty();
+    }
+
+    long highestTerm() {
+        return witnesses.stream()
+                .map(Peer::report)
+                .mapToLong(report -> Math.max(
+                        report.diskTestimony().term(), report.disk().last().term()))
+                .max()
+                .orElse(0);
+    }
+
+    /** The seats that could still know more, and are not declared lost. A seat with a blank disk knows nothing. */
+    List<String> unheard() {
+        Configuration voters = newest(sources()).voters();
+        // With so few witnesses the cluster may have grown unknown to all of them, and only the settings can tell.
+        List<String> listed =
+                overlapsEveryMajority(witnesses.stream().map(Peer::disk).toList(), voters.voters())
+                        ? List.of()
+                        : Seat.names(context.settings.seats());
+        List<String> heard = answering.stream()
+                .filter(peer -> !witnesses.contains(peer) || stalled(peer) || knowsOurBoot.test(peer))
+                .map(peer -> peer.seat)
+                .toList();
+        return Stream.of(
+                        context.roster().allSeats(),
+                        voters.members().stream().map(Member::seat).toList(),
+                        listed)
+                .flatMap(List::stream)
+                .filter(seat -> !seat.equals(context.name()) && !heard.contains(seat) && !declaredLost.contains(seat))
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
+    /** Those whose logs are ahead of ours, but whose disks cannot flush an election. */
+    List<String> stalledAhead() {
+        return witnesses.stream()
+                .filter(peer -> stalled(peer) && peer.report().disk().last().compareTo(own.last()) > 0)
+                .map(peer -> peer.seat)
+                .toList();
+    }
+
+    /** The floor, if nobody is left to ask. A learner's log does not count: it proves no commit, and cannot be elected. */
+    Optional<Position> floorFromEveryone() {
+        if (!unheard().isEmpty()) {
+            return Optional.empty();
+        }
+        List<Log> sources = sources();
+        Configuration voters = newest(sources).voters();
+        return Optional.of(sources.stream()
+                .filter(log -> voters.contains(log.disk()) || log.leads())
+                .map(Log::last)
+                .max(Comparator.naturalOrder())
+                .orElse(Position.START));
+    }
+
+    /**
+     * The lowest floor that is shown by witnesses who overlap every majority, even one that this disk was part of.
+     *
+     * @param fence the term that a witness must have flushed, so that no earlier leader can commit with its help
+     */
+    Optional<Position> floorFromOverlap(long fence) {
+        List<Log> rising = witnesses.stream()
+                .filter(knowsOurBoot)
+                .filter(peer -> !peer.report().diskTestimony().tellsTerm()
+                        || peer.report().diskTestimony().term() >= fence)
+                .map(Log::of)
+                .filter(log -> log.trust() == Trust.SOUND)
+                .sorted(BY_LAST)
+                .toList();
+        List<Member> counted = new ArrayList<>();
+        for (Log log : rising) {
+            counted.add(log.disk());
+            Log newest = newest(List.of(own, log));
+            Configuration voters = newest.voters();
+            if (overlapsEveryMajority(counted, voters.voters()) && overlapsEveryMajority(counted, voters.outgoing())) {
+                return Optional.of(newest.last());
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** Whether the disks that are not known to be old make a majority, and so hold every commit between them. */
+    boolean soundMajority() {
+        List<Log> sound = logs(trust -> trust == Trust.SOUND);
+        return !sound.isEmpty()
+                && newest(sound)
+                        .voters()
+                        .hasQuorum(sound.stream().map(Log::disk).toList()::contains);
+    }
+
+    /** Whether there is a leader, with a majority of working disks that does not need ours. */
+    boolean goesOnWithoutUs() {
+        List<Member> working = witnesses.stream()
+                .filter(peer -> peer.standing().diskPhase().inGroup()
+                        && peer.report().diskTestimony().trust() == Trust.SOUND)
+                .map(Peer::disk)
+                .toList();
+        return witnesses.stream()
+                .map(Log::of)
+                .anyMatch(log -> log.leads() && log.voters().hasQuorum(working::contains));
+    }
+
+    private List<Log> sources() {
+        boolean soundOnly = soundMajority();
+        List<Log> others = logs(trust -> trust == Trust.SOUND || (trust == Trust.OLD && !soundOnly));
+        return others.isEmpty() ? List.of(own) : others;
+    }
+
+    private List<Log> logs(Predicate<Trust> trusted) {
+        return Stream.concat(Stream.of(own), witnesses.stream().map(Log::of))
+                .filter(log -> trusted.test(log.trust()))
+                .toList();
+    }
+
+    private static Log newest(List<Log> logs) {
+        return logs.stream().max(BY_LAST).orElseThrow();
+    }
+
+    private static boolean stalled(Peer peer) {
+        return peer.standing().diskPhase().inGroup() && !peer.standing().diskHealthy();
+    }
+
+    private static boolean overlapsEveryMajority(List<Member> counted, List<Member> voters) {
+        long others = voters.stream()
+                .filter(voter -> !counted.contains(voter) && !voter.equals(Roster.dead(voter.seat())))
+                .count();
+        return others <= voters.size() / 2;
+    }
+}

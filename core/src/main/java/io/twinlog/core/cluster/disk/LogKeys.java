@@ -1,0 +1,32 @@
+package io.twinlog.core.cluster.disk;
+
+import io.twinlog.protocol.ByteSink;
+
+/** The layout of the log store. */
+final class LogKeys {
+    static final byte[] IDENTITY = {0, 'i'};
+    static final byte[] BALLOT = {0, 'b'};
+    /** The position after which the stored entries begin. */
+    static final byte[] LOG_START = {0, 's'};
+
+    static final byte[] WITNESSED = {0, 'w'};
+    static final byte[] RESTORE_MARK = {0, 'r'};
+    /** How many writes of ballots and entries this disk has flushed. */
+    static final byte[] FLUSH_COUNT = {0, 'c'};
+    /** How far the stored entries were known to be committed, so that a restart still defends them against a fork. */
+    static final byte[] COMMITTED = {0, 'k'};
+    /** How this disk's history was found to differ from the cluster's. */
+    static final byte[] FORK = {0, 'f'};
+
+    static final byte[] ENTRIES_START = {1};
+    static final byte[] ENTRIES_END = {2};
+
+    private LogKeys() {}
+
+    static byte[] entry(long index) {
+        return new ByteSink(1 + Long.BYTES)
+                .writeRaw(ENTRIES_START)
+                .writeLong(index)
+                .array();
+    }
+}

@@ -1,0 +1,34 @@
+package io.twinlog.core.cluster.disk;
+
+import io.twinlog.core.port.WriteBatch;
+import io.twinlog.protocol.ByteSource;
+
+/**
+ * Tells a node that its folder is to start a new cluster. Written, with sync, to the log store of a stopped node.
+ *
+ * <p>Beside a table store that came from a backup, it makes a restored folder. In the folder of the one surviving node
+ * of a cluster, it also makes the node apply all of its own log first. Either way the node then founds a cluster, at a
+ * higher epoch, with those seats of its list that hold the very same tables: a survivor must be listed alone.
+ */
+public final class RestoreMark {
+    private RestoreMark() {}
+
+    public static WriteBatch batch() {
+        return new WriteBatch().put(LogKeys.RESTORE_MARK, new byte[] {1});
+    }
+
+    /** Where a table store says how much of the log it holds. */
+    public static byte[] appliedKey() {
+        return DiskTables.APPLIED.clone();
+    }
+
+    /** Reads the value under {@link #appliedKey}. */
+    public static long appliedIndex(byte[] value) {
+        return LogMark.read(new ByteSource(value)).index();
+    }
+
+    /** Where a log store holds an entry. */
+    public static byte[] entryKey(long index) {
+        return LogKeys.entry(index);
+    }
+}

@@ -1,0 +1,102 @@
+package io.twinlog.core.cluster.disk;
+
+import io.twinlog.core.cluster.Seat;
+import io.twinlog.core.cluster.membership.Context;
+import io.twinlog.core.cluster.membership.Group;
+import io.twinlog.core.cluster.membership.Peer;
+import io.twinlog.core.cluster.membership.Peers;
+import io.twinlog.core.cluster.messages.Roster;
+import io.twinlog.core.port.NodeLog;
+import io.twinlog.raft.Configuration;
+import io.twinlog.raft.Member;
+import io.twinlog.raft.Raft;
+import io.twinlog.raft.RaftLog;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+
+/** A leader's care of its group: it feeds strangers as learners, and gives each its seat's vote once it has caught up. */
+public final class Voters {
+    private static final Logger LOG = NodeLog.of(Voters.class);
+
+    private final Context context;
+    private final Peers peers;
+
+    public Voters(Context context, Peers peers) {
+        this.context = context;
+        this.peers = peers;
+    }
+
+    public void tendDisk(DiskMember disk) {
+        List<Peer> running = expected(
+                peer -> peer.inOurCluster() && peer.standing().diskPhase().inGroup());
+        disk.group.raft.setLearners(running.stream().map(Peer::disk).toList());
+        if (disk.inCharge()) {
+            List<Member> caughtUp = running.stream()
+                    .filter(peer ->
+                            peer.standing().diskCaughtUp() && peer.standing().diskHealthy())
+                    .map(Peer::disk)
+                    .toList();
+            Roster roster = disk.tables.header().roster();
+            seat(
+                    disk.group,
+                    Seat.names(roster.seats()),
+                    caughtUp,
+                    roster.joiners().stream().map(Roster.Joiner::disk).toList());
+        }
+    }
+
+    public void tendMemory(Group group) {
+        List<Peer> running = expected(Peer::inOurEpoch);
+        group.raft.setLearners(running.stream().map(Peer::process).toList());
+        List<Member> caughtUp = running.stream()
+                .filter(peer -> peer.standing().memoryCaughtUp())
+                .map(Peer::process)
+                .toList();
+        // Our roster may be behind the group, so the seats move only in the one direction that it orders.
+        Roster roster = context.roster();
+        List<String> seats = seatsOf(group.raft.log().configuration());
+        boolean ordered = roster.changing() && seats.equals(Seat.names(roster.outgoing()));
+        seat(
+                group,
+                ordered ? Seat.names(roster.seats()) : seats,
+                caughtUp,
+                roster.joiners().stream().map(Roster.Joiner::process).toList());
+    }
+
+    /** Whether the group has settled on one voter for each of the roster's seats. */
+    public static boolean seated(Group group, Roster roster) {
+        RaftLog log = group.raft.log();
+        return log.configurationSettled() && seatsOf(log.configuration()).equals(Seat.names(roster.seats()));
+    }
+
+    /** @param joiners the voters for new seats, which get their vote even if they are not answering just now */
+    private void seat(Group group, List<String> seats, List<Member> caughtUp, List<Member> joiners) {
+        Raft raft = group.raft;
+        List<Member> current = raft.log().configuration().voters();
+        Predicate<Member> answering =
+                member -> member.equals(raft.self()) || group.responsive(member).isPresent();
+        List<Member> byPreference = Stream.of(
+                        caughtUp.stream().filter(answering).toList(), current, joiners)
+                .flatMap(List::stream)
+                .toList();
+        Configuration next = Configuration.of(seats.stream()
+                .map(seat -> byPreference.stream()
+                        .filter(member -> member.seat().equals(seat))
+                        .findFirst()
+                        .orElse(Roster.dead(seat)))
+                .toList());
+        if (!next.voters().equals(current) && next.hasQuorum(answering) && raft.changeVoters(next.voters())) {
+            LOG.info("The {} log's voters change to {}", group.name(), next.voters());
+        }
+    }
+
+    private List<Peer> expected(Predicate<Peer> running) {
+        return peers.expected().stream().filter(Peer::heard).filter(running).toList();
+    }
+
+    private static List<String> seatsOf(Configuration configuration) {
+        return configuration.voters().stream().map(Member::seat).toList();
+    }
+}

@@ -1,0 +1,141 @@
+package io.twinlog.core.cluster.disk;
+
+import io.twinlog.core.cluster.Seat;
+import io.twinlog.core.cluster.membership.Context;
+import io.twinlog.core.cluster.membership.Peer;
+import io.twinlog.core.cluster.membership.Peers;
+import io.twinlog.core.cluster.messages.Boots;
+import io.twinlog.core.cluster.messages.DiskPhase;
+import io.twinlog.core.cluster.messages.DiskReport;
+import io.twinlog.core.cluster.messages.Sighting;
+import io.twinlog.core.port.WriteBatch;
+import io.twinlog.protocol.ByteSink;
+import io.twinlog.raft.Configuration;
+import io.twinlog.raft.Member;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Remembers the boots and acknowledgements of the other disks, so that an old copy of one is exposed. */
+public final class Witness {
+    private final Context context;
+    private final Peers peers;
+    private final Map<Member, Sighting> sightings = new TreeMap<>();
+    private Map<Member, Sighting> flushed = new TreeMap<>();
+    private boolean changed;
+    private boolean bootsChanged;
+    private boolean writing;
+    private long writeAt;
+    private int opening;
+
+    public Witness(Context context, Peers peers) {
+        this.context = context;
+        this.peers = peers;
+    }
+
+    /** Starts from what the log store holds. A write to the store's earlier content may never finish. */
+    void open(List<Sighting> stored) {
+        opening++;
+        writing = false;
+        flushed = new TreeMap<>();
+        stored.forEach(this::merge);
+        changed = true;
+        bootsChanged = true;
+    }
+
+    List<Sighting> sightings() {
+        return List.copyOf(sightings.values());
+    }
+
+    /** The id of the peer's boot that is safely on our disk, or zero. */
+    public long flushedBootOf(Peer peer) {
+        Sighting sighting = peer.lastBeacon() == null ? null : flushed.get(peer.disk());
+        return sighting == null ? 0 : sighting.bootId();
+    }
+
+    /** A leader knows of acknowledgements before the follower itself reports them. */
+    void noteAcknowledged(Member disk, long committedIndex) {
+        Sighting known = sightings.get(disk);
+        if (known != null) {
+            put(known.acknowledging(committedIndex));
+        }
+    }
+
+    /** Takes in the peers' reports, and stores what is new: a boot at once, acknowledgements now and then. */
+    void review(Configuration voters) {
+        List<Peer> heard = peers.heard().stream().filter(Peer::inOurCluster).toList();
+        for (Peer peer : heard) {
+            for (Sighting told : peer.report().disk().sightings()) {
+                if (told.accepted() && voters.contains(told.disk())) {
+                    merge(told);
+                }
+            }
+        }
+        heard.forEach(this::see);
+        if (sightings.size() > 2 * Seat.MAX_SEATS) {
+            List<Member> running = heard.stream().map(Peer::disk).toList();
+            sightings.keySet().removeIf(disk -> !voters.contains(disk) && !running.contains(disk));
+        }
+        if (changed && !writing && (bootsChanged || context.now() >= writeAt)) {
+            write();
+        }
+    }
+
+    private void see(Peer peer) {
+        DiskPhase phase = peer.standing().diskPhase();
+        DiskReport disk = peer.report().disk();
+        Sighting known = sightings.get(peer.disk());
+        boolean exposed = known != null && disk.boots().lacks(known.bootCount(), known.bootId());
+        if ((phase == DiskPhase.CHECKING || phase.inGroup()) && !exposed) {
+            merge(new Sighting(
+                    peer.disk(), disk.boots().count(), disk.boots().current(), phase.inGroup(), disk.acknowledged()));
+        }
+    }
+
+    private void merge(Sighting told) {
+        Sighting known = sightings.get(told.disk());
+        long era = Boots.eraOf(told.bootCount());
+        if (known == null || era > Boots.eraOf(known.bootCount())) {
+            bootsChanged = true;
+            put(told);
+        } else if (era < Boots.eraOf(known.bootCount())) {
+            return;
+        } else if (told.bootCount() > known.bootCount()) {
+            bootsChanged = true;
+            put(told.acknowledging(known.acknowledged()));
+        } else if (told.bootId() == known.bootId() && told.accepted()) {
+            put(told.acknowledging(known.acknowledged()));
+        } else {
+            put(known.acknowledging(told.acknowledged()));
+        }
+    }
+
+    private void put(Sighting sighting) {
+        changed |= !sighting.equals(sightings.put(sighting.disk(), sighting));
+    }
+
+    private void write() {
+        boolean sync = bootsChanged;
+        int during = opening;
+        Map<Member, Sighting> written = new TreeMap<>(sightings);
+        byte[] value =
+                new ByteSink().writeList(written.values(), Sighting::write).toByteArray();
+        changed = false;
+        bootsChanged = false;
+        writing = true;
+        writeAt = context.now() + context.pace.calm();
+        context.ports.logStore().write(new WriteBatch().put(LogKeys.WITNESSED, value), sync, () -> {
+            if (during != opening) {
+                return;
+            }
+            writing = false;
+            if (sync) {
+                flushed = written;
+                peers.heard().stream()
+                        .filter(peer -> peer.standing().diskPhase() == DiskPhase.CHECKING)
+                        .forEach(peer -> peer.sendBeaconAt(0));
+                context.requestReview();
+            }
+        });
+    }
+}

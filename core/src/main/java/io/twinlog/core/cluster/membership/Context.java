@@ -1,0 +1,174 @@
+package io.twinlog.core.cluster.membership;
+
+import io.twinlog.core.cluster.ClusterSettings;
+import io.twinlog.core.cluster.messages.Charter;
+import io.twinlog.core.cluster.messages.PeerCodec;
+import io.twinlog.core.cluster.messages.PeerMessage;
+import io.twinlog.core.cluster.messages.Roster;
+import io.twinlog.core.port.Lane;
+import io.twinlog.core.port.NodeLog;
+import io.twinlog.core.port.Ports;
+import io.twinlog.raft.Member;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+
+/** What every part of the cluster layer shares: who this node is, what it knows of its cluster, and how to reach others. */
+public final class Context {
+    private static final Logger LOG = NodeLog.of(Context.class);
+    /** Nodes without a seat whose addresses are kept, for replies. */
+    private static final int MAX_VISITORS = 256;
+
+    public final ClusterSettings settings;
+    public final Ports ports;
+    public final Pace pace;
+    public final Racks racks;
+    public final Levels levels = new Levels(this);
+    /** This process: the seat's voter in the memory log. */
+    public final Member process;
+
+    public final long startedAt;
+    private final Map<String, String> addresses = new HashMap<>();
+    private final LinkedHashMap<String, String> visitors = new LinkedHashMap<>();
+    private @Nullable Charter charter;
+    private Roster roster;
+    private long rosterSince;
+    private boolean reviewWanted = true;
+    private long lowestNewEpoch;
+
+    public Context(ClusterSettings settings, Ports ports) {
+        this.settings = settings;
+        this.ports = ports;
+        this.racks = new Racks(settings);
+        this.pace = new Pace(settings.timing().silence().toNanos());
+        this.process = new Member(settings.name(), newId());
+        this.startedAt = now();
+        this.roster = Roster.first(settings.seats());
+        indexAddresses();
+    }
+
+    public long now() {
+        return ports.clock().nowNanos();
+    }
+
+    /** Random, and never zero: that stands for a voter that nobody is. */
+    public long newId() {
+        return ports.random().nextLong() | 1;
+    }
+
+    public String name() {
+        return settings.name();
+    }
+
+    public @Nullable Charter charter() {
+        return charter;
+    }
+
+    public long clusterId() {
+        return charter == null ? 0 : charter.clusterId();
+    }
+
+    public Roster roster() {
+        return roster;
+    }
+
+    /** When this node learned of the roster, which is after it was committed. */
+    public long rosterSince() {
+        return rosterSince;
+    }
+
+    /** Old disks may have forgotten epochs that clients have seen, so the next is taken from the wall clock. */
+    public void noteRollBack() {
+        lowestNewEpoch = ports.clock().wallMillis();
+    }
+
+    public long nextEpoch() {
+        return Math.max(roster.epoch().number() + 1, lowestNewEpoch);
+    }
+
+    public void join(Charter joined) {
+        if (charter == null) {
+            charter = joined;
+            setRoster(Roster.first(joined.seats()));
+        }
+    }
+
+    /** Takes a committed roster of this cluster, if it is newer. */
+    public void learn(Roster committed) {
+        if (charter != null && committed.revision() > roster.revision()) {
+            setRoster(committed);
+        }
+    }
+
+    /** Asks for the slow work of the layer to be looked at in this pass of the loop, rather than at its next time. */
+    public void requestReview() {
+        reviewWanted = true;
+    }
+
+    public boolean reviewWanted() {
+        return reviewWanted;
+    }
+
+    public void reviewBegins() {
+        reviewWanted = false;
+    }
+
+    /** Empty if it is not known. */
+    public String addressOf(String name) {
+        String address = addresses.get(name);
+        return address != null ? address : visitors.getOrDefault(name, "");
+    }
+
+    public List<String> namesAt(String address) {
+        return Stream.concat(addresses.keySet().stream(), visitors.keySet().stream())
+                .filter(name -> addressOf(name).equals(address))
+                .sorted()
+                .toList();
+    }
+
+    /** Notes the address of a node, unless the roster or the settings give one. */
+    public void meet(String name, String address) {
+        if (!addresses.containsKey(name)) {
+            visitors.putLast(name, address);
+            if (visitors.size() > MAX_VISITORS) {
+                ports.network().forget(visitors.pollFirstEntry().getValue());
+            }
+        }
+    }
+
+    public void send(String name, Lane lane, PeerMessage message) {
+        sendTo(addressOf(name), lane, message);
+    }
+
+    public void sendTo(String address, Lane lane, PeerMessage message) {
+        if (!address.isEmpty()) {
+            ports.network().send(address, lane, PeerCodec.encode(levels.current(), clusterId(), name(), message));
+        }
+    }
+
+    private void setRoster(Roster next) {
+        List<String> before = roster.allSeats().stream().map(this::addressOf).toList();
+        boolean seated = roster.revision() > 0 && roster.allSeats().contains(name());
+        roster = next;
+        rosterSince = now();
+        indexAddresses();
+        if (seated && !roster.allSeats().contains(name())) {
+            LOG.info("{} has lost its seat, and can be stopped", name());
+        }
+        List<String> after = roster.allSeats().stream().map(this::addressOf).toList();
+        before.stream().filter(address -> !after.contains(address)).forEach(ports.network()::forget);
+        requestReview();
+    }
+
+    /** A node's own settings come before the roster, since the same seat may have other addresses from other places. */
+    private void indexAddresses() {
+        addresses.clear();
+        Stream.of(roster.outgoing(), roster.seats(), settings.seats(), roster.moved())
+                .flatMap(List::stream)
+                .forEach(seat -> addresses.put(seat.name(), seat.address()));
+    }
+}

@@ -1,0 +1,55 @@
+package io.twinlog.core.cluster.membership;
+
+import io.twinlog.core.cluster.ClusterSettings;
+import io.twinlog.raft.Tuning;
+
+/** Every interval of this layer, in nanoseconds. All follow from the one setting for a leader's silence. */
+public record Pace(long silence) {
+    public long heartbeat() {
+        return silence / 4;
+    }
+
+    /** Between beacons, and between looks at the cluster, while all is well. */
+    public long calm() {
+        return 7 * heartbeat();
+    }
+
+    /** The same while there is no lock manager or a node is joining; also the pause before asking another source. */
+    public long urgent() {
+        return silence / 16;
+    }
+
+    /** A node that has not been heard for this long is silent, and a request that is not answered is repeated. */
+    public long patience() {
+        return silence * 4;
+    }
+
+    /** How long news that nobody waits for may be held, so that more can share its message. */
+    public long notice() {
+        return silence / 400;
+    }
+
+    /** A round trip or a wake-up that takes this long may be a sign of a sick machine. */
+    public long sluggish() {
+        return silence / 40;
+    }
+
+    /** Between a loop's looks at the clock, while it is being examined. */
+    public long glance() {
+        return silence / 80;
+    }
+
+    /** The stretch of time for which the timings of an examination are judged together. */
+    public long slice() {
+        return silence * 2;
+    }
+
+    /** For how long a machine that was sick is the last choice for the lead. */
+    public long quarantine() {
+        return silence * 1500;
+    }
+
+    Tuning tuning(ClusterSettings.Sizes sizes) {
+        return new Tuning(heartbeat(), silence, silence / 40, notice(), sizes.appendBytes(), sizes.inFlightBytes());
+    }
+}

@@ -1,0 +1,191 @@
+package io.twinlog.core.cluster.memory;
+
+import io.twinlog.core.cluster.MemoryMachine;
+import io.twinlog.core.cluster.MemoryMachine.CopyPart;
+import io.twinlog.core.cluster.membership.Context;
+import io.twinlog.core.cluster.messages.Epoch;
+import io.twinlog.core.cluster.messages.PeerMessage;
+import io.twinlog.core.cluster.messages.UnreadableEntryException;
+import io.twinlog.core.offheap.ByteRing;
+import io.twinlog.protocol.MalformedException;
+import io.twinlog.raft.Configuration;
+import io.twinlog.raft.Entry;
+import io.twinlog.raft.Position;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The memory machine of one epoch, and the window of entries that it has applied. */
+public final class EpochTables {
+    private final Context context;
+    private final MemoryMachine machine;
+    /** Payloads only. Terms and configurations rarely change, and are kept by the index at which they begin. */
+    private final ByteRing window;
+
+    private final TreeMap<Long, Long> terms = new TreeMap<>();
+    private final TreeMap<Long, Configuration> configurations = new TreeMap<>();
+    private long epoch;
+    private long firstApplied;
+    private long applied;
+    private long appliedTerm;
+    private boolean whole;
+    private int generation;
+    private long limitBytes;
+
+    public EpochTables(Context context, MemoryMachine machine) {
+        this.context = context;
+        this.machine = machine;
+        this.window = new ByteRing(context.settings.sizes().windowBytes());
+    }
+
+    public long epoch() {
+        return epoch;
+    }
+
+    public long applied() {
+        return applied;
+    }
+
+    /** False before the first epoch, and while a copy is under way. */
+    public boolean whole() {
+        return whole;
+    }
+
+    /** Changes whenever the tables are dropped. */
+    int generation() {
+        return generation;
+    }
+
+    public long windowBytes() {
+        return window.sizeInBytes();
+    }
+
+    public void resizeWindow(long bytes) {
+        window.resize(bytes);
+    }
+
+    /** How large the tables may grow on this node. */
+    public long limitBytes() {
+        return limitBytes;
+    }
+
+    public void setLimitBytes(long bytes) {
+        limitBytes = bytes;
+    }
+
+    public void beginEpoch(Epoch next) {
+        epoch = next.number();
+        clear(Position.START, next.voters(), true);
+    }
+
+    /** Drops tables that are wrong, so that nothing more is read from them. Only a copy can follow. */
+    public void distrust() {
+        whole = false;
+        generation++;
+        machine.clear(epoch, Objects.requireNonNull(context.charter()).hashSeed());
+    }
+
+    void install(PeerMessage.Part part, boolean first) {
+        if (first) {
+            clear(part.position(), part.configuration(), false);
+        } else if (part.position().index() != applied) {
+            throw new IllegalStateException("a part at " + part.position() + " does not follow entry " + applied);
+        }
+        machine.installCopy(new CopyPart(applied, part.content(), part.next()));
+        whole = part.next() == null;
+    }
+
+    /** The machine never sees Raft's own entries, so the index that it names may be short of them. */
+    void readCopy(byte[] cursor, Consumer<CopyPart> done) {
+        long readAt = applied;
+        machine.readCopy(
+                cursor, part -> done.accept(new CopyPart(Math.max(readAt, part.index()), part.content(), part.next())));
+    }
+
+    void apply(Entry entry) {
+        if (entry.index() != applied + 1) {
+            throw new IllegalStateException("entry " + entry.index() + " does not follow " + applied);
+        }
+        applied = entry.index();
+        if (entry.term() != appliedTerm) {
+            appliedTerm = entry.term();
+            remember(terms, appliedTerm);
+        }
+        if (entry.configuration() != null) {
+            remember(configurations, entry.configuration());
+        }
+        if (entry.payload() != null) {
+            window.append(applied, entry.payload());
+            try {
+                machine.apply(applied, entry.payload());
+            } catch (MalformedException malformed) {
+                throw new UnreadableEntryException("memory", applied, malformed);
+            }
+        }
+    }
+
+    public byte @Nullable [] payload(long index) {
+        return window.get(index);
+    }
+
+    /** For an index from {@link #windowStart} to the last applied. */
+    Position positionAt(long index) {
+        return new Position(index, inForceAt(terms, index));
+    }
+
+    Configuration configurationAt(long index) {
+        return inForceAt(configurations, index);
+    }
+
+    long bytesAfter(long index) {
+        return window.bytesAfter(index);
+    }
+
+    /** Ends with the entry that reaches the size. */
+    List<Entry> entriesAfter(long afterIndex, long upToIndex, long maxBytes) {
+        List<Entry> entries = new ArrayList<>();
+        long bytes = 0;
+        for (long index = afterIndex + 1; index <= upToIndex && bytes < maxBytes; index++) {
+            Entry entry = new Entry(index, inForceAt(terms, index), window.get(index), configurations.get(index));
+            entries.add(entry);
+            bytes += entry.sizeInBytes();
+        }
+        return entries;
+    }
+
+    /** The window holds every entry after this one. */
+    long windowStart() {
+        return Math.max(firstApplied, window.evictedUpTo());
+    }
+
+    public void close() {
+        window.close();
+    }
+
+    private void clear(Position position, Configuration configuration, boolean complete) {
+        generation++;
+        whole = complete;
+        firstApplied = position.index();
+        applied = position.index();
+        appliedTerm = position.term();
+        window.clear();
+        terms.clear();
+        terms.put(applied, appliedTerm);
+        configurations.clear();
+        configurations.put(applied, configuration);
+        machine.clear(epoch, Objects.requireNonNull(context.charter()).hashSeed());
+    }
+
+    private <T> void remember(NavigableMap<Long, T> history, T value) {
+        history.put(applied, value);
+        history.headMap(Objects.requireNonNull(history.floorKey(windowStart()))).clear();
+    }
+
+    private static <T> T inForceAt(NavigableMap<Long, T> history, long index) {
+        return Objects.requireNonNull(history.floorEntry(index)).getValue();
+    }
+}

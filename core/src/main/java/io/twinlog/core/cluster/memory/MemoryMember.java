@@ -1,0 +1,131 @@
+package io.twinlog.core.cluster.memory;
+
+import io.twinlog.core.cluster.membership.Context;
+import io.twinlog.core.cluster.membership.Group;
+import io.twinlog.core.cluster.membership.Peer;
+import io.twinlog.core.cluster.membership.Peers;
+import io.twinlog.core.cluster.messages.Epoch;
+import io.twinlog.core.cluster.messages.PeerMessage.Place;
+import io.twinlog.core.port.NodeLog;
+import io.twinlog.raft.Ballot;
+import io.twinlog.raft.Configuration;
+import io.twinlog.raft.Entry;
+import io.twinlog.raft.Position;
+import io.twinlog.raft.Raft;
+import io.twinlog.raft.RaftLog;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+
+/** This process's member of the memory group, for one epoch. */
+public final class MemoryMember {
+    private static final Logger LOG = NodeLog.of(MemoryMember.class);
+
+    public final Group group;
+    private final Context context;
+    private final Peers peers;
+    private final EpochTables tables;
+    private final MemoryLog storage;
+    private @Nullable MemoryFetch fetch;
+    private boolean up;
+
+    /** The tables must be about to begin the epoch. */
+    public MemoryMember(Context context, Peers peers, EpochTables tables, Epoch epoch) {
+        this.context = context;
+        this.peers = peers;
+        this.tables = tables;
+        RaftLog log = new RaftLog(Position.START, epoch.voters(), List.of());
+        this.storage = new MemoryLog(tables, this::congested);
+        this.group = new Group(context, epoch.number(), context.process, Ballot.NONE, log, storage);
+        this.up = epoch.voters().contains(context.process);
+        if (!up) {
+            // A copy is never much slower than replaying the window, and finding out whether that is possible takes
+            // time.
+            group.raft.awaitCopy();
+        }
+    }
+
+    /** True from when a committed, non-joint configuration is known to name this process, for good. */
+    public boolean up() {
+        return up;
+    }
+
+    public boolean following() {
+        return tables.whole() && group.hasCaughtUp() && group.raft.leader() != null;
+    }
+
+    public @Nullable MemoryFetch fetch() {
+        return fetch;
+    }
+
+    /** Returns when it next has work. */
+    public long poll() {
+        if (storage.releaseAcknowledgement()) {
+            group.touch();
+        }
+        group.flush();
+        Raft raft = group.raft;
+        if (raft.needsCopy()) {
+            group.noteApplied(tables.applied());
+            return Math.min(copy(), group.deadline());
+        }
+        RaftLog log = raft.log();
+        int batchBytes = context.settings.sizes().appendBytes();
+        if (tables.applied() < log.commitIndex()) {
+            // The leader's next commit waits for our acknowledgement, which need not wait for the entries before.
+            context.ports.network().flush();
+        }
+        // A long backlog is applied a batch at a time, so that heartbeats are answered in between.
+        for (long bytes = 0; tables.applied() < log.commitIndex() && bytes < batchBytes; ) {
+            Entry entry = log.entry(tables.applied() + 1);
+            tables.apply(entry);
+            bytes += entry.sizeInBytes();
+            if (entry.configuration() != null) {
+                noteCommitted(entry.configuration());
+            }
+        }
+        raft.trim(tables.applied(), batchBytes);
+        group.noteApplied(tables.applied());
+        return tables.applied() < log.commitIndex() || storage.holdsAcknowledgement() ? 0 : group.deadline();
+    }
+
+    private boolean congested() {
+        return !group.raft.needsCopy() && group.backlogged(tables.applied());
+    }
+
+    private long copy() {
+        if (fetch == null) {
+            fetch = new MemoryFetch(
+                    context,
+                    tables,
+                    this::chooseSource,
+                    Place.START_OF_COPY,
+                    group.raft.log().commitIndex());
+        }
+        if (fetch.copying()) {
+            group.raft.noteCopied(tables.applied(), fetch.sourceTerm());
+            return fetch.poll();
+        }
+        Configuration configuration = tables.configurationAt(tables.applied());
+        group.raft.restore(tables.positionAt(tables.applied()), configuration, fetch.sourceTerm());
+        group.touch();
+        fetch = null;
+        noteCommitted(configuration);
+        return 0;
+    }
+
+    private @Nullable String chooseSource() {
+        Peer source = peers.chooseSource(
+                peer -> peer.inOurEpoch() && peer.standing().memoryWhole(),
+                peer -> peer.standing().memoryCaughtUp() && !peer.standing().leadsMemory());
+        return source == null ? null : context.addressOf(source.seat);
+    }
+
+    private void noteCommitted(Configuration configuration) {
+        context.requestReview();
+        if (!up && !configuration.isJoint() && configuration.contains(context.process)) {
+            up = true;
+            LOG.info("{} is up in the memory group", context.name());
+        }
+    }
+}

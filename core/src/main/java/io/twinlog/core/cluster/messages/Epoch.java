@@ -1,0 +1,19 @@
+package io.twinlog.core.cluster.messages;
+
+import io.twinlog.protocol.ByteSink;
+import io.twinlog.protocol.ByteSource;
+import io.twinlog.raft.Configuration;
+
+/** One life of the memory tables, and the processes that start it. Absent seats are listed as dead voters. */
+public record Epoch(long number, Configuration voters, long beganAtMillis, String cause) {
+    static final Epoch NONE = new Epoch(0, Configuration.UNKNOWN, 0, "");
+
+    void write(ByteSink out) {
+        RaftCodec.write(voters, out.writeVarLong(number));
+        out.writeLong(beganAtMillis).writeString(cause);
+    }
+
+    static Epoch read(ByteSource in) {
+        return new Epoch(in.readVarLong(), RaftCodec.readConfiguration(in), in.readLong(), in.readString());
+    }
+}

@@ -1,0 +1,161 @@
+package io.twinlog.core.cluster.messages;
+
+import io.twinlog.core.cluster.OrderResult;
+import io.twinlog.core.cluster.Seat;
+import io.twinlog.core.port.FeatureLevel;
+import io.twinlog.raft.Configuration;
+import io.twinlog.raft.Entry;
+import io.twinlog.raft.Message;
+import io.twinlog.raft.Position;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** What nodes say to each other. {@link PeerCodec} adds the cluster's id and the sender's name to each. */
+public sealed interface PeerMessage {
+    /** The feature level that brought this kind. Send it only to a node that {@link Peer#reads} that level. */
+    default int level() {
+        return FeatureLevel.RELEASE_0_2;
+    }
+
+    /** A Raft message: of the memory log in the given epoch, or of the disk log if that is zero. */
+    record Consensus(long epoch, long fromId, long toId, Message message) implements PeerMessage {
+        @Override
+        public int level() {
+            boolean relaying = message instanceof Message.Relayed
+                    || message instanceof Message.Forward
+                    || message instanceof Message.Missing;
+            return relaying ? FeatureLevel.RELEASE_0_3 : FeatureLevel.RELEASE_0_2;
+        }
+    }
+
+    /**
+     * A node's report on itself. It doubles as a poll: the report was made after the receiver's own clock read {@code
+     * echoAt}, if the receiver is the process {@code echoProcess}.
+     *
+     * @param witnessedBoot the receiver's boot that the sender has checked and flushed, or zero
+     * @param report a {@link Report}, which is decoded only when it has changed: that is most of what an idle node does
+     */
+    record Beacon(
+            String fromAddress,
+            String toSeat,
+            long process,
+            long sentAt,
+            long echoProcess,
+            long echoAt,
+            long witnessedBoot,
+            byte[] report)
+            implements PeerMessage {}
+
+    record EngineNote(String fromAddress, long epoch, byte[] content) implements PeerMessage {}
+
+    /**
+     * A place in a fetch of the memory tables.
+     *
+     * @param after the last entry applied, or -1 at the start of a copy
+     * @param cursor of the next part of a copy; null when only entries are wanted
+     */
+    record Place(long after, byte @Nullable [] cursor) {
+        public static final Place START_OF_COPY = new Place(-1, new byte[0]);
+
+        public boolean sameAs(Place other) {
+            return after == other.after && Arrays.equals(cursor, other.cursor);
+        }
+    }
+
+    /**
+     * Asks for what follows a place. A copy runs a few replies ahead of the asker, so a pull also acknowledges.
+     *
+     * @param stream new whenever the asker wants the source to go back to the given place
+     * @param taken how many replies of this stream the asker has taken
+     * @param revision of the asker's roster, or -1 if it has none; a replica that is behind is sent {@link News}
+     * @param atLeast how far the source must have applied
+     * @param highestLevel the highest feature level that the asker, and every replica below it, can follow
+     */
+    record Pull(
+            String fromAddress,
+            long stream,
+            int taken,
+            boolean replica,
+            long revision,
+            long epoch,
+            long atLeast,
+            Place place,
+            int highestLevel)
+            implements PeerMessage {}
+
+    /**
+     * What follows a place. It says where it fits, so it is as good from one source or stream as from another.
+     *
+     * @param upstream the nodes that the entries came through, from a voter to the sender
+     */
+    record Pulled(
+            long epoch,
+            Place from,
+            long term,
+            long applied,
+            String lockManager,
+            List<String> upstream,
+            List<Entry> entries,
+            @Nullable Part part)
+            implements PeerMessage {}
+
+    record Part(Position position, Configuration configuration, byte[] content, byte @Nullable [] next) {}
+
+    /** @param gone whether the entries asked for have left the source's window */
+    record Declined(long stream, boolean gone, @Nullable String askInstead) implements PeerMessage {}
+
+    /** @param racks by seat; release 0.2 tells none */
+    record News(Charter charter, Roster roster, Map<String, String> racks) implements PeerMessage {}
+
+    /** Part zero of an unknown id makes a checkpoint, which must have applied at least the given entry. */
+    record CheckpointPull(long id, long atLeast, int part) implements PeerMessage {}
+
+    /** @param content empty past the end, and null if the source cannot give it */
+    record CheckpointPart(long id, int part, long term, byte @Nullable [] content) implements PeerMessage {}
+
+    /** An operator's order, repeated to the disk log's leader until it is done. */
+    sealed interface Order extends PeerMessage {
+        long id();
+    }
+
+    record DeclareLost(long id, long epoch, List<String> seats) implements Order {}
+
+    /** @param from the seats when the order was given, so that a late copy of it undoes nothing */
+    record ChangeSeats(long id, List<String> from, List<Seat> seats) implements Order {}
+
+    record OrderReply(long id, boolean finished, OrderResult result) implements PeerMessage {}
+
+    /**
+     * Is answered at once; see {@link Probes}.
+     *
+     * @param callsExamination whether the sender leads, and wants the receiver to probe the others too
+     * @param sick whether the sender is about to give up the lead because its machine is sick
+     * @param overloaded whether it keeps the lead because its trouble came with the load
+     */
+    record Probe(long sentAt, boolean callsExamination, boolean sick, boolean overloaded) implements PeerMessage {
+        @Override
+        public int level() {
+            return FeatureLevel.RELEASE_0_3;
+        }
+    }
+
+    /**
+     * @param timed whether the sender was watching its loop
+     * @param awayNanos if so, the longest that the probe can have waited for that loop
+     */
+    record ProbeReply(
+            long sentAt,
+            boolean timed,
+            long awayNanos,
+            @Nullable Vitals vitals) implements PeerMessage {
+        @Override
+        public int level() {
+            return FeatureLevel.RELEASE_0_3;
+        }
+    }
+
+    /** Opens a connection before a failover needs it. */
+    record WarmUp() implements PeerMessage {}
+}

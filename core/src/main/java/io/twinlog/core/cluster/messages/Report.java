@@ -1,0 +1,71 @@
+package io.twinlog.core.cluster.messages;
+
+import io.twinlog.protocol.ByteSink;
+import io.twinlog.protocol.ByteSource;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that a node tells every other of itself.
+ *
+ * @param roster before there is a cluster, just the seats that the node was started with
+ * @param highestLevel the highest feature level that this node can follow
+ * @param highestLevelWithPullers the same, counting the read replicas that it feeds
+ * @param tableLimitBytes how large the memory tables may grow on this node
+ */
+public record Report(
+        @Nullable Charter charter,
+        Roster roster,
+        Standing standing,
+        DiskReport disk,
+        long memoryApplied,
+        boolean memoryLed,
+        int highestLevel,
+        int highestLevelWithPullers,
+        Testimony testimony,
+        DiskTestimony diskTestimony,
+        long tableLimitBytes,
+        String rack) {
+    /** Release 0.2 does not tell its limit. */
+    public static final long UNKNOWN_LIMIT = 0;
+
+    public byte[] encode() {
+        ByteSink out = new ByteSink(2048);
+        Optionals.write(charter, Charter::write, out);
+        roster.write(out);
+        standing.write(out);
+        disk.write(out);
+        out.writeVarLong(memoryApplied).writeBoolean(memoryLed);
+        // Release 0.2 lists the seats that refuse its connections here. An empty list keeps it from counting them as
+        // lost.
+        out.writeVarLong(0);
+        out.writeByte(highestLevel).writeByte(highestLevelWithPullers);
+        testimony.write(out);
+        diskTestimony.write(out);
+        out.writeVarLong(tableLimitBytes).writeString(rack);
+        return out.toByteArray();
+    }
+
+    public static Report decode(byte[] bytes) {
+        ByteSource in = new ByteSource(bytes);
+        Charter charter = Optionals.read(in, Charter::read);
+        Roster roster = Roster.read(in);
+        Standing standing = Standing.read(in);
+        DiskReport disk = DiskReport.read(in);
+        long memoryApplied = in.readVarLong();
+        boolean memoryLed = in.readBoolean();
+        var _ = in.readList(ByteSource::readString);
+        return new Report(
+                charter,
+                roster,
+                standing,
+                disk,
+                memoryApplied,
+                memoryLed,
+                PeerCodec.readAddedLevel(in),
+                PeerCodec.readAddedLevel(in),
+                Testimony.read(in),
+                DiskTestimony.read(in),
+                in.hasRemaining() ? in.readVarLong() : UNKNOWN_LIMIT,
+                in.hasRemaining() ? in.readString() : "");
+    }
+}

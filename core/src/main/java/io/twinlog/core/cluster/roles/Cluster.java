@@ -1,0 +1,467 @@
+package io.twinlog.core.cluster.roles;
+
+import io.twinlog.core.cluster.ClusterSettings;
+import io.twinlog.core.cluster.ClusterStatus;
+import io.twinlog.core.cluster.DiskMachine;
+import io.twinlog.core.cluster.FeatureStatus;
+import io.twinlog.core.cluster.Logs;
+import io.twinlog.core.cluster.MemoryMachine;
+import io.twinlog.core.cluster.OrderResult;
+import io.twinlog.core.cluster.Seat;
+import io.twinlog.core.cluster.disk.DiskTables;
+import io.twinlog.core.cluster.membership.Context;
+import io.twinlog.core.cluster.membership.Group;
+import io.twinlog.core.cluster.membership.Peer;
+import io.twinlog.core.cluster.memory.EpochTables;
+import io.twinlog.core.cluster.memory.MemorySource;
+import io.twinlog.core.cluster.messages.PeerCodec;
+import io.twinlog.core.cluster.messages.PeerMessage;
+import io.twinlog.core.cluster.messages.PeerMessage.Beacon;
+import io.twinlog.core.cluster.messages.PeerMessage.ChangeSeats;
+import io.twinlog.core.cluster.messages.PeerMessage.DeclareLost;
+import io.twinlog.core.cluster.messages.PeerMessage.Declined;
+import io.twinlog.core.cluster.messages.PeerMessage.EngineNote;
+import io.twinlog.core.cluster.messages.PeerMessage.News;
+import io.twinlog.core.cluster.messages.PeerMessage.Order;
+import io.twinlog.core.cluster.messages.PeerMessage.Pull;
+import io.twinlog.core.cluster.messages.Report;
+import io.twinlog.core.cluster.messages.UnreadableEntryException;
+import io.twinlog.core.port.Lane;
+import io.twinlog.core.port.LifelineEnd;
+import io.twinlog.core.port.NodeLog;
+import io.twinlog.core.port.PeerNetwork;
+import io.twinlog.core.port.Ports;
+import io.twinlog.core.port.Store;
+import io.twinlog.protocol.ByteSource;
+import io.twinlog.protocol.MalformedException;
+import io.twinlog.raft.Flow;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+
+/**
+ * One node's part in its cluster: it runs the two logs for the transaction engine, and keeps the cluster whole. The
+ * constructor calls nothing back; the first {@link #poll} opens the disk.
+ */
+public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener, AutoCloseable {
+    private static final Logger LOG = NodeLog.of(Cluster.class);
+    private static final Duration DECLARE_LOST_LIMIT = Duration.ofSeconds(5);
+    private static final Duration CHANGE_SEATS_LIMIT = Duration.ofSeconds(60);
+    private static final long WARNING_INTERVAL_NANOS = Duration.ofSeconds(10).toNanos();
+
+    private final Context context;
+    private final MemoryMachine memoryMachine;
+    private final EpochTables tables;
+    private final Participant participant;
+    private final MemorySource source;
+    private long warnAt;
+
+    /** Why this node takes no further part; null while it does. */
+    private @Nullable String halted;
+
+    private String explanation = "";
+    private long explainAgainAt;
+
+    public Cluster(ClusterSettings settings, Ports ports, DiskMachine diskMachine, MemoryMachine memoryMachine) {
+        this.context = new Context(settings, ports);
+        this.memoryMachine = memoryMachine;
+        this.tables = new EpochTables(context, memoryMachine);
+        this.participant =
+                settings.replica() ? new ReadReplica(context, tables) : new SeatedNode(context, tables, diskMachine);
+        this.source = new MemorySource(context, tables, participant);
+    }
+
+    /** Applies, sends and times out whatever is due. Returns the nanoseconds until it next has work. */
+    public long poll() {
+        if (halted != null) {
+            return context.pace.calm();
+        }
+        try {
+            long next = Math.min(participant.poll(), source.poll());
+            return Math.max(0, next - context.now());
+        } catch (UnreadableEntryException unreadable) {
+            halt(unreadable);
+            return 0;
+        }
+    }
+
+    /** Skipping the entry would give wrong answers, and a restart would only meet it again. So the node stays, to say why. */
+    private void halt(UnreadableEntryException unreadable) {
+        halt(unreadable.getMessage() + ", so it takes no part. Start it with the newest release in the cluster");
+    }
+
+    @Override
+    public void halt(String reason) {
+        halted = reason;
+        LOG.error("The node halts: {}", halted);
+        tables.distrust();
+    }
+
+    /**
+     * The id that clients are told, and hold the cluster to. It is zero until the first epoch: before that the charter may
+     * be on one disk alone, and be lost with it.
+     */
+    public long clusterId() {
+        return context.roster().epoch().number() == 0 ? 0 : context.clusterId();
+    }
+
+    /** Grows with each new epoch and each change of the seats. */
+    public long rosterRevision() {
+        return context.roster().revision();
+    }
+
+    @Override
+    public List<String> seatAddresses() {
+        return context.roster().allSeats().stream().map(context::addressOf).toList();
+    }
+
+    @Override
+    public List<Seat> seats() {
+        return context.roster().allSeats().stream()
+                .map(seat -> new Seat(seat, context.addressOf(seat)))
+                .toList();
+    }
+
+    @Override
+    public void rebuildMemory() {
+        participant.rebuildMemory();
+    }
+
+    @Override
+    public void rebuildDisk(String reason) {
+        if (participant instanceof SeatedNode node) {
+            node.disk.distrust(reason);
+        }
+    }
+
+    /** Whether this node is up and caught up in both groups, and knows a lock manager. */
+    public boolean ready() {
+        return halted == null && participant.waitingFor().isEmpty();
+    }
+
+    /** Whether this process counts as up in the memory group of the epoch that its tables are in. */
+    public boolean up() {
+        return participant instanceof SeatedNode node && node.up();
+    }
+
+    public ClusterStatus status() {
+        return participant.status();
+    }
+
+    /** Gives up the lead for good, before a planned stop. Calls back once another node has it, or none can. */
+    public void handOver(Runnable done) {
+        if (halted == null && participant instanceof SeatedNode node) {
+            node.handOver(done);
+        } else {
+            done.run();
+        }
+    }
+
+    /** Takes the operator's word that silent seats have lost their memory. If that loses the majority, the epoch ends. */
+    public void declareLost(List<String> seats, Consumer<OrderResult> done) {
+        order(new DeclareLost(context.newId(), context.roster().epoch().number(), seats), DECLARE_LOST_LIMIT, done);
+    }
+
+    /** Makes these the cluster's seats. New ones must be running. A known name with a new address moves that seat. */
+    public void changeSeats(List<Seat> seats, Consumer<OrderResult> done) {
+        List<Seat> checked;
+        try {
+            checked = Seat.checkedList(seats);
+        } catch (IllegalArgumentException invalid) {
+            done.accept(new OrderResult(false, String.valueOf(invalid.getMessage())));
+            return;
+        }
+        order(
+                new ChangeSeats(context.newId(), Seat.names(context.roster().seats()), checked),
+                CHANGE_SEATS_LIMIT,
+                done);
+    }
+
+    @Override
+    public void close() {
+        if (participant instanceof SeatedNode node) {
+            node.disk.close();
+        }
+        tables.close();
+    }
+
+    @Override
+    public long leadership() {
+        return halted == null && participant instanceof SeatedNode node ? node.leadership() : 0;
+    }
+
+    @Override
+    public String name() {
+        return context.name();
+    }
+
+    @Override
+    public int featureLevel() {
+        return context.levels.current();
+    }
+
+    @Override
+    public int featureLevelOf(String address) {
+        return participant instanceof SeatedNode node
+                ? context.namesAt(address).stream()
+                        .mapToInt(name -> node.peers.get(name).highestLevel())
+                        .reduce(featureLevel(), Math::max)
+                : featureLevel();
+    }
+
+    public FeatureStatus features() {
+        return new FeatureStatus(
+                featureLevel(),
+                context.levels.highest(),
+                participant instanceof SeatedNode node ? node.levelRaiser.heldBackBy() : List.of());
+    }
+
+    @Override
+    public long proposeDisk(byte[] command) {
+        return Objects.requireNonNull(leading().diskGroup()).propose(DiskTables.engineCommand(command));
+    }
+
+    @Override
+    public long proposeMemory(byte[] entry) {
+        return Objects.requireNonNull(leading().memoryGroup()).propose(entry);
+    }
+
+    @Override
+    public long committedMemoryIndex() {
+        Group group = participant instanceof SeatedNode node ? node.memoryGroup() : null;
+        return group == null ? tables.applied() : group.raft.log().commitIndex();
+    }
+
+    @Override
+    public int bestEntryBytes() {
+        return flow().entryBytes();
+    }
+
+    @Override
+    public long usefulUncommittedBytes() {
+        return flow().uncommittedBytes();
+    }
+
+    private Flow flow() {
+        Group group = participant instanceof SeatedNode node ? node.memoryGroup() : null;
+        return group == null ? Flow.UNLIMITED : group.raft.flow();
+    }
+
+    /** The index of the last memory entry appended here, Raft's own included. */
+    public long lastMemoryIndex() {
+        Group group = participant instanceof SeatedNode node ? node.memoryGroup() : null;
+        return Math.max(tables.applied(), group == null ? 0 : group.raft.log().lastIndex());
+    }
+
+    @Override
+    public byte @Nullable [] memoryEntry(long index) {
+        return tables.payload(index);
+    }
+
+    @Override
+    public void resizeWindow(long bytes) {
+        tables.resizeWindow(bytes);
+    }
+
+    @Override
+    public void declareTableLimit(long bytes) {
+        tables.setLimitBytes(bytes);
+    }
+
+    @Override
+    public long smallestTableLimit(long usedBytes) {
+        return reportsOfOthers()
+                .filter(report -> report.tableLimitBytes() != Report.UNKNOWN_LIMIT)
+                .filter(report -> report.standing().memoryWhole() || Logs.canHold(report.tableLimitBytes(), usedBytes))
+                .mapToLong(Report::tableLimitBytes)
+                .reduce(tables.limitBytes(), Math::min);
+    }
+
+    @Override
+    public long largestTableLimit() {
+        return reportsOfOthers().mapToLong(Report::tableLimitBytes).reduce(tables.limitBytes(), Math::max);
+    }
+
+    private Stream<Report> reportsOfOthers() {
+        List<Peer> others = participant instanceof SeatedNode node ? node.peers.expected() : List.of();
+        return others.stream().filter(peer -> peer.lastBeacon() != null).map(Peer::report);
+    }
+
+    @Override
+    public boolean following() {
+        return halted == null && participant.following();
+    }
+
+    @Override
+    public String leaderAddress() {
+        return context.addressOf(
+                participant instanceof SeatedNode node ? node.lockManagerToBe() : participant.lockManager());
+    }
+
+    @Override
+    public String whyUnavailable() {
+        if (halted != null) {
+            return halted;
+        }
+        // Every refused request asks, and there are most of them when the node can least afford it.
+        if (context.now() >= explainAgainAt) {
+            explainAgainAt = context.now() + context.pace.notice();
+            explanation = participant.waitingFor();
+            if (!explanation.isEmpty() && !context.levels.obstacle().isEmpty()) {
+                explanation = context.levels.obstacle();
+            }
+        }
+        return explanation.isEmpty() ? "the lock manager is registering" : explanation;
+    }
+
+    @Override
+    public void send(String address, Lane lane, byte[] message) {
+        context.sendTo(address, lane, new EngineNote(context.settings.self().address(), tables.epoch(), message));
+    }
+
+    @Override
+    public @Nullable String replicaSource() {
+        return participant instanceof ReadReplica replica ? replica.source() : null;
+    }
+
+    @Override
+    public long process() {
+        return context.process.id();
+    }
+
+    @Override
+    public void onMessage(byte[] bytes) {
+        onMessage(bytes, bytes.length);
+    }
+
+    @Override
+    public void onMessage(byte[] bytes, int length) {
+        try {
+            if (halted == null) {
+                receive(bytes, length);
+            }
+        } catch (UnreadableEntryException unreadable) {
+            halt(unreadable);
+        }
+    }
+
+    private void receive(byte[] bytes, int length) {
+        PeerCodec.Envelope envelope;
+        try {
+            envelope = PeerCodec.decode(new ByteSource(bytes, 0, length), context.levels.highest());
+        } catch (MalformedException malformed) {
+            if (PeerCodec.levelOf(bytes) > context.levels.highest()) {
+                context.levels.noteUnreadable(PeerCodec.levelOf(bytes));
+            }
+            warn("Dropped a message from another node: " + malformed.getMessage());
+            return;
+        }
+        if (!admits(envelope)) {
+            return;
+        }
+        if (envelope.message().level() > context.levels.highest()) {
+            LOG.error("Dropped a message of a feature level that this node cannot follow");
+            return;
+        }
+        if (envelope.clusterId() != 0 && envelope.clusterId() == context.clusterId()) {
+            context.levels.adopt(envelope.level());
+        }
+        switch (envelope.message()) {
+            case Pull pull -> source.onPull(envelope.from(), pull);
+            case EngineNote note -> deliver(envelope.from(), note);
+            default -> participant.onMessage(envelope.from(), envelope.message());
+        }
+    }
+
+    @Override
+    public void onConnected(String address) {
+        participant.onConnected(address);
+    }
+
+    @Override
+    public void onClosed(String address) {
+        participant.onDisconnected(address, false);
+    }
+
+    @Override
+    public void onRefused(String address) {
+        participant.onDisconnected(address, true);
+    }
+
+    @Override
+    public void onLifelineEnded(long process, LifelineEnd end) {
+        if (participant instanceof SeatedNode node) {
+            node.deathWatch.onLifelineEnded(process, end);
+        }
+    }
+
+    @Override
+    public void onStoreFault(Store store, Store.Fault fault, String detail) {
+        if (participant instanceof SeatedNode node) {
+            node.disk.onFault(store, fault, detail);
+        }
+    }
+
+    /** Between a node that has no cluster and any other, only what is needed to find one gets through. */
+    private boolean admits(PeerCodec.Envelope envelope) {
+        PeerMessage message = envelope.message();
+        if (envelope.clusterId() == 0 || context.clusterId() == 0) {
+            return message instanceof Beacon
+                    || (message instanceof Pull pull && pull.replica() && pull.revision() < 0)
+                    || message instanceof News
+                    || message instanceof Declined;
+        }
+        if (envelope.clusterId() != context.clusterId()) {
+            warn("Ignoring " + envelope.from() + ", which belongs to cluster "
+                    + Long.toHexString(envelope.clusterId()));
+            if (participant instanceof SeatedNode node) {
+                Peer peer = node.peers.get(envelope.from());
+                peer.sawForeign();
+                if (message instanceof Beacon beacon && beacon.fromAddress().equals(context.addressOf(peer.seat))) {
+                    peer.takenBy(envelope.clusterId());
+                    node.refuseForeignFolder(envelope.clusterId());
+                }
+            }
+            return false;
+        }
+        return true;
+    }
+
+    private void deliver(String from, EngineNote note) {
+        if (note.epoch() == tables.epoch()) {
+            String known = context.addressOf(from);
+            memoryMachine.onMessage(known.isEmpty() ? note.fromAddress() : known, note.content());
+        }
+    }
+
+    private void order(Order order, Duration timeLimit, Consumer<OrderResult> done) {
+        if (participant instanceof SeatedNode node
+                && order instanceof DeclareLost lost
+                && lost.seats().stream().anyMatch(new DiskWaits(context, node).awaited()::contains)) {
+            node.orders.add(order, true, timeLimit, done);
+        } else if (participant instanceof SeatedNode node
+                && context.roster().epoch().number() != 0) {
+            node.orders.add(order, false, timeLimit, done);
+        } else {
+            done.accept(new OrderResult(false, "give this order to a node that has a seat in a running cluster"));
+        }
+    }
+
+    private SeatedNode leading() {
+        if (participant instanceof SeatedNode node && node.leadership() != 0) {
+            return node;
+        }
+        throw new IllegalStateException("this node does not lead both logs");
+    }
+
+    private void warn(String line) {
+        if (context.now() >= warnAt) {
+            warnAt = context.now() + WARNING_INTERVAL_NANOS;
+            LOG.warn("{}", line);
+        }
+    }
+}

@@ -1,0 +1,146 @@
+package io.twinlog.core.cluster.roles;
+
+import io.twinlog.core.cluster.disk.Witness;
+import io.twinlog.core.cluster.membership.Context;
+import io.twinlog.core.cluster.membership.DeathWatch;
+import io.twinlog.core.cluster.membership.Lead;
+import io.twinlog.core.cluster.membership.Peer;
+import io.twinlog.core.cluster.membership.Peers;
+import io.twinlog.core.cluster.messages.PeerMessage.Beacon;
+import io.twinlog.core.cluster.messages.PeerMessage.WarmUp;
+import io.twinlog.core.cluster.messages.Report;
+import io.twinlog.core.cluster.messages.Standing;
+import io.twinlog.core.port.Lane;
+import io.twinlog.core.port.NodeLog;
+import io.twinlog.protocol.MalformedException;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+
+/** Sends this node's report to the other seats, and takes theirs. */
+final class Gossip {
+    private static final Logger LOG = NodeLog.of(Gossip.class);
+
+    private final Context context;
+    private final Peers peers;
+    private final Witness witness;
+    private final DeathWatch deathWatch;
+    private final Supplier<Report> ownReport;
+    private @Nullable Standing announced;
+
+    Gossip(Context context, Peers peers, Witness witness, DeathWatch deathWatch, Supplier<Report> ownReport) {
+        this.context = context;
+        this.peers = peers;
+        this.witness = witness;
+        this.deathWatch = deathWatch;
+        this.ownReport = ownReport;
+    }
+
+    void onBeacon(String from, Beacon beacon) {
+        if (!beacon.toSeat().equals(context.name()) || from.equals(context.name())) {
+            return;
+        }
+        context.meet(from, beacon.fromAddress());
+        Peer peer = peers.get(from);
+        Beacon before = peer.lastBeacon();
+        Standing stood = before == null ? null : peer.standing();
+        boolean newProcess = before == null || before.process() != beacon.process();
+        Report report;
+        try {
+            report = peer.decode(beacon.report());
+        } catch (MalformedException malformed) {
+            LOG.debug("Dropped a malformed beacon");
+            return;
+        }
+        if (!peer.take(beacon, report)) {
+            if (newProcess) {
+                // Gives it something fresh to answer, if it really is the later process.
+                send(peer, beacon, ownReport.get().encode());
+            }
+            return;
+        }
+        peer.noteLead(Lead.of(report, ownReport.get()));
+        if (newProcess) {
+            peer.sendBeaconAt(0);
+            context.send(from, Lane.MEMORY_LOG, new WarmUp());
+            context.send(from, Lane.DISK_LOG, new WarmUp());
+        }
+        context.racks.learn(from, report.rack(), context.roster());
+        if (peer.inOurCluster()) {
+            context.learn(peer.report().roster());
+            deathWatch.onBeacon(peer, beacon);
+        }
+        if (newProcess || !calm(peer.standing()) || !peer.standing().equals(stood)) {
+            context.requestReview();
+        }
+    }
+
+    /** Whether the node's standing differs from what the others were last told. */
+    boolean hasNews(Standing standing) {
+        return !standing.equals(announced);
+    }
+
+    /**
+     * Sends the beacons that are due, and returns when the next are.
+     *
+     * @param urgent whether there has been no lock manager for a while
+     */
+    long send(Standing standing, boolean urgent) {
+        long now = context.now();
+        boolean news = hasNews(standing);
+        announced = standing;
+        List<Peer> audience = Stream.concat(
+                        peers.expected().stream(), peers.heard().stream().filter(this::wantsAnswer))
+                .distinct()
+                .toList();
+        byte[] report = null;
+        long next = now + context.pace.calm();
+        for (Peer peer : audience) {
+            if (peer.takeSignOfWrongAddress()) {
+                context.ports.network().forget(context.addressOf(peer.seat));
+            }
+            boolean hurry = urgent || !calm(standing) || (peer.heard() && !calm(peer.standing()) && seated(peer));
+            long period = hurry ? context.pace.urgent() : context.pace.calm();
+            if (news || now >= peer.beaconDueAt() || peer.beaconDueAt() > now + period) {
+                if (report == null) {
+                    report = ownReport.get().encode();
+                }
+                send(peer, peer.lastBeacon(), report);
+                // Whole periods of our clock, so that one wake-up serves every peer.
+                peer.sendBeaconAt(now - now % period + period);
+            }
+            next = Math.min(next, peer.beaconDueAt());
+        }
+        return next;
+    }
+
+    /** A node without a seat is answered for as long as it takes us for one of its cluster's seats. */
+    private boolean wantsAnswer(Peer peer) {
+        return peer.report().roster().allSeats().contains(context.name());
+    }
+
+    private boolean seated(Peer peer) {
+        return context.roster().allSeats().contains(peer.seat);
+    }
+
+    private static boolean calm(Standing standing) {
+        return standing.up() && standing.diskPhase().inGroup();
+    }
+
+    private void send(Peer peer, @Nullable Beacon answered, byte[] report) {
+        context.send(
+                peer.seat,
+                Lane.CONTROL,
+                new Beacon(
+                        context.settings.self().address(),
+                        peer.seat,
+                        context.process.id(),
+                        context.now(),
+                        answered == null ? 0 : answered.process(),
+                        answered == null ? 0 : answered.sentAt(),
+                        witness.flushedBootOf(peer),
+                        report));
+    }
+}

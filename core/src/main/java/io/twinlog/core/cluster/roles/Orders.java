@@ -1,0 +1,112 @@
+package io.twinlog.core.cluster.roles;
+
+import io.twinlog.core.cluster.OrderResult;
+import io.twinlog.core.cluster.membership.Context;
+import io.twinlog.core.cluster.messages.PeerMessage.DeclareLost;
+import io.twinlog.core.cluster.messages.PeerMessage.Order;
+import io.twinlog.core.cluster.messages.PeerMessage.OrderReply;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** The operator's orders that this node has taken. Each is repeated until it is finished or its time is up. */
+final class Orders {
+    private static final int MAX_ORDERS = 16;
+
+    private static final class Pending {
+        Order order;
+        /** Whether it is a declaration that disks are waiting for. Such a one is finished when the cluster serves. */
+        boolean endsDiskWait;
+
+        final long giveUpAt;
+        final Consumer<OrderResult> done;
+        String obstacle = "the disk log has no leader";
+
+        Pending(Order order, long giveUpAt, Consumer<OrderResult> done) {
+            this.order = order;
+            this.giveUpAt = giveUpAt;
+            this.done = done;
+        }
+    }
+
+    private final Context context;
+    private final Map<Long, Pending> pending = new LinkedHashMap<>();
+    private long repeatAt;
+
+    Orders(Context context) {
+        this.context = context;
+    }
+
+    void add(Order order, boolean endsDiskWait, Duration timeLimit, Consumer<OrderResult> done) {
+        if (pending.size() >= MAX_ORDERS) {
+            done.accept(new OrderResult(false, "this node is already carrying out " + MAX_ORDERS + " orders"));
+            return;
+        }
+        Pending added = new Pending(order, context.now() + timeLimit.toNanos(), done);
+        added.endsDiskWait = endsDiskWait;
+        pending.put(order.id(), added);
+        repeatAt = 0;
+        context.requestReview();
+    }
+
+    /** The seats that disks should no longer wait for. With no leader to carry that out, it spreads by gossip. */
+    List<String> declaredLost() {
+        return pending.values().stream()
+                .filter(next -> next.endsDiskWait)
+                .flatMap(next -> ((DeclareLost) next.order).seats().stream())
+                .distinct()
+                .toList();
+    }
+
+    /** To be called while one node leads both logs and no disk is known to wait. */
+    void onServing() {
+        for (Pending next : List.copyOf(pending.values())) {
+            if (next.endsDiskWait) {
+                pending.remove(next.order.id());
+                next.done.accept(new OrderResult(
+                        true,
+                        "the cluster goes on without those seats, in epoch "
+                                + context.roster().epoch().number()));
+            }
+        }
+    }
+
+    void onReply(OrderReply reply) {
+        Pending answered = pending.get(reply.id());
+        if (answered != null
+                && reply.finished()
+                && !(answered.endsDiskWait && reply.result().done())) {
+            pending.remove(reply.id());
+            answered.done.accept(reply.result());
+        } else if (answered != null) {
+            answered.obstacle = reply.result().message();
+        }
+    }
+
+    /** Returns when it next has work. */
+    long repeat(Consumer<Order> toLeader) {
+        if (pending.isEmpty()) {
+            return Long.MAX_VALUE;
+        }
+        if (context.now() >= repeatAt) {
+            repeatAt = context.now() + context.pace.heartbeat();
+            for (Pending next : List.copyOf(pending.values())) {
+                if (context.now() < next.giveUpAt) {
+                    if (next.endsDiskWait && next.order instanceof DeclareLost lost) {
+                        // When it was given, this node may have known only an epoch from long before.
+                        next.order = new DeclareLost(
+                                lost.id(), context.roster().epoch().number(), lost.seats());
+                    }
+                    toLeader.accept(next.order);
+                } else {
+                    pending.remove(next.order.id());
+                    next.done.accept(
+                            new OrderResult(false, "not finished in time, and safe to repeat: " + next.obstacle));
+                }
+            }
+        }
+        return repeatAt;
+    }
+}

@@ -1,0 +1,241 @@
+package io.twinlog.core.cluster.roles;
+
+import io.twinlog.core.cluster.OrderResult;
+import io.twinlog.core.cluster.Seat;
+import io.twinlog.core.cluster.disk.DiskMember;
+import io.twinlog.core.cluster.disk.DiskTables;
+import io.twinlog.core.cluster.disk.Voters;
+import io.twinlog.core.cluster.membership.Context;
+import io.twinlog.core.cluster.membership.LossEvidence;
+import io.twinlog.core.cluster.membership.Peer;
+import io.twinlog.core.cluster.membership.Peers;
+import io.twinlog.core.cluster.messages.Epoch;
+import io.twinlog.core.cluster.messages.PeerMessage.ChangeSeats;
+import io.twinlog.core.cluster.messages.PeerMessage.DeclareLost;
+import io.twinlog.core.cluster.messages.PeerMessage.Order;
+import io.twinlog.core.cluster.messages.PeerMessage.OrderReply;
+import io.twinlog.core.cluster.messages.Roster;
+import io.twinlog.core.cluster.messages.Standing;
+import io.twinlog.core.port.NodeLog;
+import io.twinlog.raft.Configuration;
+import io.twinlog.raft.Member;
+import io.twinlog.raft.Position;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+
+/** The disk leader's changes to the roster: it starts epochs, and carries out the operator's orders. */
+final class Steward {
+    private static final Logger LOG = NodeLog.of(Steward.class);
+
+    private final Context context;
+    private final Peers peers;
+    private final LossEvidence evidence;
+    /** The last amendment proposed here. Nothing else is decided until it has been applied. */
+    private Position amendment = Position.START;
+
+    Steward(Context context, Peers peers, LossEvidence evidence) {
+        this.context = context;
+        this.peers = peers;
+        this.evidence = evidence;
+    }
+
+    void review(DiskMember disk, Standing own) {
+        if (!mayAmend(disk)) {
+            return;
+        }
+        Roster roster = context.roster();
+        if (roster.epoch().number() == 0) {
+            beginFirstEpoch(disk);
+            return;
+        }
+        String cause = evidence.find(own.up(), List.of());
+        if (cause != null) {
+            reset(disk, cause);
+        } else if (roster.changing() && Voters.seated(disk.group, roster) && memorySeated(own)) {
+            LOG.info("The seats are now {}", Seat.names(roster.seats()));
+            amend(disk, roster.finishChange());
+        }
+    }
+
+    OrderReply carryOut(Order order, DiskMember disk, Standing own) {
+        if (!mayAmend(disk) || context.roster().epoch().number() == 0) {
+            return waiting(order, "the disk log has yet to commit a change");
+        }
+        return switch (order) {
+            case DeclareLost declaration -> declareLost(declaration, disk, own);
+            case ChangeSeats change -> changeSeats(change, disk);
+        };
+    }
+
+    private OrderReply declareLost(DeclareLost order, DiskMember disk, Standing own) {
+        Roster roster = context.roster();
+        if (roster.epoch().number() > order.epoch()) {
+            return finished(
+                    order,
+                    true,
+                    "the memory tables were reset, and the epoch is "
+                            + roster.epoch().number());
+        }
+        for (String seat : order.seats()) {
+            if (!roster.allSeats().contains(seat)) {
+                return finished(
+                        order, false, "the seats are " + String.join(", ", roster.allSeats()) + ", and no others");
+            }
+            if (seat.equals(context.name()) || peers.get(seat).heard()) {
+                return waiting(order, seat + " is answering, so it is not lost");
+            }
+        }
+        String cause = evidence.find(own.up(), order.seats());
+        if (cause == null) {
+            return waiting(
+                    order, "a majority of the memory group may be up even without those seats, so nothing was reset");
+        }
+        reset(disk, cause);
+        return waiting(order, "a new epoch needs a majority of the seats to answer");
+    }
+
+    private OrderReply changeSeats(ChangeSeats order, DiskMember disk) {
+        Roster roster = context.roster();
+        List<String> current = Seat.names(roster.seats());
+        List<String> wanted = Seat.names(order.seats());
+        if (!current.equals(wanted) && !current.equals(order.from())) {
+            return finished(order, false, "another order changed the seats to " + String.join(", ", current));
+        }
+        for (Seat seat : order.seats()) {
+            context.meet(seat.name(), seat.address());
+            OrderReply moving = move(order, seat, disk);
+            if (moving != null) {
+                return moving;
+            }
+        }
+        if (roster.changing()) {
+            return waiting(order, "the two groups are changing their voters");
+        }
+        if (current.equals(wanted)) {
+            return finished(order, true, "the seats are " + String.join(", ", current));
+        }
+        peers.invite(wanted);
+        context.requestReview();
+        List<Peer> joiners = wanted.stream()
+                .filter(seat -> !current.contains(seat))
+                .map(peers::get)
+                .toList();
+        List<String> behind = joiners.stream()
+                .filter(peer -> !caughtUp(peer))
+                .map(peer -> peer.seat)
+                .toList();
+        if (!behind.isEmpty()) {
+            return waiting(order, String.join(", ", behind) + " must be running and caught up");
+        }
+        Roster next = roster.beginChange(
+                order.seats(),
+                joiners.stream()
+                        .map(peer -> new Roster.Joiner(peer.process(), peer.disk()))
+                        .toList());
+        if (!next.hasMajority(seat -> seat.equals(context.name())
+                || (caughtUp(peers.get(seat))
+                        && (!current.contains(seat) || peers.get(seat).up())))) {
+            return waiting(order, "a majority of the old seats, and of the new, must be up");
+        }
+        LOG.info("The seats change from {} to {}", current, wanted);
+        amend(disk, next);
+        return waiting(order, "the change has been proposed");
+    }
+
+    /** Gives a seat its new address, if the order has one for it. Two live nodes must never share a seat. */
+    private @Nullable OrderReply move(Order order, Seat seat, DiskMember disk) {
+        if (context.addressOf(seat.name()).equals(seat.address())) {
+            return null;
+        }
+        String answeringAs =
+                seat.name().equals(context.name()) ? context.settings.self().address() : null;
+        if (answeringAs == null && peers.get(seat.name()).inTouch()) {
+            answeringAs =
+                    Objects.requireNonNull(peers.get(seat.name()).lastBeacon()).fromAddress();
+        }
+        if (answeringAs == null) {
+            LOG.info("Seat {} moves to {}", seat.name(), seat.address());
+            amend(disk, context.roster().move(seat));
+            return waiting(order, "the new address of " + seat.name() + " has been proposed");
+        }
+        return answeringAs.equals(seat.address())
+                ? null
+                : finished(
+                        order,
+                        false,
+                        seat.name() + " still runs at " + answeringAs + ": stop it first, or use a new name");
+    }
+
+    private boolean caughtUp(Peer peer) {
+        return peer.inTouch()
+                && peer.inOurEpoch()
+                && peer.standing().diskCaughtUp()
+                && peer.standing().memoryCaughtUp();
+    }
+
+    private boolean memorySeated(Standing own) {
+        return Stream.concat(Stream.of(own), peers.present().stream().map(Peer::standing))
+                .anyMatch(standing -> standing.memorySeated()
+                        && standing.revision() == context.roster().revision());
+    }
+
+    /** Founders start together, so the first epoch waits a little for all of them. */
+    private void beginFirstEpoch(DiskMember disk) {
+        boolean everyone = peers.seated().stream().allMatch(this::available);
+        if (everyone || context.now() - context.rosterSince() > context.pace.patience()) {
+            boolean restored = Objects.requireNonNull(context.charter()).restoredFrom() != 0;
+            reset(disk, restored ? "the cluster was restored" : "the cluster was founded");
+        }
+    }
+
+    private void reset(DiskMember disk, String cause) {
+        Roster roster = context.roster();
+        if (roster.hasMajority(seat -> !voterOf(seat).equals(Roster.dead(seat)))) {
+            long number = Math.max(
+                    context.nextEpoch(),
+                    Objects.requireNonNull(context.charter()).firstEpoch());
+            LOG.info("Proposing epoch {}, because {}", number, cause);
+            Configuration voters = new Configuration(votersOf(roster.seats()), votersOf(roster.outgoing()));
+            amend(
+                    disk,
+                    roster.reset(new Epoch(number, voters, context.ports.clock().wallMillis(), cause)));
+        }
+    }
+
+    private List<Member> votersOf(List<Seat> seats) {
+        return Seat.names(seats).stream().map(this::voterOf).toList();
+    }
+
+    private Member voterOf(String seat) {
+        if (seat.equals(context.name())) {
+            return context.process;
+        }
+        return available(peers.get(seat)) ? peers.get(seat).process() : Roster.dead(seat);
+    }
+
+    private boolean available(Peer peer) {
+        return peer.inTouch() && peer.inOurCluster();
+    }
+
+    private boolean mayAmend(DiskMember disk) {
+        boolean outstanding = amendment.term() == disk.group.raft.term() && disk.applied() < amendment.index();
+        return disk.inCharge()
+                && !outstanding
+                && disk.tables.header().roster().revision() == context.roster().revision();
+    }
+
+    private void amend(DiskMember disk, Roster next) {
+        amendment = new Position(disk.group.propose(DiskTables.amendment(next)), disk.group.raft.term());
+    }
+
+    private static OrderReply waiting(Order order, String why) {
+        return new OrderReply(order.id(), false, new OrderResult(false, why));
+    }
+
+    private static OrderReply finished(Order order, boolean done, String message) {
+        return new OrderReply(order.id(), true, new OrderResult(done, message));
+    }
+}
