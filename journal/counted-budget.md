@@ -42,14 +42,15 @@ nodes of `1g` to 1,451 MiB. Three nodes with TLS and all callers shared one over
 | Heap of 352, pieces to peers, exact RocksDB batches, and a trim of the C heap every 5 s; with 900 wide tables and 40 callers | 1,067 |
 
 What was left is real: about 50 MiB of mapped files, 100 of classes, code, stacks and the collector's tables, up to 45 of socket buffers, and RocksDB's copies
-of a 16 MiB write. So the process's share became 272 MiB. That share is measured and not counted, which is the weak point of the bound.
+of a 16 MiB write. With a share of 272 MiB for all that, and 9,700 TLS connections beside the crowd, the lock manager reached exactly 1,024 MiB, and 301 MiB of its heap
+was live. So the share is 288 MiB. That share is measured and not counted, which is the weak point of the bound.
 
 G1 was tried once beside the parallel collector, on the same crowd. The lock manager spent 19 s of the run in pauses against 21 s, and G1's own tables took
 49 MiB against 19. The parallel collector stays.
 
 ## Lending
 
-With 1,251 MiB for tables, fixed shares would have left the window, the history and the cache 85 MiB together, for ever. They now borrow
+With 1,251 MiB for tables, fixed shares would have left the window, the history and the cache 69 MiB together, for ever. They now borrow
 whatever the tables have not reserved. The rings give chunks back at once. The cache gives memory back only as it is compacted, so the rings make up for it meanwhile.
 The price is paid with full tables, where all three are smaller than in 0.2.0. Compaction also works harder near the limit, since it used to tolerate a quarter of waste.
 

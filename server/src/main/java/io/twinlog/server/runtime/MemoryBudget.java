@@ -9,9 +9,9 @@ public record MemoryBudget(long totalBytes) {
     /** The Java heap holds only work in flight, so it has the same size on every node. */
     public static final long HEAP_BYTES = 352 << 20;
     /** Compiled code, classes, thread stacks, the collector's tables, socket buffers, spare huge pages, and RocksDB's copies of a large write. */
-    private static final long PROCESS_BYTES = 272 << 20;
+    private static final long PROCESS_BYTES = 288 << 20;
 
-    private static final long LEAST_LENT_BYTES = 32 << 20;
+    private static final long LEAST_LENT_BYTES = 16 << 20;
     private static final long SMALLEST_BYTES = 1 << 30;
     private static final Pattern SIZE = Pattern.compile("([0-9]{1,7})([kmg])(i?b)?");
 
