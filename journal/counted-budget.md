@@ -45,6 +45,10 @@ What was left is real: about 50 MiB of mapped files, 100 of classes, code, stack
 of a 16 MiB write. With a share of 272 MiB for all that, and 9,700 TLS connections beside the crowd, the lock manager reached exactly 1,024 MiB, and 301 MiB of its heap
 was live. So the share is 288 MiB. That share is measured and not counted, which is the weak point of the bound.
 
+Netty's adaptive allocator takes this heap for a small machine, and then gets a new buffer for every read. With that turned off it kept too much: the
+crowd took two followers of `1g` to 991 and 996 MiB, and the lock manager to 1,038. The older pooled allocator with four small arenas left the followers at about 910.
+Its effect on speed was not measured.
+
 G1 was tried once beside the parallel collector, on the same crowd. The lock manager spent 19 s of the run in pauses against 21 s, and G1's own tables took
 49 MiB against 19. The parallel collector stays.
 
