@@ -53,7 +53,8 @@ on a machine that was busy with other work, each beside 0.2.0 at the same moment
 **A hot counter that mixed transactions lock.** Each blocked write was decoded, handed to the loop, and run again there at every release. It now waits on its worker.
 Making the whole session wait in order would be cheaper still, but its other calls would wait for a flush, and it could stand before the very commit that frees the lock. That was not built.
 Waiting on the worker alone lets a queue of mixed transactions starve the writes, since the loop takes the lock again before the gate opens. So the next in line waits 2 µs for each blocked write, up to 4 ms.
-With 100 mixed transactions a second, the counter kept 0.97 of its rate (779,000 against 805,000, one after the other).
+With 100 mixed transactions a second, the counter kept 0.97 of its rate (779,000 against 805,000, one after the other). On a machine twice as busy it kept 0.81, and a counter in every second call kept 0.36;
+the plain rate itself swung by a factor of two within that run.
 
 **Interactive admissions**, flat out on distinct keys:
 
