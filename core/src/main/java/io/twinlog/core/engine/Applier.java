@@ -25,7 +25,6 @@ final class Applier implements AutoCloseable {
     /** The tables of earlier epochs, which are given back a little in each pass. */
     private final Deque<MemoryStore> retired = new ArrayDeque<>();
 
-    private final ApplyLoad load;
     private EngineContext context;
     private long appliedIndex;
     private boolean copying;
@@ -34,7 +33,6 @@ final class Applier implements AutoCloseable {
         this.context = context;
         this.onSchema = onSchema;
         this.watches = watches;
-        this.load = new ApplyLoad(context.clock().nowNanos());
     }
 
     /** It is a new one after each {@link #clear}. */
@@ -76,11 +74,9 @@ final class Applier implements AutoCloseable {
         }
         context.gate().shut();
         undo.clear();
-        long start = context.clock().nowNanos();
         if (memory().apply(entry, undo) && !copying) {
             onCommitted(index, entry, undo.array(), undo.size());
         }
-        load.onApplied(start, context.clock().nowNanos());
     }
 
     private void onCommitted(long index, byte[] entry, byte[] oldRows, int oldRowsLength) {
@@ -92,9 +88,7 @@ final class Applier implements AutoCloseable {
     /** One thread is cheapest for as long as it keeps up. */
     private boolean isWorthSharing(int bytes) {
         return bytes >= context.settings().batchBytes() / 4
-                && (copying
-                        || load.isHeavy()
-                        || context.logs().committedMemoryIndex() - appliedIndex >= BEHIND_ENTRIES);
+                && (copying || context.logs().committedMemoryIndex() - appliedIndex >= BEHIND_ENTRIES);
     }
 
     private void announceSchema() {
