@@ -10,8 +10,8 @@ simulator must run the same logic on one thread. So the logic is a state machine
 was only how to drive it. Blocking sockets were ruled out on paper: two threads a connection is thousands of threads in a failover.
 Netty would have saved about 150 lines of TLS and selector code, but would be forced on every broker, in our version.
 
-Callers encode their arguments and put the call on a queue. An event thread drains the queue and writes once a pass. It never
-waits to fill a batch. Calls have no timers: the core keeps the earliest deadline and scans only when that has passed.
+Callers encode their arguments and put the call on a queue. An event thread drains the queue and writes once a pass. At first it never
+waited to fill a batch; [now it may](client-cost.md#fewer-wake-ups). Calls have no timers: the core keeps the earliest deadline and scans only when that has passed.
 
 `EchoBenchmark 9 RATE 3` (in the client's tests) runs nine clients against a node that only echoes. Two runs each:
 
@@ -70,7 +70,7 @@ waited out the whole backlog after each refusal.
 | **keeps its place** (269792c) | 0.53, 0.49 | 0.98, 0.76 | 3.4, 2.3 | 691,000, 780,000 |
 
 Halving the window at each refusal, as TCP does, was ruled out on paper. `overloaded` also means that the disks are stalled, and a small window
-full of disk commits would then hold up the client's memory transactions.
+full of disk commits would then hold up the client's memory transactions. [A later window](overload.md#the-window) avoids that.
 
 A shed call is answered ahead of the thousands that wait, and confirming it listed them all as exceptions: 7% of the lock manager's loop.
 It leaves no record, so it is no longer confirmed for its own sake (d1a87ec). `overload` kept 74, 74, 76 and 87% of the peak before, and 81, 88 and 95% after.
