@@ -32,6 +32,16 @@ which alone words the errors. `TemplateTest` holds the two to the same results.
 The first profile of that showed 8% in allocating and zeroing read buffers. With a heap of 512 MiB or less, Netty does not pool a buffer of 64 KiB, which
 each read asked for. Reads are now 2 KiB, and 16 KiB inside a body.
 
+The aim was twice the admissions of 0.2.0, and that has not been shown. Three nodes ran flat out with 576 calls open, in turn, on a machine at a load of 37 to 61 from other work:
+
+| | admissions a second | server CPU-seconds for 100,000 |
+| --- | --- | --- |
+| 0.2.0 | 54,000; 69,000; 57,000 | 10.6; 11.6; 11.7 |
+| With templates and sessions in the process | 44,000; 81,000; 47,000 | 13.1; 9.9; 12.8 |
+
+By the threads' shares, the gateway's own cost fell from about 70 µs a request to about 45, of which about 19 is Java. The whole did not fall. In the two slower runs the compiler was still busy.
+Our guess for the rest is that four clients on each node send smaller batches than one did, so the lock manager wakes more often. Fewer HTTP threads are the next thing to try.
+
 ## Memory
 
 HTTP has two pools of its own in the node's budget. Sharing the sessions' pools was the first idea, and it can deadlock: a large body holds the one permit for

@@ -23,6 +23,7 @@ import io.twinlog.server.json.WatchLines;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Map;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -161,8 +162,8 @@ final class AnswerWriter {
             pieces.send();
             await(LastHttpContent.EMPTY_LAST_CONTENT, 0);
             return true;
-        } catch (IOException | UncheckedIOException | InterruptedException e) {
-            LOG.debug("the reader at {} has gone", channel.remoteAddress(), e);
+        } catch (IOException | UncheckedIOException | InterruptedException | RejectedExecutionException e) {
+            LOG.debug("the reader at {} has gone, or the node is stopping", channel.remoteAddress(), e);
         } catch (RuntimeException bug) {
             LOG.error("could not write an HTTP answer", bug);
         }
