@@ -46,7 +46,8 @@ of a 16 MiB write. With a share of 272 MiB for all that, and 9,700 TLS connectio
 was live. So the share is 288 MiB. That share is measured and not counted, which is the weak point of the bound.
 
 Netty's adaptive allocator takes this heap for a small machine, and then gets a new buffer for every read. With that turned off it kept too much: the
-crowd took two followers of `1g` to 991 and 996 MiB, and the lock manager to 1,038. The older pooled allocator with four small arenas left the followers at about 910.
+crowd took two followers of `1g` to 991 and 996 MiB, and the lock manager to 1,038. The older pooled allocator with four small arenas left the followers at about 960,
+and the lock manager at 1,025 and 1,032. So a node of `1g` now sets aside as much for the table store as one of `2g`.
 Its effect on speed was not measured.
 
 G1 was tried once beside the parallel collector, on the same crowd. The lock manager spent 19 s of the run in pauses against 21 s, and G1's own tables took

@@ -11,6 +11,9 @@ public record MemoryBudget(long totalBytes) {
     /** Compiled code, classes, thread stacks, the collector's tables, socket buffers, spare huge pages, and RocksDB's copies of a large write. */
     private static final long PROCESS_BYTES = 288 << 20;
 
+    /** A memtable takes a whole write whatever its own size, so a small store uses this much all the same. */
+    private static final long LEAST_TABLE_STORE_BYTES = 64 << 20;
+
     private static final long LEAST_LENT_BYTES = 16 << 20;
     private static final long SMALLEST_BYTES = 1 << 30;
     private static final Pattern SIZE = Pattern.compile("([0-9]{1,7})([kmg])(i?b)?");
@@ -40,7 +43,8 @@ public record MemoryBudget(long totalBytes) {
 
     /** For the memory tables. The row cache, the log's window and the watches' history borrow what those do not use. */
     public long sharedBytes() {
-        return totalBytes - HEAP_BYTES - PROCESS_BYTES - logStoreBytes() - tableStoreBytes();
+        long stores = logStoreBytes() + Math.max(tableStoreBytes(), LEAST_TABLE_STORE_BYTES);
+        return totalBytes - HEAP_BYTES - PROCESS_BYTES - stores;
     }
 
     /** The most that the log's window could ever borrow. */
