@@ -39,6 +39,7 @@ final class Hearing {
     private static final Comparator<Log> BY_LAST = Comparator.comparing(Log::last);
 
     private final Context context;
+    private final List<String> seats;
     private final Log own;
     private final Predicate<Peer> knowsOurBoot;
     private final List<String> declaredLost;
@@ -49,6 +50,7 @@ final class Hearing {
 
     Hearing(Context context, Peers peers, BootCheck boot, RaftLog log, Trust trust, List<String> declaredHere) {
         this.context = context;
+        this.seats = peers.seatsNotRemoved();
         this.own = new Log(boot.disk, log.last(), log.configuration(), trust, false);
         this.knowsOurBoot = peer -> trust != Trust.SOUND || boot.isFlushedBy(peer);
         // A leader that has restarted may have committed, after an earlier answer, an entry that it no longer holds.
@@ -97,10 +99,7 @@ final class Hearing {
                 .filter(peer -> !witnesses.contains(peer) || stalled(peer) || knowsOurBoot.test(peer))
                 .map(peer -> peer.seat)
                 .toList();
-        return Stream.of(
-                        context.roster().allSeats(),
-                        voters.members().stream().map(Member::seat).toList(),
-                        listed)
+        return Stream.of(seats, voters.members().stream().map(Member::seat).toList(), listed)
                 .flatMap(List::stream)
                 .filter(seat -> !seat.equals(context.name()) && !heard.contains(seat) && !declaredLost.contains(seat))
                 .distinct()

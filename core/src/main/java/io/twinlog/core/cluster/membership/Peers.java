@@ -104,12 +104,23 @@ public final class Peers {
     }
 
     public List<String> seatsAndForeseen() {
-        List<String> seats = context.roster().allSeats();
-        return foreseen != null && foreseen.revision() > context.roster().revision()
-                ? Stream.concat(seats.stream(), foreseen.allSeats().stream())
-                        .distinct()
-                        .toList()
-                : seats;
+        return Stream.concat(context.roster().allSeats().stream(), newestRoster().allSeats().stream())
+                .distinct()
+                .toList();
+    }
+
+    /**
+     * The roster's seats, without those that a later roster in the log has dropped. That one need not be committed: it was
+     * proposed only after both groups had committed voters without them.
+     */
+    public List<String> seatsNotRemoved() {
+        return context.roster().allSeats().stream()
+                .filter(newestRoster().allSeats()::contains)
+                .toList();
+    }
+
+    private Roster newestRoster() {
+        return foreseen != null && foreseen.revision() > context.roster().revision() ? foreseen : context.roster();
     }
 
     private List<String> seatsAndInvited() {
