@@ -111,7 +111,8 @@ class DivergenceTest {
         Process command = Jvm.process(List.of(), List.of(), Main.class.getName(), arguments)
                 .redirectError(ProcessBuilder.Redirect.INHERIT)
                 .start();
-        JsonNode report = new ObjectMapper().readTree(command.getInputStream());
+        // Given the stream, Jackson would close it after the last brace, and the command could not end its line.
+        JsonNode report = new ObjectMapper().readTree(command.getInputStream().readAllBytes());
         assertThat(command.waitFor()).as("%s", report).isEqualTo(exitCode);
         return report;
     }
