@@ -75,6 +75,23 @@ Each change sent the whole schema to both logs, the store and every connection, 
 An edit holds whole tables, so a later change to a table's encoding needs no new kind of edit. `Table.read` returns the equal table that the process already has. Its first
 form built the table and then looked it up, and that was about a fifth of the lock manager's garbage under the crowd. It now compares bytes first.
 
+## Half an hour of the crowd
+
+Three nodes of `2g` with their data on a tmpfs, tables within 100 MB of full, 900 wide tables, 2,000 idle TLS connections, 30 callers, seed 2, and 5 s for a silent leader.
+The build was that of 2f051a72 but for its last rebase, so the process's share was still 272 MiB and Netty was in its low-memory mode. Other work kept the
+32 cores at a load of 40 to 150.
+
+| | |
+| --- | --- |
+| Nodes that exited | None |
+| Most resident, of 2,048 MiB | 2,042, 2,016 and 1,998 |
+| Most live heap, of 344 MiB | 268 |
+| The bystander | 22,244 calls, all answered rightly. Memory writes took 11 ms at the median, and the worst disk write 8.9 s |
+| Changes of lock manager | **Three, so the test failed.** None in the first 18 minutes; then two hand-overs for lack of processor time and one for a stalled disk, as the load passed 100 |
+| The crowd's large writes | Between two fifths and nine tenths of each kind ran out of their 10 s |
+
+Two minutes with the final shares and allocator, on a real disk, reached 2,011 MiB and had two such hand-overs at the same load. The run has yet to be made on a quiet machine.
+
 ## What is left
 
 - A large disk write still exists as arguments, private rows, a command, an entry and a publish. Under a crowd of them the lock manager spends much of its time in full
