@@ -25,6 +25,9 @@ final class QueueWatch {
     /** How long a commit takes with no queue. */
     private long quickest = UNKNOWN;
 
+    /** The quickest commit of the last period, if next to nothing was in flight then. */
+    private long quickestDrained = UNKNOWN;
+
     private long limitBytes = Flow.UNLIMITED.uncommittedBytes();
     private double bytesPerNano;
 
@@ -64,9 +67,11 @@ final class QueueWatch {
         }
         bytesPerNano = committedBytes / (double) (now - periodBegan);
         bestBytesPerNano = Math.max(bytesPerNano, bestBytesPerNano * FADING);
-        // With next to nothing in flight, a slow commit means that the path itself has become longer.
+        // With next to nothing in flight, slow commits mean that the path itself has become longer. That takes two
+        // periods, because one in which the followers paused looks the same, and a backlog would never correct it.
         boolean drained = bytesPerNano * quickestInPeriod <= 2 * LEAST_LIMIT_BYTES;
-        quickest = drained ? quickestInPeriod : Math.min(quickest, quickestInPeriod);
+        quickest = Math.min(drained && quickestDrained != UNKNOWN ? quickestDrained : quickest, quickestInPeriod);
+        quickestDrained = drained ? quickestInPeriod : UNKNOWN;
         boolean slow = quickestInPeriod > quickest + quickest / 4 + toleratedNanos;
         boolean queued = slow && wasSlow;
         wasSlow = slow;

@@ -164,6 +164,32 @@ class DeliveryTest {
     }
 
     @Test
+    void theQueueIsShortAgainAfterAPause() {
+        for (int pauseAt = 1000; pauseAt < 1050; pauseAt += 10) {
+            group = new TestGroup(1, 9, 0, TUNING);
+            start(LinkPolicy.always(Delivery.DIRECT));
+            followers().forEach(member -> group.intakes.put(member.id, 50_000L));
+            long before = 0;
+            for (int millis = 0; millis < 3000; millis++) {
+                before = millis == 2000 ? group.committed.size() : before;
+                if (millis == pauseAt) {
+                    followers().forEach(member -> group.pauseIntake(member, 150 * MS));
+                }
+                for (int i = 0;
+                        i < 6 && uncommitted() * ENTRY_BYTES < leader.raft.flow().uncommittedBytes();
+                        i++) {
+                    propose();
+                }
+                group.run(MS);
+                if (millis >= 2000) {
+                    assertThat(uncommitted()).isLessThan(125);
+                }
+            }
+            assertThat(group.committed.size() - before).isGreaterThan(4900);
+        }
+    }
+
+    @Test
     void aSpellOfDelayOnALinkWithRoomCostsNoThroughput() {
         start(LinkPolicy.always(Delivery.DIRECT));
         int refused = 0;

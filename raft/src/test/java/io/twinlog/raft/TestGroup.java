@@ -111,6 +111,11 @@ final class TestGroup {
         cuts.clear();
     }
 
+    /** What is sent from now on to a member with a limited intake waits this much longer. */
+    void pauseIntake(TestMember member, long nanos) {
+        intakeFreeAt.put(member.id, Math.max(now, intakeFreeAt.getOrDefault(member.id, 0L)) + nanos);
+    }
+
     long diskDelay() {
         return mischievous() ? random.nextLong(300 * MS) : MS;
     }
