@@ -176,7 +176,9 @@ class DeliveryTest {
                     followers().forEach(member -> group.pauseIntake(member, 150 * MS));
                 }
                 for (int i = 0;
-                        i < 6 && uncommitted() * ENTRY_BYTES < leader.raft.flow().uncommittedBytes();
+                        i < 6
+                                && uncommitted() * ENTRY_BYTES
+                                        < leader.raft.flow().uncommittedBytes();
                         i++) {
                     propose();
                 }

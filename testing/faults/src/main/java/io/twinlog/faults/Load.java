@@ -96,6 +96,10 @@ final class Load implements AutoCloseable {
         return wave.driver().failures();
     }
 
+    Findings wrongAnswers() {
+        return wave.wrongAnswers();
+    }
+
     /** Whether every device is in, and a whole second since that time kept up with the arrivals. */
     boolean steadySince(double time) {
         var seconds = chronicle.figuresSince(time);

@@ -10,12 +10,16 @@ import io.twinlog.faults.report.Chronicle.Result.State;
 import io.twinlog.faults.scenarios.Scenario;
 import io.twinlog.faults.stage.Site;
 import io.twinlog.faults.stage.Stage;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Takes one cluster through scenarios, one after another, under one load and with one history. */
 final class ScenarioRun {
+    /** A file of this name in the run's folder skips the remaining scenarios, but not the final checks. */
+    private static final String END_FILE = "end";
+
     private final Stage stage;
     private final Load load;
     private final Chronicle chronicle;
@@ -34,8 +38,20 @@ final class ScenarioRun {
             Load load = new Load(() -> Twinlog.options(stage.addresses()), options, chronicle, history);
             try (stage;
                     load) {
-                scenarios.forEach(new ScenarioRun(stage, load, chronicle)::play);
+                ScenarioRun run = new ScenarioRun(stage, load, chronicle);
+                for (Scenario scenario : scenarios) {
+                    if (Files.exists(folder.resolve(END_FILE))) {
+                        chronicle.result(scenario.name(), chronicle.now(), State.SKIPPED, "the run was ended early");
+                    } else {
+                        run.play(scenario);
+                    }
+                }
                 load.finish();
+            } catch (RuntimeException e) {
+                chronicle.say("The wave had %,d wrong answers so far: %s"
+                        .formatted(
+                                load.wrongAnswers().count(), load.wrongAnswers().examples()));
+                throw e;
             } finally {
                 load.judgeHistory();
             }
@@ -51,6 +67,7 @@ final class ScenarioRun {
         awaitSteadyLoad();
         double start = chronicle.now();
         long failedBefore = load.failures().count();
+        long wrongBefore = load.wrongAnswers().count();
         long epochBefore = stage.expectCommits();
         List<String> faults = new ArrayList<>();
         chronicle.say("--- " + scenario.name() + ": " + scenario.summary());
@@ -66,6 +83,12 @@ final class ScenarioRun {
         stage.nodes().takeExits().forEach(node -> faults.add(node + " exited by itself"));
         if (scenario.resets() != (epoch > epochBefore)) {
             faults.add(scenario.resets() ? "there was no reset" : "there was a reset");
+        }
+        if (load.wrongAnswers().count() > wrongBefore) {
+            faults.add("the wave had %,d wrong answers: %s"
+                    .formatted(
+                            load.wrongAnswers().count() - wrongBefore,
+                            load.wrongAnswers().examples()));
         }
         if (load.failures().count() > failedBefore) {
             faults.add("%,d calls of the wave failed: %s"
