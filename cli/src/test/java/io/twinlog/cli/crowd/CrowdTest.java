@@ -20,7 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 class CrowdTest {
     private static final long SEED = Long.getLong("crowd.seed", 1);
     private static final int SECONDS = Integer.getInteger("crowd.seconds", 20);
-    private static final int CALLERS = Integer.getInteger("crowd.callers", 30);
+    private static final int CALLERS = Integer.getInteger("crowd.callers", 31);
     private static final int IDLE_CONNECTIONS = Integer.getInteger("crowd.idle", 50);
     private static final int WIDE_TABLES = Integer.getInteger("crowd.tables", 100);
     private static final String MEMORY = System.getProperty("crowd.memory", "1g");

@@ -26,6 +26,7 @@ final class RudeActs {
             new Act("unread writes", RudeActs::leaveWritesUnread),
             new Act("unread watches", RudeActs::leaveWatchesUnread),
             new Act("unread schemas", RudeActs::leaveSchemasUnread),
+            new Act("unread statuses", RudeActs::leaveStatusesUnread),
             new Act("half a frame", RudeActs::sendHalfAFrame),
             new Act("vanish with locks", RudeActs::vanishWithLocks),
             new Act("many programs", RudeActs::prepareMany),
@@ -76,6 +77,11 @@ final class RudeActs {
     private static void leaveSchemasUnread(Visit visit) throws IOException {
         RawCaller caller = attached(visit);
         caller.send(many(visit.upTo(2_000), _ -> caller.call(new Command.ReadSchema())));
+    }
+
+    private static void leaveStatusesUnread(Visit visit) throws IOException {
+        RawCaller caller = visit.rawOnAnyNode();
+        caller.send(many(visit.upTo(2_000), _ -> caller.call(new Command.Admin("status", "{}"))));
     }
 
     private static void sendHalfAFrame(Visit visit) throws IOException {

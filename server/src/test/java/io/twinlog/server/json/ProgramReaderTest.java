@@ -131,7 +131,7 @@ class ProgramReaderTest {
 
         assertThat(Samples.read(plain.formatted(nulls, ", \"all\": null, \"eq\": null", nulls)))
                 .usingRecursiveComparison()
-                .ignoringFields("literals")
+                .ignoringFields("literals.place")
                 .isEqualTo(Samples.read(plain.formatted("", "", "")));
     }
 }

@@ -193,6 +193,23 @@ class ClientsTest {
         }
     }
 
+    /** The calls go one by one, since a burst of an operator's requests reaches the loop before any is answered. */
+    @Test
+    void aClientThatDoesNotReadIsPausedAndOthersGoOn() throws Exception {
+        result = new byte[256 << 10];
+        try (RawClient deaf = connect();
+                RawClient other = connect()) {
+            for (Request.Call call : calls(1000, 1)) {
+                deaf.send(List.of(call));
+                LockSupport.parkNanos(500_000);
+            }
+            other.send(calls(1, 1));
+            assertAnsweredInOrder(other, 1);
+            assertThat(answered).hasValueLessThan(300);
+            assertAnsweredInOrder(deaf, 1000);
+        }
+    }
+
     @Test
     void clientsThatDoNotReadCannotKeepTheMemoryThatAnotherNeeds() throws Exception {
         result = new byte[64 << 10];
@@ -242,6 +259,7 @@ class ClientsTest {
                     null,
                     RawClient.admin(1, 1).command())));
             assertThat((Reply.Failed) client.next())
+                    .returns(1L, Reply.Failed::sequence)
                     .returns(ErrorCode.TOO_LARGE, Reply.Failed::code)
                     .returns(TestEndpoint.EPOCH, Reply.Failed::epoch);
         }

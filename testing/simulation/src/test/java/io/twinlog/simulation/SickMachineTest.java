@@ -71,8 +71,7 @@ class SickMachineTest {
     void theLeadLeavesASickMachine(Sickness sickness, int seats) {
         SimulatedNode sick = start(seats, sickness);
         sickness.strike(sick);
-        // Two followers take longer to lose enough probes.
-        run(sickness == Sickness.LOSS && seats == 3 ? 15 * SECOND : 5 * SECOND);
+        run(5 * SECOND);
         assertThat(leaders).hasSize(2);
         run(2 * SECOND);
         slowestCall = 0;

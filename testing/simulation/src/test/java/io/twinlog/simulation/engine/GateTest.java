@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twinlog.client.Result;
 import io.twinlog.client.Scan;
 import io.twinlog.protocol.LeaseId;
+import io.twinlog.simulation.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -32,7 +33,7 @@ class GateTest extends EngineScenario {
     }
 
     @Test
-    void writesThatALockHeldUpRunOnTheWorkers() {
+    void writesThatALockHeldUpRunOnTheWorkersOverManyPasses() {
         load(10_000, (steps, number) -> steps.put(MEMORY, id(numbered(number))));
         OpenTransaction holder = begin();
         await(holder.tx().getAsync(MEMORY, id("a")));
@@ -45,9 +46,14 @@ class GateTest extends EngineScenario {
                 }))));
         assertWaits(writes);
 
-        await(holder.commit());
-        await(writes);
+        CompletableFuture<?> commit = holder.commit();
 
+        // A worker's commits are counted only once they are acknowledged, but the position rises as each one runs.
+        SimulatedNode manager = manager();
+        assertThat(greatestRiseInAPass(manager, _ -> manager.node().engine().memory().position(), writes::isDone))
+                .isBetween(1L, 15L);
+        await(commit);
+        await(writes);
         assertThat(timesShut() - shut).isLessThan(6);
         assertThat(count(MEMORY, "a")).isEqualTo(100);
     }

@@ -141,7 +141,7 @@ class OverloadTest extends EngineScenario {
 
         await(allOf(many(5, _ -> modest.runAsync(scan, Arguments.none()))));
 
-        assertThat(status(manager).totals().reads() - before).isLessThan(405);
+        assertThat(status(manager).totals().reads() - before).isLessThan(150);
     }
 
     @Test

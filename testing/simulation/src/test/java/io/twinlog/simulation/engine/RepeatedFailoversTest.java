@@ -70,7 +70,7 @@ class RepeatedFailoversTest extends EngineScenario {
 
     @Test
     void anIndexBuildGoesOnWhereItStopped() {
-        int rows = 30_000;
+        int rows = 100_000;
         load(
                 rows,
                 (steps, number) ->
