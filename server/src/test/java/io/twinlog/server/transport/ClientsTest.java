@@ -20,6 +20,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
@@ -193,20 +194,26 @@ class ClientsTest {
         }
     }
 
-    /** The calls go one by one, since a burst of an operator's requests reaches the loop before any is answered. */
+    /** Each call waits for the last to be taken, since the loop answers a whole burst of an operator's requests. */
     @Test
     void aClientThatDoesNotReadIsPausedAndOthersGoOn() throws Exception {
-        result = new byte[256 << 10];
+        byte[] large = new byte[256 << 10];
+        Semaphore taken = new Semaphore(0);
+        node.onCall = (client, call) -> {
+            client.send(new Reply.Done(call.sequence(), 1, 1, large));
+            taken.release();
+        };
         try (RawClient deaf = connect();
                 RawClient other = connect()) {
-            for (Request.Call call : calls(1000, 1)) {
-                deaf.send(List.of(call));
-                LockSupport.parkNanos(500_000);
-            }
+            int sent = 0;
+            do {
+                assertThat(++sent).isLessThan(300);
+                deaf.send(List.of(RawClient.admin(sent, 1)));
+            } while (taken.tryAcquire(500, TimeUnit.MILLISECONDS));
+
             other.send(calls(1, 1));
             assertAnsweredInOrder(other, 1);
-            assertThat(answered).hasValueLessThan(300);
-            assertAnsweredInOrder(deaf, 1000);
+            assertAnsweredInOrder(deaf, sent);
         }
     }
 

@@ -7,8 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.client.Result;
 import io.twinlog.client.Scan;
+import io.twinlog.core.state.MemoryState;
 import io.twinlog.protocol.LeaseId;
-import io.twinlog.simulation.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -49,9 +49,11 @@ class GateTest extends EngineScenario {
         CompletableFuture<?> commit = holder.commit();
 
         // A worker's commits are counted only once they are acknowledged, but the position rises as each one runs.
-        SimulatedNode manager = manager();
-        assertThat(greatestRiseInAPass(manager, _ -> manager.node().engine().memory().position(), writes::isDone))
+        MemoryState memory = manager().node().engine().memory();
+        long before = memory.position();
+        assertThat(greatestRiseInAPass(manager(), _ -> memory.position(), writes::isDone))
                 .isBetween(1L, 15L);
+        assertThat(memory.position() - before).isGreaterThanOrEqualTo(100);
         await(commit);
         await(writes);
         assertThat(timesShut() - shut).isLessThan(6);
