@@ -1,9 +1,85 @@
 # The final check
 
-An independent check of each promise against what clients sent and got back while real nodes failed. The code checked last is `4957eed`.
+An independent check of each promise against what clients sent and got back while real nodes failed.
+
+## Release 0.3.0
+
+The code checked last is `5d8a1148`. No node gave a wrong answer. There was one finding: on a starved lock manager,
+[a lease lasts longer than the manual said](#alarms-in-030).
+
+### How 0.3.0 was checked
+
+A separate recorder and checker, written from the manual alone, use the Java client and HTTP. They are not kept here.
+
+- **Cluster.** Five seats and a read replica on loopback, with `--memory 1g --workers 4`. The machine was heavily overloaded, so no timing is evidence.
+- **Load.** Eighteen clients send bursts of 1,200 to 10,000 calls, beside HTTP callers and clients that close in mid-call. Timeouts go from 3 ms to 20 s.
+  All four workers' threads of the lock manager were busy in every sample of a 0.3.0 node. From the second run on, six clients lose their replies for up to 4 s, and so resend or take a detour.
+- **Lists.** One-shot and interactive transactions append unique tokens to hot rows of ordered, unordered and disk tables. Each list that anyone saw must hold exactly the
+  writers at or below that answer's version. A write in doubt must fit one place in that order on all its lists. Other rows are put, inserted and deleted under a unique index.
+- **Faults.** The lock manager is killed, stopped or frozen, also beside lagging followers. Two are killed in a row. A majority is frozen or killed, or all are killed.
+  Nodes return with empty disks, or with old ones, flagged or not. The clients are frozen. `twinlog verify` runs before each loss of a majority, and at the end.
+
+Thirty-two faults were planted in a real record, one at a time, each for one check. The checker caught 31. It missed a vanished row, because any delete in doubt could excuse it.
+That delete must now fit the order; the fault is caught, and the earlier records still pass.
+
+| commit | delivery | faults | calls | result |
+| --- | --- | --- | --- | --- |
+| `5d8a1148` | direct | 3, with 1 reset | 243,304 | Passed |
+| `5d8a1148` | rotating | 6, with 2 resets | 415,160 | No wrong answer. A failover cut one `verify` short |
+| `5d8a1148` | rotating | 5, with 1 reset | 359,937 | No wrong answer. A late lease; refused reads |
+| `5d8a1148` | direct | 4, with 1 reset | 439,381 | No wrong answer. Late leases |
+| `746ac0e2` | direct | An upgrade from 0.2.0 with a failover after each node; then 3, with 2 resets | 594,809 | No wrong answer. The upgrade kept the epoch |
+| `48de3c84` | paired | 18, with no reset | 3,047,400 | Passed, with one `gap` in a slow watch |
+| `94f93f17` | rotating | 19, of all 17 kinds, with 5 resets | 1,338,653 | Passed |
+| `d6a53563` | direct | 17, of 16 kinds, with 5 resets | 1,211,651 | Passed, once a rule of the checker was corrected |
+
+### The promises of 0.3.0
+
+Figures are summed over the runs of `5d8a1148`. Those runs were short, and did not meet every kind of fault.
+
+| promise | evidence | result |
+| --- | --- | --- |
+| Disk writes last | 6,210 disk and mixed commits; at the end every node was asked for every row | Held |
+| One serial order, in real time, on any node; a stale read is true of its version | 7,245,404 sightings of a row | Held |
+| An abort, or a function's exception, shows current data | 27,314 of them | Held |
+| A write's version is its own, and fences | Every list; 5 disk commits that a reset overtook | Held |
+| Memory tables are whole or empty; a reset comes when a majority is lost, and only then | 5 losses, 5 resets | Held |
+| All or nothing, at most once, across both kinds of table | 3,986 mixed commits; 24,236 writes in doubt were seen, each whole and once | Held |
+| `not_applied` never takes effect | 272,788 such answers | Held |
+| `erased` leaves nothing, and never ends a call that must change a disk table | 5,036 such answers | Held |
+| An open Java client says `unknown` only at the deadline | 111,764 such answers, counting those of HTTP and of closed clients | Held |
+| Old locks never commit | 604 abandoned attempts, none of them seen | Held |
+| An index equals its rows; a unique one has no duplicates | 193,139 comparisons; 17 builds under load | Held |
+| Watches are complete, ordered and free of repeats, with true old rows and causes | 1,661,496 changes on seven watches, two of them over HTTP | Held |
+| A lease lasts its TTL; then nothing commits under it, and only its own rows go | 278 leases | Held |
+| A lease that nobody renews ends within a few TTLs | The same | **Not on a starved lock manager** |
+| Nodes hold the same rows | 8 complete runs of `verify` | Held |
+| Progress | Commits resumed after each fault, with no command | Held |
+
+### Alarms in 0.3.0
+
+| alarm | cause |
+| --- | --- |
+| **Late leases** | At a load average of about 260 on 32 cores, a lease of 2 s took a write 23 s after its last renewal. One lock manager was in office for 18 s of that. `LeaseKeeper` leaves out the time in which it is stalled, and grants up to five graces of a second when commits are slow, as in 0.2.0. That is the likely cause, from reading the code. It errs on the safe side, but the manual named neither. Five leases tripped the recorder's limit of 60 s on following one, and all five ended |
+| 87 reads of the last sweep were refused | A retryable `unavailable` on reads that were bound to one node, under the same load. They were not repeated, and the cause was not traced |
+| `verify` exited with 4 | The lock manager changed meanwhile, and it said so. The next two runs were clean |
+| Deletes with an unknown cause or none | Only before the upgrade's last restart, from nodes of 0.2.0 |
+| Two deletes that were put down to a lease | The checker was wrong. The leases had ended during a freeze, before the recorder's own deletes ran |
+| `could not write an HTTP answer` in a log | A node that stops can end its event thread before an HTTP stream's writer has finished |
+
+### Not checked in 0.3.0
+
+- Power cuts, and so `fsync`; reboots; partitions between nodes; middleboxes; damaged, full or hung disks; clocks; seat changes and `seats lost`.
+- The memory bound, overload limits, and the promise that no call begins after its deadline.
+- Nine nodes, full size, several machines, TLS and rights; backups; mirrors, listings of several pages, dropped tables and very large leases; the client of 0.2.0; starvation.
+- Whether each `row_exists` and `unique_violation` was deserved.
+
+## Release 0.2.0
+
+The code checked last is `4957eed`.
 No node of this release gave a wrong answer. There were [three findings](#findings): one defect, now fixed, and two limits.
 
-## Method
+### Method
 
 Two judges ran side by side, under the wave.
 
@@ -25,7 +101,7 @@ Twelve faults were planted in a real record, and the checker caught each: a refu
 a read out of real time, an erased disk write, a missing index entry, a skipped event, a lease that ended early, starvation, and a reset without cause.
 Against 0.1.0 it also finds the doubled effects, needless `erased` and starvation that the changelog lists as fixed.
 
-## Runs
+### Runs
 
 Machines are VMs of 8 cores, unless the row says otherwise. "Full" is 60,000 a second over 2 million devices. "Judged" is the runner's recorded
 transactions, plus the second recorder's calls.
@@ -57,7 +133,7 @@ transactions, plus the second recorder's calls.
 - **Upgrade.** From `95c25c3` a node at a time, back, and up again, with a kill and a freeze of the lock manager after each node, and an empty disk after each round.
   Then all are killed and opened by the old build, and again by the new.
 
-## The promises
+### The promises
 
 Figures are from the nine-machine run of `4957eed`, unless the row says otherwise.
 
@@ -82,7 +158,7 @@ Figures are from the nine-machine run of `4957eed`, unless the row says otherwis
 | Defaults are safe | No start beyond loopback without TLS, or on a folder that is foreign or in use. No restore over other files (`433a7cd`) | Held |
 | Progress | Commits resumed after each fault, and no call of the wave failed | Held |
 
-## Findings
+### Findings
 
 **1. A client that connected in the middle of a reset might never be told of the tables.** A surviving node has no schema between clearing its tables and the new epoch's first
 entry, and did not announce again a revision that it had announced before. A client with no other source then got an `IllegalStateException` for its rows until the
@@ -96,7 +172,7 @@ succeeded, and [the manual](../docs/transactions.md#errors) states the limit.
 A repeat on `4957eed` gave 2.0 s. Every client had dialled every seat, from 3,500 sockets to 11,000, and the eight event threads that they share were
 connecting and decoding a schema for each. It is not fixed.
 
-## Other alarms
+### Other alarms
 
 | alarm | cause |
 | --- | --- |
@@ -105,7 +181,7 @@ connecting and decoding a schema for each. It is not fixed.
 | Starvation in upgrade runs | Only clients whose clocks were ahead, as under 0.1.0 alone. It was not matched call by call to the lock manager's build |
 | `BrokerTest` hung once in the build | A racer waited without limit in Paho's `connect`, whose socket and threads were gone. The cluster was ready, with six rows for six devices |
 
-## The earlier check
+### The earlier check
 
 It ran from `5b9cef6` to `78ee608` with another second recorder: six runs on nine machines at full load, `faults all`, two half hours of `churn`, and upgrades.
 It found no wrong answer. It also covered real full disks, silent seats declared lost, cold disk rows, range locks, a read replica, rights, full memory, `recover`,
@@ -116,14 +192,14 @@ and the memory bound (1,909 MB at most). Both of its findings are now seen to be
 | A mixed interactive transaction that must change a disk table could be `erased` | 14 in five resets | None with the new client |
 | A client whose wall clock was ahead could starve | Up to 102 attempts, and failure after 40 s | At most 3 attempts |
 
-## Checks that are weaker than they look
+### Checks that are weaker than they look
 
 - A run passes with skipped scenarios (none here), and with answers that the wave counts as unchecked (at most 623 here).
 - A node counts as down until it is seen ready, which can excuse a reset. Scenarios close that gap by stating the epoch; `--connect` does not.
 - In the runner, one delete in doubt excuses any number of unexplained deletes of that row in a watch.
 - Runs like these miss rare defects. Finding 1 showed in one run, and an earlier check passed over a doubled effect that the simulator found once in 101,000 seeds.
 
-## Not checked
+### Not checked
 
 - What only the earlier check covered, above, and tables larger than memory.
 - Seat changes, silent seats, nodes' clock jumps, and damaged, full or hung disks had only the runner as judge, on one machine.
