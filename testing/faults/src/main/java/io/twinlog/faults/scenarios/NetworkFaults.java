@@ -15,7 +15,8 @@ import java.util.concurrent.CopyOnWriteArrayList;
 
 /** Links drop packets. Silence is never evidence, so none of these may reset the memory tables. */
 final class NetworkFaults {
-    private static final long BEYOND_THE_WINDOW_BYTES = 400 << 20;
+    private static final long LEAST_FLOOD_BYTES = 400 << 20;
+    private static final long FLOOD_STEP_BYTES = 50 << 20;
 
     static final List<Scenario> ALL = List.of(
             Scenario.of("three-way-split", "no rack reaches another", NetworkFaults::threeWays)
@@ -65,12 +66,25 @@ final class NetworkFaults {
         List<String> minority = stage.followers(stage.minority());
         List<String> leader = stage.lockManager();
         stage.links().cut(minority, stage.others(minority));
-        stage.floodMemory(BEYOND_THE_WINDOW_BYTES);
+        floodPastTheWindow(stage, leader.getFirst());
         LogTail log = stage.logFromNow(minority.getFirst());
         stage.links().heal();
         stage.nodes().restart(leader);
         stage.awaitReady(stage.seats());
         expect(!log.find(LogTail.MEMORY_COPY).isEmpty(), "the minority needed no copy, so nothing was tested");
+    }
+
+    /** The window grows into the memory that the tables leave, so no fixed amount is sure to pass it. */
+    private static void floodPastTheWindow(Stage stage, String node) {
+        long flooded = 0;
+        while (flooded < LEAST_FLOOD_BYTES || flooded < logBytes(stage, node) + FLOOD_STEP_BYTES) {
+            stage.floodMemory(FLOOD_STEP_BYTES);
+            flooded += FLOOD_STEP_BYTES;
+        }
+    }
+
+    private static long logBytes(Stage stage, String node) {
+        return stage.status(node).path("memory").required("logBytes").asLong();
     }
 
     private static void silentAndRestarted(Stage stage) {
