@@ -2,7 +2,7 @@
 
 The [request path](request-path.md) lets any number of workers run calls. This file is about how many should, and about what limits the wave once they do.
 
-**Result.** The lock manager is no longer the limit. Flat out, nine nodes on one machine commit about twice what 0.2.0 does, and **the aim of four times is missed**:
+**Result.** The lock manager is no longer the limit. Flat out, nine nodes on one machine commit 1.7 times what 0.2.0 does in alternating runs, and **the aim of four times is missed**:
 the eight followers use two thirds of the nodes' processor time, and each applies on one thread. [performance.md](../docs/performance.md) has the final figures.
 
 Unless a line says otherwise, a figure here is one run of `bench measure peak` for 6 to 11 s, with nine nodes on a 32-core AMD EPYC virtual machine that ran nothing else.
