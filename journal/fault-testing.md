@@ -48,6 +48,43 @@ No run of an unmodified store had a wrong answer or an anomaly.
 | `d98465f` | Shared, 9 nodes, full | All groups but `clocks` and the churn, in one run | 33 of 33 passed: 104 million wave and 146,981 recorded transactions, 8 resets. After `beyond-the-window` nothing committed for 8.2 s |
 | `c1f11fa` | Eight shared cores, 5 nodes, 2,000/s | All groups but `clocks` and the churn | 33 of 33 passed: 117,916 recorded transactions, 8 resets |
 
+### After the request path was rebuilt
+
+Nine nodes on the shared machine, whose load was mostly 100 to 270. A cluster and its driver got 5 to 11 cores when that was sampled. Each of the 54 scenarios ran
+at 5,000 a second over 100,000 devices ("light"), but **only 20 ran at full size**. `churn` did not run.
+
+| commit | size, load | passed | failed | transactions: wave, recorded |
+| --- | --- | --- | --- | --- |
+| `33605124` | Full, 110 to 170 | | All six of `old-disks` | Not counted, 19,294 |
+| `33605124` | Light, 100 to 140 | `relays`, `dead-proxies`, `new-addresses` | `rejecting-firewall` | Not counted, 24,433 |
+| `f657015b` with `1edb4df6` | Full, 100 to 260 | `old-disk-unseen` | All three of `middleboxes` | Not counted |
+| The same | Light, 100 to 270 | `disks`, `lock-manager`, `copies`, `sick-machines`, `seats`, `clocks` | | 4,380,574 and 79,431 |
+| The same | Light, 100 to 270 | The other nine of `old-disks`, `network` and `power` | `old-disks` but for `reboot-beside-a-dead-seat`; `three-way-split`, `bridge`, `beyond-the-window`; `power-loss-in-german`, `-declared` and `-twice`, `restart-all`, `rolling-restart` | 5,038,341 and 66,062 |
+| `5d8a1148` | Light, up to 270 | `beyond-the-window`, corrected | | 665,337 and 8,846 |
+| `5d8a1148` | Full, 65 to 145 | `lock-manager`, `power-loss`, `power-loss-some-return`, `lost-replies`, `detour`, `hung-leader` | | 10,282,079 and 40,594 |
+| `1a292180` | Full, about 50 to 65 | `old-disk-after-reboot`, `reboot-all` | | 5,435,103 and 9,821 |
+
+No judged history had an anomaly, and no wave that was counted had a wrong answer. The first three runs were stopped by hand, since they were too slow to finish.
+So they had no final audit, the wrong answers of the first two are unknown, and the third's history was not judged.
+
+**Calls passed their 30 s deadline** in every failure but two. The wave changes its busiest user, and that user's permission, about six times a second each.
+A disk row is locked for a memory commit and a disk commit, which together took about a third of a second on the starved nodes. `/v1/locks` showed 110 to 150 calls waiting for each of
+those rows. That explains the failures of a few calls where we looked; where tens of thousands failed, the outage itself lasted 10 to 37 s and the backlog drained slowly.
+Skipping the wait for the memory log was rejected on paper, because a row's earlier publish must be settled first. **A busy disk row is still slow to recover.**
+
+One cause of slow commits was the store's. `QueueWatch` took a single pause of the followers for a longer path, and under a backlog never learned better, so the log's
+queue stayed long. `DeliveryTest` shows it, and `1edb4df6` fixes it. Its share in these failures and its effect on peak speed were not measured.
+
+| other finding | what was done |
+| --- | --- |
+| With small tables the window outgrows the 400 MiB that `beyond-the-window` sent, so nothing was tested | It now sends that much, and goes on until it has passed the node's window |
+| The runner reported wrong answers only at the end, so a run that stopped hid them | Each scenario reports them |
+| `new-addresses` allows 20 s until a node is ready, and blames the name. Nodes were found within 3 s of listening, but their copies took 17 to 26 s | Nothing |
+| `rejecting-firewall` prevents commits for 26 s, which leaves under 4 s of the deadline | Nothing |
+| In `rejecting-firewall` and `power-loss-declared`, a restarted node once gave no status within 1 s | The cause was not found |
+| Starved leaders handed over ten times for "its network loses packets", mostly with no loss | Nothing |
+| A stopping node logged five Netty warnings, for sockets that moved to a thread that was ending | Nothing |
+
 ### Nine separate machines, full size
 
 The runner recorded with `--connect`. A power cut here drops writes that were not synced. The lock holders of the `lock-manager`
