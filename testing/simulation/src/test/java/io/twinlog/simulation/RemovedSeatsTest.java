@@ -4,11 +4,16 @@ import static io.twinlog.simulation.Scripts.DISK;
 import static io.twinlog.simulation.Scripts.connectAndCreateTables;
 import static io.twinlog.simulation.Scripts.count;
 import static io.twinlog.simulation.Scripts.increment;
+import static io.twinlog.simulation.world.Time.MILLISECOND;
+import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.client.Twinlog;
+import io.twinlog.core.cluster.ClusterSettings;
+import io.twinlog.core.manager.EngineSettings;
 import io.twinlog.core.node.NodeSettings;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -35,5 +40,43 @@ class RemovedSeatsTest {
             cluster.awaitReady(kept);
             assertThat(cluster.await(count(cluster.connect(), "a", DISK))).isEqualTo(1);
         }
+    }
+
+    @Test
+    void aVoterDoesNotInsistOnCopyingFromARemovedSeatInItsRack() {
+        try (SimulatedCluster cluster = SimulatedCluster.start(1, 4, RemovedSeatsTest::withN1InARackOfItsOwn)) {
+            Twinlog db = connectAndCreateTables(cluster);
+            List<SimulatedNode> kept = cluster.nodes().subList(0, 3);
+            assertThat(cluster.await(cluster.changeSeats(kept.getFirst(), kept)).done())
+                    .isTrue();
+            cluster.runFor(SECOND);
+            SimulatedNode behind = cluster.node("n2");
+            behind.kill();
+            for (int i = 0; i < 200; i++) {
+                cluster.await(increment(db, "a", DISK));
+                cluster.runFor(20 * MILLISECOND);
+            }
+
+            cluster.runFor(3 * SECOND);
+            // The only follower that is caught up cannot be the source.
+            cluster.network().cut(behind.host(), cluster.node("n3").host());
+            behind.start();
+
+            cluster.await("n2 has the disk log", () -> committed(behind) >= committed(kept.getFirst()));
+            assertThat(cluster.world().trace().counts()).containsKey("Fetching the disk tables from {}");
+            assertThat(cluster.await(count(db, "a", DISK))).isEqualTo(200);
+        }
+    }
+
+    private static long committed(SimulatedNode node) {
+        return node.node().cluster().status().disk().commitIndex();
+    }
+
+    /** The disk log is kept short, so that a voter that was away needs a checkpoint. */
+    private static NodeSettings withN1InARackOfItsOwn(ClusterSettings node) {
+        return new NodeSettings(
+                node.with(new ClusterSettings.Sizes(1 << 20, 200, 4000, 200, 200, 200 << 20))
+                        .with(node.links().inRack(node.name().equals("n1") ? "east" : "west")),
+                EngineSettings.DEFAULT);
     }
 }
