@@ -47,6 +47,20 @@ Failures that were the simulator's own:
 - It told the checker of only the first instant at which a majority was lost, and the checker wanted a later one.
 - The last reads ran beside a bulk write that had filled a 10 KB budget, and were refused.
 
+## The seeds of 0.3.0
+
+At 5d8a1148, 2 of the 100,002 seeds from 7300000000000 failed, and none of 44,615 others. No seed gave a wrong answer or lost data.
+That run was not repeated after the second fix below.
+
+| Found by | Defect | Fix |
+| --- | --- | --- |
+| 1 in 1,243, at e91c864 | Seats went from three to one, and a power cut took the new roster from the last seat's tables. Its disk, now in doubt, waited for good for the removed seats | It asks no seat that a roster in its log has dropped (`Peers.seatsNotRemoved`) |
+| Seed 7300000070272 | No follower was caught up, so the rack alone chose the source of a checkpoint. That was a removed seat which still ran, and was too far behind. The leader was never asked | The rack chooses only among caught-up followers. Otherwise the choice is random (`Peers.chooseSource`) |
+| Seed 7300000004777 | The lock manager refused the last read 20 times as `overloaded`, with a budget of 4 KB for waiting calls | **Not fixed** |
+
+`RemovedSeatsTest` has the first two, and failed without each fix. The cause of the third is not confirmed. Two reads of every row, from one session, were being
+retried on that node, and the disk rows that a waiting call has fetched count against its session. One passed as soon as the other had given up, so they probably crowded each other out.
+
 ## Wrong guess: passing seeds meant something
 
 The first version passed all but 5 of its first 3,900 seeds. Then 51 breakages were tried, one at a time in a scratch copy,

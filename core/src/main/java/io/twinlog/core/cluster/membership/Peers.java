@@ -81,7 +81,8 @@ public final class Peers {
                 .filter(able)
                 .toList();
         List<Peer> best = all.stream().filter(preferred).toList();
-        // The others may be too far behind to serve. If the rack decided among them, the same one could be asked for ever.
+        // The others may be too far behind to serve. If the rack decided among them, the same one could be asked for
+        // ever.
         List<Peer> choices = best.isEmpty() ? all : narrowed(best, peer -> context.racks.isNear(peer.seat));
         if (choices.isEmpty() || nearerMayAnswer(choices.getFirst())) {
             return null;
