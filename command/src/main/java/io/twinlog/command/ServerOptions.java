@@ -51,8 +51,9 @@ final class ServerOptions {
     @Option(
             names = "--memory",
             paramLabel = "SIZE",
-            description = "What the whole process may use. Give every node the same. Default: ${DEFAULT-VALUE}.")
-    private String memory = SettingsBuilder.DEFAULT_MEMORY;
+            description =
+                    "What the whole process may use. Give every node the same. Default: 2g, or less if the container or machine has less.")
+    private @Nullable String memory;
 
     @Option(
             names = "--max-clients",

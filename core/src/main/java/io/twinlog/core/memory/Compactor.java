@@ -60,14 +60,14 @@ final class Compactor {
         freshBytesPaidFor = heap.freshBytesTaken();
     }
 
-    /** Called after the sole owner's write. It keeps the waste bounded when steps are too rare. */
+    /** Called after the sole owner's write. It keeps the waste bounded when steps are too rare. Over the ceiling it pays for all that was taken, however many steps that needs. */
     void keepUp(int maxSteps) {
         long taken = heap.freshBytesTaken() - freshBytesPaidFor;
         if (taken == 0 && bytesOwed <= 0) {
             return;
         }
         bytesOwed = isUrgent() ? bytesOwed + bytesWalkedPerFreshByte() * taken : 0;
-        for (int steps = 0; steps < maxSteps && bytesOwed > 0 && isUrgent(); steps++) {
+        for (int steps = 0; (steps < maxSteps || heap.isOverCeiling()) && bytesOwed > 0 && isUrgent(); steps++) {
             bytesOwed -= work(bytesOwed);
         }
         bytesOwed = Math.min(bytesOwed, AddressSpace.CHUNK_BYTES);

@@ -21,7 +21,7 @@ final class Heap {
     /** Waste is limited to this share of the bytes that are handed out, and compaction is due at half the limit. */
     private static final int WASTE_DIVISOR = 4;
     /** Near the ceiling the limit falls, but not below this share: compaction would cost too much. */
-    private static final int TIGHTEST_WASTE_DIVISOR = 16;
+    private static final int TIGHTEST_WASTE_DIVISOR = 32;
     /** Bytes at the end of each chunk that stay zero, and end a walk. */
     private static final int GUARD_BYTES = 128;
     /** In a large store, the large blocks of indexes are cut in runs, so that searches cross fewer pages. */
@@ -160,6 +160,10 @@ final class Heap {
     synchronized void setCeiling(long bytes) {
         ceilingBytes = bytes;
         judgeWaste();
+    }
+
+    boolean isOverCeiling() {
+        return reservedBytes > ceilingBytes;
     }
 
     /** The waste, beyond a few chunks, at which compaction must keep pace with writes. */

@@ -22,9 +22,6 @@ public final class ChunkSupply {
     private static final int SMALL_PAGE_BYTES = 4096;
     private static final int PAGER_IDLE_SECONDS = 2;
 
-    /** Many stores opening and closing on many threads can outrun the pager, and would use up the addresses. */
-    private static final int MOST_RETURNED = CHUNK_LIMIT / 16;
-
     public static final ChunkSupply SHARED = new ChunkSupply();
 
     private final BlockingQueue<Integer> returned = new LinkedBlockingQueue<>();
@@ -79,10 +76,9 @@ public final class ChunkSupply {
         });
     }
 
+    /** A chunk that awaits release goes first, so a pager that falls behind never adds to the process's peak. */
     private int mapOne() {
-        if (returned.size() > MOST_RETURNED) {
-            releaseOne();
-        }
+        releaseOne();
         int chunk = claimNumber();
         AddressSpace.commit(chunk);
         return chunk;
@@ -105,6 +101,11 @@ public final class ChunkSupply {
             }
             stock.add(chunk);
         }
+    }
+
+    /** Those that are lent, in stock or waiting to be released. */
+    synchronized int mappedChunks() {
+        return taken.cardinality();
     }
 
     private synchronized int claimNumber() {

@@ -1,6 +1,7 @@
 package io.twinlog.core.transactions;
 
 import io.twinlog.core.callers.Pool;
+import io.twinlog.core.memory.MemoryStore;
 import io.twinlog.core.state.ClientRecord;
 import io.twinlog.core.state.MemoryState;
 import io.twinlog.protocol.ErrorCode;
@@ -11,6 +12,13 @@ import org.jspecify.annotations.Nullable;
 public final class Room {
     /** What a client's record keeps for an outcome beside its result. */
     private static final int OUTCOME_BYTES = 20;
+
+    // Rows may pass their limit by a little, since a refused transaction can leave a part of an index split.
+    private static final int OVERSHOOT_DIVISOR = 128;
+    private static final long LEAST_OVERSHOOT_BYTES = 32 << 10;
+    // What the store may reserve beyond the limit, for the holes between rows.
+    private static final int HOLES_DIVISOR = 24;
+    private static final long LEAST_HOLES_BYTES = 16 << 20;
 
     private static final Failure TOO_MANY_OUTCOMES =
             ErrorCode.OVERLOADED.failure("too many results wait for their clients to confirm them");
@@ -46,16 +54,29 @@ public final class Room {
     /** @param client null for the store's own work */
     public @Nullable Failure refusalToCommit(
             WritingWorkspace workspace, @Nullable ClientRecord client, int resultBytes) {
-        long growth = workspace.growthBytes();
-        // The store counts a worker's rows only when its batch ends.
-        long toCome = reservedBytes + growth;
-        if (growth > 0 && memory.tables().store().usedBytes() + toCome > tableBytes) {
+        if (lacksRoomInTables(workspace)) {
             return ErrorCode.MEMORY_FULL.failure(
                     "the memory tables are at their limit of " + tableBytes + " bytes; deletes still work");
         }
         return client != null && workspace.hasWritten() && !hasRoomForOutcome(client, resultBytes)
                 ? TOO_MANY_OUTCOMES
                 : null;
+    }
+
+    /**
+     * The estimate stops growth at the limit, and lets rows be replaced there. It can be wrong in every transaction, so
+     * whatever it says, no row is put once the store has really used or reserved more than it may.
+     */
+    private boolean lacksRoomInTables(WritingWorkspace workspace) {
+        MemoryStore store = memory.tables().store();
+        long limit = tableBytes;
+        long growth = workspace.growthBytes();
+        // The store counts a worker's rows only when its batch ends.
+        long used = store.usedBytes();
+        return (growth > 0 && used + reservedBytes + growth > limit)
+                || (workspace.putsUsersRows()
+                        && (used > limit + limit / OVERSHOOT_DIVISOR + LEAST_OVERSHOOT_BYTES
+                                || store.reservedBytes() > limit + limit / HOLES_DIVISOR + LEAST_HOLES_BYTES));
     }
 
     /** The client's own figure is read only when it can matter, since the loop keeps changing it. */

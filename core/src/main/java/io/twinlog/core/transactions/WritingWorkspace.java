@@ -10,6 +10,7 @@ import io.twinlog.core.state.Writes;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Limits;
+import io.twinlog.protocol.Schema;
 import org.jspecify.annotations.Nullable;
 
 /** A workspace on the lock manager, where a run may write and may have to wait. */
@@ -29,6 +30,7 @@ public abstract sealed class WritingWorkspace extends Workspace permits DirectWo
     int writeCount;
     long writeBytes;
     long growthBytes;
+    private boolean putsUsersRows;
 
     WritingWorkspace(MemoryState state, TableAccess access, DiskRows.Reader diskRows, LockTable locks) {
         super(state, access, diskRows);
@@ -81,7 +83,12 @@ public abstract sealed class WritingWorkspace extends Workspace permits DirectWo
         return blocker;
     }
 
-    /** By how much the writes would make the memory tables grow. */
+    /** Whether the writes put a row in a user's memory table. Deletes, and the upkeep of leases, do not count. */
+    public final boolean putsUsersRows() {
+        return putsUsersRows && writeCount > 0;
+    }
+
+    /** An estimate of how much the writes would make the memory tables grow. */
     public final long growthBytes() {
         return growthBytes;
     }
@@ -92,7 +99,9 @@ public abstract sealed class WritingWorkspace extends Workspace permits DirectWo
     }
 
     final void countWrite(TableRef table, int keyLength, int valueLength, int oldLength) {
+        putsUsersRows = putsUsersRows();
         if (!table.onDisk()) {
+            putsUsersRows |= valueLength != Writes.NONE && table.id() >= Schema.FIRST_TABLE_ID;
             growthBytes += footprint(keyLength, valueLength) - footprint(keyLength, oldLength);
         }
         writeBytes += (long) keyLength + valueLength + oldLength;

@@ -65,6 +65,21 @@ class MemoryStoreTest {
         }
     }
 
+    /** A follower cannot refuse a write, so each must pay for its room, however large it is. */
+    @Test
+    void aTableThatIsDroppedAndFilledWithOtherSizesStaysUnderTheCeiling() {
+        long ceiling = 104 * MIB;
+        store.setCeiling(ceiling);
+        for (int rowBytes : new int[] {3000, 900_000, 3000, 900_000}) {
+            MemoryTable table = store.createHashed();
+            for (int row = 0; row < 96 * MIB / rowBytes; row++) {
+                put(table, KeyShape.noise(row, 12), rowBytes);
+                assertThat(store.reservedBytes()).isLessThan(ceiling + 14 * MIB);
+            }
+            store.drop(table);
+        }
+    }
+
     @Test
     void steadyChurnReusesHolesAndNeedsNoCompaction() {
         MemoryTable table = store.createOrdered();

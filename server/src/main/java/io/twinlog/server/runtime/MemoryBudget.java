@@ -1,8 +1,11 @@
 package io.twinlog.server.runtime;
 
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Divides the one memory setting among the parts of a node. What no other part needs is for memory tables. */
 public record MemoryBudget(long totalBytes) {
@@ -16,12 +19,35 @@ public record MemoryBudget(long totalBytes) {
 
     private static final long LEAST_LENT_BYTES = 16 << 20;
     private static final long SMALLEST_BYTES = 1 << 30;
+    private static final long USUAL_BYTES = 2L << 30;
     private static final Pattern SIZE = Pattern.compile("([0-9]{1,7})([kmg])(i?b)?");
 
     public MemoryBudget {
         if (totalBytes < SMALLEST_BYTES) {
             throw new IllegalArgumentException("a node needs at least 1g of memory");
         }
+    }
+
+    /**
+     * What this process can give a node: the limit of its container, or else the machine's memory, less whatever its Java
+     * heap may take beyond the node's share.
+     */
+    static long availableBytes() {
+        long limit =
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+        return limit - Math.max(0, Runtime.getRuntime().maxMemory() - HEAP_BYTES);
+    }
+
+    /** @param setting null for the usual size, or where that does not fit, for most of what is available */
+    static MemoryBudget within(long availableBytes, @Nullable String setting) {
+        long fitting = availableBytes >= USUAL_BYTES ? USUAL_BYTES : Math.max(SMALLEST_BYTES, availableBytes / 8 * 7);
+        MemoryBudget budget = new MemoryBudget(setting == null ? fitting : parseSize(setting));
+        if (budget.totalBytes > availableBytes) {
+            throw new IllegalArgumentException("the node would use " + (budget.totalBytes >> 20)
+                    + " MiB, but its container or machine leaves it only " + (Math.max(0, availableBytes) >> 20)
+                    + " MiB, so the system would kill it");
+        }
+        return budget;
     }
 
     /** Parses a size such as {@code 1500m} or {@code 2g}, in powers of 1024. */

@@ -23,7 +23,6 @@ import org.jspecify.annotations.Nullable;
  * {@code twinlog server}.
  */
 public final class SettingsBuilder {
-    public static final String DEFAULT_MEMORY = "2g";
     public static final int DEFAULT_MAX_CLIENTS = 10_000;
 
     private static final String NEEDS_SECURITY = "the node needs TLS and credentials"
@@ -35,7 +34,7 @@ public final class SettingsBuilder {
     private @Nullable String http;
     private @Nullable String listen;
     private @Nullable String replica;
-    private String memory = DEFAULT_MEMORY;
+    private @Nullable String memory;
     private int maxClients = DEFAULT_MAX_CLIENTS;
     private int workers = WorkerThreads.countForThisMachine();
     private String rack = "";
@@ -83,7 +82,7 @@ public final class SettingsBuilder {
     }
 
     /** What the node may use in all, such as {@code 2g}. Give every node the same. */
-    public SettingsBuilder memory(String memory) {
+    public SettingsBuilder memory(@Nullable String memory) {
         this.memory = memory;
         return this;
     }
@@ -165,7 +164,7 @@ public final class SettingsBuilder {
 
     /** Throws {@link IllegalArgumentException} with the flag of any setting that is wrong. */
     public ServerSettings build() throws IOException {
-        MemoryBudget budget = check("--memory", () -> new MemoryBudget(MemoryBudget.parseSize(memory)));
+        MemoryBudget budget = check("--memory", () -> MemoryBudget.within(MemoryBudget.availableBytes(), memory));
         ClusterSettings cluster = clusterSettings(budget);
         require(data != null || replica != null, "--data is needed, unless this is a --replica");
         require(data == null || !data.toString().isBlank(), "--data is empty; name a folder");

@@ -1,6 +1,7 @@
 package io.twinlog.simulation.engine;
 
 import static io.twinlog.client.TableBuilder.memoryTable;
+import static io.twinlog.protocol.ColumnType.STRING;
 import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,6 +10,8 @@ import io.twinlog.client.Scan;
 import io.twinlog.core.manager.EngineSettings;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.IndexDefinition;
+import io.twinlog.protocol.LeaseId;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -49,6 +52,32 @@ class MemoryLimitTest extends EngineScenario {
         await(put(DISK, "a"));
         await(put(MEMORY, numbered(0)));
         run(steps -> many(3, number -> steps.delete(MEMORY, id(numbered(number)))));
+        await(put(MEMORY, "more"));
+    }
+
+    /** Each transaction deletes more bytes of keys and values than it puts, but tiny rows cost more than their bytes. */
+    @Test
+    void writesThatOnlySeemToShrinkTheTablesAreRefusedToo() {
+        create(memoryTable("tiny").key("id", STRING).unordered());
+        LeaseId lease = await(db.leases().grantAsync(Duration.ofMinutes(10)));
+        load(900, (steps, number) -> steps.put(MEMORY, id(numbered(number)).and("data", new byte[1000])));
+
+        CompletableFuture<Result> swap = CompletableFuture.completedFuture(null);
+        for (int i = 0; i < 900 && await(swap.handle((_, error) -> error == null)); i++) {
+            int swapped = i;
+            swap = db.runAsync(steps(steps -> {
+                steps.delete(MEMORY, id(numbered(swapped)));
+                many(
+                        40,
+                        number -> steps.put("tiny", id(Integer.toString(swapped * 40 + number, 36)))
+                                .lease(lease));
+            }));
+        }
+
+        assertFails(swap, ErrorCode.MEMORY_FULL);
+        assertThat(status(manager()).memoryUsedBytes()).isLessThan((1 << 20) + (128 << 10));
+        await(db.leases().endAsync(lease));
+        cluster.await("the lease's rows are gone", () -> status(manager()).memoryUsedBytes() < 900_000);
         await(put(MEMORY, "more"));
     }
 
