@@ -45,9 +45,7 @@ final class StatusCommand extends ClientCommand {
                                 status.seats().stream().filter(NodeStatus::isUp).count(),
                                 status.seats().size(),
                                 status.mayLoseOne() ? "one more node may go down" : "NO more nodes may go down"));
-        if (status.links() != null) {
-            addLinks(status.links(), text);
-        }
+        addLinks(status.links(), text);
         if (status.restartObstacle() != null) {
             text.add("Do not restart", status.restartObstacle());
         }
@@ -55,18 +53,16 @@ final class StatusCommand extends ClientCommand {
             text.add("Certificate", "until " + status.certificateExpiresAt());
         }
         FeatureStatus features = status.features();
-        if (features != null) {
-            String held =
-                    features.heldBackBy().isEmpty() ? "" : ", held back by " + String.join(", ", features.heldBackBy());
-            text.add("Feature level", features.level() + " of " + features.highest() + held);
-        }
+        String held =
+                features.heldBackBy().isEmpty() ? "" : ", held back by " + String.join(", ", features.heldBackBy());
+        text.add("Feature level", features.level() + " of " + features.highest() + held);
         IntegrityStatus integrity = status.integrity();
-        if (integrity != null && integrity.divergences() > 0) {
+        if (integrity.divergences() > 0) {
             text.add(
                     "DIVERGED",
                     "rebuilds: " + integrity.divergences() + ", the last because " + integrity.lastDivergence());
         }
-        if (integrity != null && integrity.disputed()) {
+        if (integrity.disputed()) {
             text.add("DISPUTED", "this node differs from another, and no majority settles it; run 'twinlog verify'");
         }
         if (!status.outgoingSeats().isEmpty()) {

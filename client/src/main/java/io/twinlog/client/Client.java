@@ -32,7 +32,7 @@ final class Client {
         this.startNanos = driver.nanoTime();
     }
 
-    /** A clock for ages that nobody can set. It starts at the wall clock, with which nodes of 0.1.0 compare them. */
+    /** A clock for ages that nobody can set. It starts at the wall clock, so that the ages of different clients compare. */
     long steadyMicros() {
         return startWallMicros + TimeUnit.NANOSECONDS.toMicros(driver.nanoTime() - startNanos);
     }

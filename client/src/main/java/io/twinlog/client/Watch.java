@@ -3,7 +3,6 @@ package io.twinlog.client;
 import io.twinlog.client.core.Catalog;
 import io.twinlog.client.core.Subscription;
 import io.twinlog.protocol.Command;
-import io.twinlog.protocol.DeleteCause;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.StoredRow;
 import io.twinlog.protocol.Value;
@@ -87,20 +86,12 @@ public final class Watch implements AutoCloseable {
                     new Version(batch.through().epoch(), change.position()),
                     row(batch.tableId(), change.key(), change.oldValue()),
                     row(batch.tableId(), change.key(), change.newValue()),
-                    causeOf(change)));
+                    change.cause()));
         }
         return new WatchEvent.Changes(changes, batch.through());
     }
 
     /** A node that speaks version 1 of the protocol names no cause, but a row with no lease can only have been deleted. */
-    private static @Nullable DeleteCause causeOf(Reply.Change change) {
-        byte[] old = change.oldValue();
-        if (change.cause() != null || change.newValue() != null || old == null) {
-            return change.cause();
-        }
-        return new StoredRow(change.key(), old).leaseNumber() == 0 ? DeleteCause.DELETE : DeleteCause.UNKNOWN;
-    }
-
     private @Nullable Row row(int tableId, byte[] key, byte @Nullable [] value) {
         Catalog catalog = calls.core().catalog();
         return value == null ? null : new Row(tableId, catalog, catalog.newest(), new StoredRow(key, value));

@@ -1,6 +1,5 @@
 package io.twinlog.client;
 
-import static io.twinlog.client.ScriptedCluster.A;
 import static io.twinlog.client.ScriptedCluster.B;
 import static io.twinlog.client.ScriptedCluster.MS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -148,16 +147,5 @@ class DeadlineTest extends ScriptedTest {
         cluster.connect().close();
         cluster.pass(1);
         assertThat(cluster.otherRequests).containsExactly(new Request.Goodbye());
-    }
-
-    @Test
-    void aNodeOfTheFirstVersionGetsNothingNew() {
-        cluster.version = 1;
-        Twinlog db = cluster.connect(Twinlog.options(A).timeout(Duration.ofMillis(300)));
-        assertThat(allowedMicros(db)).isEqualTo(270_000L);
-        db.close();
-        cluster.pass(1);
-        assertThat(cluster.otherRequests)
-                .noneMatch(request -> request instanceof Request.SentAt || request instanceof Request.Goodbye);
     }
 }

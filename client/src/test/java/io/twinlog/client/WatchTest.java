@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twinlog.client.ScriptedCluster.Received;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.Command;
-import io.twinlog.protocol.DeleteCause;
 import io.twinlog.protocol.Keys;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Request;
@@ -140,30 +139,6 @@ class WatchTest extends ScriptedTest {
         blocked.forEach(Runnable::run);
         assertThat(after(cluster.nextCall())).isEqualTo(new Version(1, 10));
         assertThat(cluster.calls).hasSize(6 - 1);
-    }
-
-    @Test
-    void aNodeThatNamesNoCausesLeavesOnlyALeasedRowsInDoubt() {
-        List<DeleteCause> causes = new ArrayList<>();
-        var unused = connect()
-                .watchAsync(
-                        "memory",
-                        List.of(),
-                        null,
-                        event -> ((WatchEvent.Changes) event).changes().forEach(change -> causes.add(change.cause())));
-        Received watch = cluster.nextCall();
-        watch.done(10);
-        StoredRow plain = row("plain", 1);
-        byte[] leased = plain.value().clone();
-        leased[0] = 7;
-
-        send(
-                watch,
-                12,
-                new Reply.Change(11, plain.key(), plain.value(), null),
-                new Reply.Change(12, plain.key(), leased, null));
-
-        assertThat(causes).containsExactly(DeleteCause.DELETE, DeleteCause.UNKNOWN);
     }
 
     @Test

@@ -4,7 +4,7 @@ import java.util.Locale;
 
 /** Why a watched row went. The ordinal is part of the wire format: add new causes at the end. */
 public enum DeleteCause {
-    /** The row had a lease, and the watch came from a node of release 0.2.0, which does not name causes. */
+    /** No node sends this. It holds the first number of the wire format. */
     UNKNOWN,
     /** A transaction deleted it. */
     DELETE,

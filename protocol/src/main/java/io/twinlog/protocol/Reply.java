@@ -54,7 +54,7 @@ public sealed interface Reply {
      */
     record Changes(long sequence, int tableId, List<Change> changes, Version through) implements Reply {}
 
-    /** @param cause null unless it is a delete, and always null in version 1 of the protocol */
+    /** @param cause null unless it is a delete */
     record Change(
             long position,
             byte[] key,
@@ -63,10 +63,6 @@ public sealed interface Reply {
             @Nullable DeleteCause cause) {
         public Change(long position, byte[] key, byte @Nullable [] oldValue, byte @Nullable [] newValue) {
             this(position, key, oldValue, newValue, null);
-        }
-
-        public Change withoutCause() {
-            return cause == null ? this : new Change(position, key, oldValue, newValue);
         }
     }
 

@@ -7,6 +7,7 @@ import io.twinlog.command.Progress;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Limits;
 import io.twinlog.server.admin.BackupSource;
+import io.twinlog.server.admin.Operator;
 import io.twinlog.server.json.Json;
 import io.twinlog.server.json.Records;
 import io.twinlog.server.storage.BackupFile;
@@ -119,9 +120,12 @@ public final class BackupCommand implements Callable<Integer> {
         Twinlog patient = node.withTimeout(Duration.ofMillis(Limits.CALL_TIMEOUT_MS));
         long total =
                 Long.parseLong(awaitWhileAlive(node, patient.adminAsync(BackupSource.BEGIN, Long.toString(index))));
+        // Asked after the checkpoint was made, since the level can only have risen.
+        int level =
+                awaitWhileAlive(node, new Operator(node).status()).features().level();
         long[] copied = {0};
         Queue<CompletableFuture<String>> asked = new ArrayDeque<>();
-        BackupFile.write(file, number -> {
+        BackupFile.write(file, level, number -> {
             while (asked.size() < PARTS_IN_FLIGHT) {
                 asked.add(node.adminAsync(BackupSource.READ, Integer.toString(number + asked.size())));
             }
@@ -134,8 +138,7 @@ public final class BackupCommand implements Callable<Integer> {
     }
 
     /** A node reads all its tables first, which can take minutes. One that is paused or cut off is not given as long. */
-    private static String awaitWhileAlive(Twinlog node, CompletableFuture<String> answer)
-            throws InterruptedIOException {
+    private static <T> T awaitWhileAlive(Twinlog node, CompletableFuture<T> answer) throws InterruptedIOException {
         while (true) {
             try {
                 return answer.get(BETWEEN_SIGNS_OF_LIFE.toMillis(), TimeUnit.MILLISECONDS);

@@ -1,6 +1,5 @@
 package io.twinlog.cli.operate;
 
-import io.twinlog.core.cluster.disk.RestoreMark;
 import io.twinlog.server.storage.Restore;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -32,8 +31,7 @@ public final class RecoverCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        Restore.fromSurvivor(data, RestoreMark.batch())
-                .forEach(spec.commandLine().getOut()::println);
+        Restore.fromSurvivor(data).forEach(spec.commandLine().getOut()::println);
         spec.commandLine()
                 .getOut()
                 .println("Marked " + data + ". Start its node with only itself in --seats, then add empty seats.");

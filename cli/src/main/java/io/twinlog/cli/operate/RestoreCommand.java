@@ -1,7 +1,6 @@
 package io.twinlog.cli.operate;
 
 import io.twinlog.command.Progress;
-import io.twinlog.core.cluster.disk.RestoreMark;
 import io.twinlog.server.storage.Restore;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -37,7 +36,7 @@ public final class RestoreCommand implements Callable<Integer> {
         try (Progress _ = new Progress(() -> read.get() < size
                 ? "read %,d of %,d MiB".formatted(read.get() >> 20, size >> 20)
                 : "checking the tables")) {
-            Restore.fromBackup(backup, data, RestoreMark.batch(), read::set);
+            Restore.fromBackup(backup, data, read::set);
         }
         spec.commandLine().getOut().println("Restored " + data + ". Do the same for every seat, then start them all.");
         return 0;

@@ -93,7 +93,7 @@ class HardInputsTest {
         try (Visit deaf = new Visit(venue, List.of(venue.rootToken()), 0, 1)) {
             for (String address : venue.cluster.seatAddresses()) {
                 for (int i = 0; i < 10; i++) {
-                    var _ = new RawCaller(deaf.dial(address), venue.rootToken(), Wire.LOWEST_VERSION + i % 2);
+                    var _ = new RawCaller(deaf.dial(address), venue.rootToken(), Wire.HIGHEST_VERSION);
                 }
             }
             for (int round = 0; round < 300 / SCALE; round++) {

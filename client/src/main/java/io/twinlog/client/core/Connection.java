@@ -52,7 +52,6 @@ final class Connection implements Link.Listener {
     /** The moment from which the node counts the timeouts of the next calls. */
     private long stampedAt = -Timing.MS;
 
-    private int version;
     private boolean wantsClock;
     /** The last that this node has sent, to which its next edit applies. */
     private Schema schema = Schema.EMPTY;
@@ -77,9 +76,8 @@ final class Connection implements Link.Listener {
         link.send(hello);
     }
 
-    void welcome(int agreedVersion, boolean inCluster) {
+    void welcome(boolean inCluster) {
         wantsClock |= !welcomed;
-        version = agreedVersion;
         welcomed = true;
         founded = inCluster;
         held.forEach(Runnable::run);
@@ -118,7 +116,7 @@ final class Connection implements Link.Listener {
         }
     }
 
-    /** A node that has not told its time, such as one of 0.2.0, counts from when it takes the call. */
+    /** A node that has not yet told its time counts from when it takes the call. */
     private int stampAndTimeoutMs(long runBy) {
         long now = timing.recent();
         long left = runBy - now;
@@ -150,7 +148,7 @@ final class Connection implements Link.Listener {
 
     /** Any node that was asked to attach this client may be keeping a record of it. */
     void sayGoodbye() {
-        if (attachAttempt != 0 && version >= Wire.DEADLINES_VERSION) {
+        if (attachAttempt != 0) {
             send(new Request.Goodbye());
         }
     }
@@ -203,10 +201,6 @@ final class Connection implements Link.Listener {
 
     boolean isWell(long now) {
         return founded && !suspect(now);
-    }
-
-    boolean offersDetours() {
-        return version >= Wire.DETOURS_VERSION;
     }
 
     boolean suspect(long now) {

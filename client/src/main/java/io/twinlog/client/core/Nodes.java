@@ -81,8 +81,7 @@ final class Nodes {
     /** Asks one more of the nodes that are answering to pass a connection on to the lock manager. */
     void openDetour(long now) {
         List<Node> helpers = all().stream()
-                .filter(node ->
-                        node.connection != null && node.connection.isWell(now) && node.connection.offersDetours())
+                .filter(node -> node.connection != null && node.connection.isWell(now))
                 .filter(node -> detours.stream().noneMatch(detour -> detour.address.equals(node.address)))
                 .toList();
         if (driver.hasDetours() && !helpers.isEmpty()) {
@@ -141,7 +140,7 @@ final class Nodes {
             seats = welcome.seatAddresses();
             seats.forEach(this::at);
         }
-        connection.welcome(welcome.version(), founded);
+        connection.welcome(founded);
         return null;
     }
 

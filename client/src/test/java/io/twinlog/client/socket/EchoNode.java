@@ -75,7 +75,7 @@ final class EchoNode implements AutoCloseable {
             replies.add(
                     new Reply.Done(call.sequence(), 1, call.sequence(), ((Command.Run) call.command()).arguments()));
         } else if (request instanceof Request.Hello) {
-            replies.add(new Reply.Welcome(1, 7, "echo", List.of()));
+            replies.add(new Reply.Welcome(Wire.HIGHEST_VERSION, 7, "echo", List.of()));
         } else if (request instanceof Request.Attach attach) {
             replies.add(new Reply.Attached(attach.attempt(), 1, new Version(1, 1), 1));
         } else if (request instanceof Request.Ping) {

@@ -23,9 +23,6 @@ public interface Logs {
      */
     int featureLevel();
 
-    /** The highest feature level that the node at this address is known to read. It is never below the cluster's. */
-    int featureLevelOf(String address);
-
     /** Appends to the disk log and returns the entry's index. Only under {@link #leadership}. Never calls back. */
     long proposeDisk(byte[] command);
 

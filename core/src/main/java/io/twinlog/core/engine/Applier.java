@@ -3,7 +3,6 @@ package io.twinlog.core.engine;
 import io.twinlog.core.cluster.MemoryMachine.CopyPart;
 import io.twinlog.core.manager.EngineContext;
 import io.twinlog.core.memory.MemoryStore;
-import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.core.state.MemoryCopy;
 import io.twinlog.core.state.MemoryState;
 import io.twinlog.core.watches.Watches;
@@ -109,11 +108,8 @@ final class Applier implements AutoCloseable {
     /** A part that is read from a lock manager's tail goes only once that is committed. */
     void readCopy(byte[] cursor, Consumer<CopyPart> done, Role role) {
         Supplier<Runnable> reader = () -> {
-            MemoryCopy copy = new MemoryCopy(
-                    memory(),
-                    cursor,
-                    context.settings().copyPartBytes(),
-                    context.logs().featureLevel() < FeatureLevel.RELEASE_0_3);
+            MemoryCopy copy =
+                    new MemoryCopy(memory(), cursor, context.settings().copyPartBytes());
             return () -> done.accept(new CopyPart(appliedIndex, copy.content(), copy.next()));
         };
         if (role instanceof Role.Leading leading) {

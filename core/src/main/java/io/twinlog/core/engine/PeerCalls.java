@@ -2,7 +2,6 @@ package io.twinlog.core.engine;
 
 import io.twinlog.core.cluster.Logs;
 import io.twinlog.core.port.Clock;
-import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.core.port.Lane;
 import io.twinlog.core.port.NodeLog;
 import io.twinlog.protocol.ByteSink;
@@ -21,16 +20,14 @@ final class PeerCalls {
 
     enum Question {
         /** To the lock manager: one more than a position that is committed and covers all that is acknowledged, or 0. */
-        CONFIRMED_POSITION(Lane.CONTROL, FeatureLevel.RELEASE_0_2),
+        CONFIRMED_POSITION(Lane.CONTROL),
         /** From a read replica or the lock manager: rows of the table store. A limit on their bytes may follow. */
-        DISK_ROWS(Lane.BULK, FeatureLevel.RELEASE_0_2);
+        DISK_ROWS(Lane.BULK);
 
         private final Lane lane;
-        private final int level;
 
-        Question(Lane lane, int level) {
+        Question(Lane lane) {
             this.lane = lane;
-            this.level = level;
         }
     }
 
@@ -54,11 +51,7 @@ final class PeerCalls {
         this.answerer = answerer;
     }
 
-    /** A question above the cluster's feature level is never sent, since it would end a node of release 0.2. */
     void ask(String address, Question question, byte[] argument, Consumer<ByteSource> onAnswer) {
-        if (question.level > logs.featureLevel()) {
-            return;
-        }
         long now = clock.nowNanos();
         while (!asked.isEmpty() && now - asked.firstEntry().getValue().atNanos > FORGET_NANOS) {
             asked.pollFirstEntry();

@@ -55,7 +55,6 @@ final class WatchStarts {
             Workspace.checkEpoch(request.epoch(), applier.memory().epoch());
             watches.start(
                     start.link.connection(),
-                    start.link.protocolVersion(),
                     request.sequence(),
                     start.command,
                     applier.memory().committed().schema());

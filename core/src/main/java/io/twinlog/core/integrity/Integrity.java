@@ -1,7 +1,6 @@
 package io.twinlog.core.integrity;
 
 import io.twinlog.core.cluster.Logs;
-import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.core.port.Lane;
 import io.twinlog.core.port.NodeLog;
 import io.twinlog.core.port.Ports;
@@ -77,10 +76,6 @@ public final class Integrity {
 
     /** Compares the contents of all nodes. Only the lock manager can; one that is doing so already gives that result. */
     public void verify(Consumer<VerifyReport> done) {
-        if (logs.featureLevel() < FeatureLevel.RELEASE_0_3) {
-            throw ErrorCode.INCOMPATIBLE.failure(
-                    "verifying needs feature level 2; 'twinlog status' says what holds it back");
-        }
         long now = ports.clock().nowNanos();
         Marker current = currentMarker(now);
         if (current == null) {
@@ -179,7 +174,7 @@ public final class Integrity {
     }
 
     private @Nullable Marker currentMarker(long now) {
-        if (logs.leadership() == 0 || logs.featureLevel() < FeatureLevel.RELEASE_0_3) {
+        if (logs.leadership() == 0) {
             marker = null;
         } else if (marker == null || marker.leadership != logs.leadership()) {
             marker = new Marker(logs, ports.random(), memory, writer, checksums, this::wake, now);

@@ -8,7 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-/** What nodes tell each other about their checksums. Only a mark causes one, so none is sent at too low a feature level. */
+/** What nodes tell each other about their checksums. */
 sealed interface Note {
     /** The first byte of every note. The engine's other messages begin with a small number. */
     int PREFIX = 0xFF;

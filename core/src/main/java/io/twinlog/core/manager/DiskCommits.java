@@ -5,7 +5,6 @@ import io.twinlog.core.locks.LockTable;
 import io.twinlog.core.state.CallId;
 import io.twinlog.core.state.DiskCommand;
 import io.twinlog.core.state.DiskState;
-import io.twinlog.core.state.SchemaChange;
 import io.twinlog.core.transactions.LockingWorkspace;
 import io.twinlog.core.transactions.Room;
 import io.twinlog.protocol.Reply;
@@ -112,13 +111,8 @@ final class DiskCommits {
     void submit(Call call, LockingWorkspace workspace, byte[] result) {
         workspace.owner().startCommitting();
         CallId id = new CallId(call.clientId(), call.sequence());
-        SchemaChange change = workspace.schemaChange();
-        if (change != null) {
-            change = change.atLevel(
-                    context.logs().featureLevel(), context.memory().schema());
-        }
         Pending pending = new Pending(
-                new DiskCommand.Commit(registration, id, result, change, workspace.takeWrites()),
+                new DiskCommand.Commit(registration, id, result, workspace.schemaChange(), workspace.takeWrites()),
                 workspace,
                 call.caller(),
                 context.clock().nowNanos());

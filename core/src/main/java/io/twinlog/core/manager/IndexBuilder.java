@@ -1,6 +1,5 @@
 package io.twinlog.core.manager;
 
-import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.core.port.NodeLog;
 import io.twinlog.core.transactions.IndexBackfill;
 import io.twinlog.core.transactions.SchemaChanges;
@@ -43,9 +42,6 @@ final class IndexBuilder {
     }
 
     void poll(long nowNanos) {
-        if (context.logs().featureLevel() >= FeatureLevel.RELEASE_0_3) {
-            context.memory().tables().stopLoggingEntries();
-        }
         if (waitNanos(nowNanos) > 0) {
             return;
         }

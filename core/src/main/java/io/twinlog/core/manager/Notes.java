@@ -1,6 +1,5 @@
 package io.twinlog.core.manager;
 
-import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.core.state.TableRef;
 import io.twinlog.core.state.Writes;
 import io.twinlog.protocol.ByteSink;
@@ -57,15 +56,12 @@ final class Notes {
         return bySubject.get(subject);
     }
 
-    /** Does nothing until every node knows the table. */
     void write(long subject, byte[] note) {
-        if (context.logs().featureLevel() >= FeatureLevel.RELEASE_0_3) {
-            bySubject.put(subject, note);
-            // A row begins with the number of its lease, and a note has none.
-            commit(
-                    subject,
-                    new ByteSink(1 + note.length).writeByte(0).writeRaw(note).toByteArray());
-        }
+        bySubject.put(subject, note);
+        // A row begins with the number of its lease, and a note has none.
+        commit(
+                subject,
+                new ByteSink(1 + note.length).writeByte(0).writeRaw(note).toByteArray());
     }
 
     void erase(long subject) {

@@ -5,14 +5,14 @@ package io.twinlog.core.port;
  * once the cluster has reached it. That lets nodes of two releases work together during an upgrade.
  */
 public final class FeatureLevel {
-    /** All that releases 0.1 and 0.2 send and store. */
-    public static final int RELEASE_0_2 = 1;
-
-    /** All that release 0.3 adds. */
+    /** All that release 0.3 sends and stores. A folder or backup of an earlier release is opened at this level. */
     public static final int RELEASE_0_3 = 2;
 
-    public static final int LOWEST = RELEASE_0_2;
-    public static final int HIGHEST = RELEASE_0_3;
+    /** All that release 0.4 adds. */
+    public static final int RELEASE_0_4 = 3;
+
+    public static final int LOWEST = RELEASE_0_3;
+    public static final int HIGHEST = RELEASE_0_4;
 
     private FeatureLevel() {}
 }

@@ -299,7 +299,7 @@ public final class DiskState implements DiskMachine {
         registeredAt = head.readVarLong();
         settledThrough = head.readVarLong();
         abandonedThrough = head.readVarLong();
-        // 0.1.0 neither writes this nor reads it.
+        // A folder of release 0.1 lacks this field.
         memoryTableDroppedAt = head.hasRemaining() ? head.readVarLong() : 0;
     }
 

@@ -19,12 +19,8 @@ public final class MemoryCopy {
     private final ByteSink rows = new ByteSink();
     private byte @Nullable [] next;
 
-    /**
-     * Reads the rows at once, at the tail.
-     *
-     * @param withEntries whether the joiner may be of release 0.2, which does not derive its indexes from the rows
-     */
-    public MemoryCopy(MemoryState state, byte[] cursor, int partBytes, boolean withEntries) {
+    /** Reads the rows at once, at the tail. Indexes are left out, because the joiner derives them from the rows. */
+    public MemoryCopy(MemoryState state, byte[] cursor, int partBytes) {
         this.state = state;
         this.first = cursor.length == 0;
         ByteSource in = new ByteSource(cursor);
@@ -36,7 +32,7 @@ public final class MemoryCopy {
             if (id >= fromTable
                     && exists
                     && next == null
-                    && (withEntries || !state.tables().table(id).isIndex())) {
+                    && !state.tables().table(id).isIndex()) {
                 readTable(id, id == fromTable ? after : null, partBytes);
             }
         }

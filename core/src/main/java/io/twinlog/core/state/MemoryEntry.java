@@ -26,7 +26,7 @@ public final class MemoryEntry {
         COMMIT,
         /** Gives a transaction that committed in the disk log its place in the serial order. */
         PUBLISH,
-        /** Has every node take its checksums. It is the last record of its entry, and needs feature level 2. */
+        /** Has every node take its checksums. It is the last record of its entry. */
         MARK
     }
 

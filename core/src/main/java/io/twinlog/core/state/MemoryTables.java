@@ -38,7 +38,6 @@ public final class MemoryTables {
 
     private record Indexed(MemoryTable rows, IndexedColumns columns) {}
 
-    private volatile boolean logsEntries = true;
     private @Nullable TableAccess loopsLatching;
     private long leaseWrites;
 
@@ -66,17 +65,6 @@ public final class MemoryTables {
             loopsLatching = store.newAccess(TableAccess.Mode.LATCHING);
         }
         return loopsLatching;
-    }
-
-    /** Whether the log must carry each change of an index, for nodes of release 0.2 that do not derive it from the row. */
-    public boolean logsEntries() {
-        return logsEntries;
-    }
-
-    public void stopLoggingEntries() {
-        if (logsEntries) {
-            logsEntries = false;
-        }
     }
 
     /** A table for the loop to use directly, while the gate is shut. */

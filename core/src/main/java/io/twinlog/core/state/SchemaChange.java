@@ -1,6 +1,5 @@
 package io.twinlog.core.state;
 
-import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.MalformedException;
@@ -19,7 +18,7 @@ public sealed interface SchemaChange {
 
     Schema applyTo(Schema before);
 
-    /** All of the schema after the change. */
+    /** All of the schema after the change. Only the disk logs of earlier releases hold this form. */
     record Whole(Schema schema, String droppedTable) implements SchemaChange {
         @Override
         public Schema applyTo(Schema before) {
@@ -27,17 +26,11 @@ public sealed interface SchemaChange {
         }
     }
 
-    /** Needs {@link FeatureLevel#RELEASE_0_3}. */
     record Edit(SchemaEdit edit, String droppedTable) implements SchemaChange {
         @Override
         public Schema applyTo(Schema before) {
             return edit.applyTo(before);
         }
-    }
-
-    /** The same change, in a form that every node of a cluster at this level can read. */
-    default SchemaChange atLevel(int featureLevel, Schema before) {
-        return featureLevel >= FeatureLevel.RELEASE_0_3 ? this : new Whole(applyTo(before), droppedTable());
     }
 
     static void write(@Nullable SchemaChange change, ByteSink out) {

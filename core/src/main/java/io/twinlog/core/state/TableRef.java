@@ -15,7 +15,7 @@ public record TableRef(int id, boolean onDisk) {
     /** Has no rows. Schema changes lock it, so that they happen one at a time. */
     public static final TableRef CATALOG = new TableRef(1, true);
 
-    /** What a lock manager has noted for the next one. It has rows only from {@code FeatureLevel.RELEASE_0_3} on. */
+    /** What a lock manager has noted for the next one. */
     public static final TableRef NOTES = new TableRef(2, false);
 
     public static TableRef of(Table table) {

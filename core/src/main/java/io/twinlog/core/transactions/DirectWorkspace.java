@@ -99,10 +99,6 @@ public final class DirectWorkspace extends WritingWorkspace {
     void followRow(TableRef index, ByteSink entry, boolean added) {
         checkUnlocked(index, entry.array(), entry.size());
         int entryLength = Indexes.ENTRY_VALUE.length;
-        if (tables.logsEntries()) {
-            Writes.append(records, index, entry.toByteArray(), added ? Indexes.ENTRY_VALUE : null, null);
-            undo.writeInt(Writes.NONE);
-        }
         countWrite(index, entry.size(), added ? entryLength : Writes.NONE, added ? Writes.NONE : entryLength);
     }
 

@@ -4,7 +4,6 @@ import io.twinlog.core.callers.ClientConnection;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Table;
 import io.twinlog.protocol.Version;
-import io.twinlog.protocol.wire.Wire;
 import java.util.List;
 
 /** One client's stream of one table's changes. */
@@ -16,7 +15,6 @@ final class Watch {
     final Table table;
     final byte[] prefix;
     private final long epoch;
-    private final boolean namesCauses;
 
     private long sentThrough;
     /** Every change up to this position has been taken. */
@@ -24,9 +22,8 @@ final class Watch {
     /** While it is catching up, the next record of the history. */
     long nextRecord;
 
-    Watch(ClientConnection connection, int protocolVersion, long sequence, Table table, byte[] prefix, Version after) {
+    Watch(ClientConnection connection, long sequence, Table table, byte[] prefix, Version after) {
         this.connection = connection;
-        this.namesCauses = protocolVersion >= Wire.DELETE_CAUSES_VERSION;
         this.sequence = sequence;
         this.table = table;
         this.prefix = prefix;
@@ -47,9 +44,6 @@ final class Watch {
                 : changes.stream()
                         .filter(change -> change.position() > position)
                         .toList();
-        if (!namesCauses) {
-            fresh = fresh.stream().map(Reply.Change::withoutCause).toList();
-        }
         position = through;
         sentThrough = through;
         connection.send(new Reply.Changes(sequence, table.id(), fresh, new Version(epoch, through)));

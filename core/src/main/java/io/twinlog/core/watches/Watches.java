@@ -65,8 +65,7 @@ public final class Watches implements AutoCloseable {
     }
 
     /** Answers the call, or throws a {@link Failure}. This node must have applied all that was acknowledged before it. */
-    public void start(
-            ClientConnection connection, int protocolVersion, long sequence, Command.Watch command, Schema schema) {
+    public void start(ClientConnection connection, long sequence, Command.Watch command, Schema schema) {
         Table table = schema.table(command.table());
         byte[] prefix = encodePrefix(table, command.prefix());
         Version after = command.after() == null ? applied : command.after();
@@ -79,7 +78,7 @@ public final class Watches implements AutoCloseable {
         Map<Long, Watch> siblings = byConnection.computeIfAbsent(connection, _ -> new LinkedHashMap<>());
         Failure.checkLimit(siblings.size() + 1L, Limits.WATCHES_PER_CONNECTION, "watches on a connection");
         cancel(connection, sequence);
-        Watch watch = new Watch(connection, protocolVersion, sequence, table, prefix, after);
+        Watch watch = new Watch(connection, sequence, table, prefix, after);
         if (heapBytes + watch.heapBytes() > MOST_HEAP_BYTES) {
             throw ErrorCode.OVERLOADED.failure("the prefixes of this node's watches are too long for it to take more");
         }

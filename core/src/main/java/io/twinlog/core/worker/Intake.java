@@ -16,7 +16,6 @@ import io.twinlog.protocol.program.Program;
 import io.twinlog.protocol.wire.EncodedCall;
 import io.twinlog.protocol.wire.EncodedProgram;
 import io.twinlog.protocol.wire.RequestDecoder;
-import io.twinlog.protocol.wire.Wire;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Objects;
@@ -186,8 +185,7 @@ final class Intake {
     }
 
     private void prepare(EncodedProgram program) {
-        boolean canBeTold = session.speaks(Wire.UNPREPARED_VERSION);
-        if (!programs.prepare(program, session.link().access(), canBeTold) && canBeTold) {
+        if (!programs.prepare(program, session.link().access())) {
             session.outbox.send(new Reply.Unprepared(program.id()));
         }
     }

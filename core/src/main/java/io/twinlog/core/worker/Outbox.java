@@ -4,7 +4,6 @@ import io.twinlog.core.callers.Pool;
 import io.twinlog.core.port.Outlet;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Schema;
-import io.twinlog.protocol.wire.Wire;
 
 /** A session's replies, from their encoding until they have left the process. */
 final class Outbox {
@@ -20,7 +19,6 @@ final class Outbox {
     private final Pool.Account account;
     private final Runnable onBacklog;
     private long schemaRevision;
-    private boolean takesEdits;
     private boolean awaitsFlush;
     private boolean closed;
     private long unsentBytes;
@@ -58,17 +56,9 @@ final class Outbox {
         return schema.revision() > schemaRevision;
     }
 
-    void onWelcomed(int version) {
-        takesEdits = version >= Wire.SCHEMA_EDITS_VERSION;
-    }
-
     /** Whether it has this schema, or there is room for what it would have to be sent. */
     boolean canFollow(Schema schema) {
-        return !lacks(schema) || place.budget.answers().freeBytes() > 0 || place.schemaFeed.has(editable(), schema);
-    }
-
-    private long editable() {
-        return takesEdits ? schemaRevision : SchemaFeed.NO_REVISION;
+        return !lacks(schema) || place.budget.answers().freeBytes() > 0 || place.schemaFeed.has(schemaRevision, schema);
     }
 
     /** Comes before any reply that may name one of its tables. */
@@ -76,7 +66,7 @@ final class Outbox {
         if (lacks(schema) && !closed) {
             writer.framesFor(this);
             writer.spill();
-            place.schemaFeed.framesBetween(editable(), schema).forEach(queue::add);
+            place.schemaFeed.framesBetween(schemaRevision, schema).forEach(queue::add);
             schemaRevision = schema.revision();
             charge(queue.feed());
         }

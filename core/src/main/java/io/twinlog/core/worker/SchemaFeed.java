@@ -14,8 +14,6 @@ import org.jspecify.annotations.Nullable;
  * rest. A session remembers only a revision, so one that falls behind keeps no old table alive. Safe on any thread.
  */
 final class SchemaFeed {
-    /** For a session that can take no edits. */
-    static final long NO_REVISION = -1;
 
     private static final int KEPT_BYTES = 256 << 10;
     private static final int KEPT_EDITS = 256;
@@ -62,7 +60,7 @@ final class SchemaFeed {
         Step all = whole;
         if (all == null || !isWhole(wanted)) {
             SharedFrame frame = new SharedFrame(new Reply.SchemaChanged(wanted.withoutRowData()), pool);
-            all = new Step(NO_REVISION, wanted.revision(), frame);
+            all = new Step(0, wanted.revision(), frame);
             whole = all;
         }
         return List.of(all.frame);

@@ -177,9 +177,7 @@ public final class Session {
 
     /** The node's steady clock, from which a client tells it when each call was made. */
     private void tellTime() {
-        if (version >= Wire.DEADLINES_VERSION) {
-            outbox.send(new Reply.Clock(TimeUnit.NANOSECONDS.toMicros(place.clock.nowNanos())));
-        }
+        outbox.send(new Reply.Clock(TimeUnit.NANOSECONDS.toMicros(place.clock.nowNanos())));
     }
 
     /** A reply from the loop, made when this schema was the last committed. */
@@ -190,7 +188,6 @@ public final class Session {
         outbox.send(reply);
         if (version == 0 && reply instanceof Reply.Welcome welcome) {
             version = welcome.version();
-            outbox.onWelcomed(version);
             tellTime();
             offerSchema();
             receive(ByteBuffer.allocate(0));
@@ -242,10 +239,6 @@ public final class Session {
         boolean holdsAnswers = outbox.holdsMemory() && budget.answers().isShort();
         return inbox.unfinishedNanos(nowNanos) > (holdsRequests ? HURRIED_FRAME_NANOS : LONGEST_FRAME_NANOS)
                 || ((holdsRequests || holdsAnswers) && outbox.unreadNanos(nowNanos) > HURRIED_READ_NANOS);
-    }
-
-    boolean speaks(int protocolVersion) {
-        return version >= protocolVersion;
     }
 
     LoopLink link() {

@@ -23,9 +23,6 @@ final class SessionPrograms {
     private static final String NO_ROOM = "this node has no room for more prepared programs; send the program whole";
     private static final Slot SEND_WHOLE = refused(ErrorCode.OVERLOADED.failure(NO_ROOM));
 
-    /** A client of the first version would try an overloaded call again in the same way, for ever. */
-    private static final Slot NEVER = refused(ErrorCode.TOO_LARGE.failure(NO_ROOM));
-
     /** Has either a program or a refusal. */
     record Slot(@Nullable PreparedProgram program, @Nullable Failure refusal, int bytes, int steps) {
         PreparedProgram usable() {
@@ -60,12 +57,8 @@ final class SessionPrograms {
         return slot != null ? slot : refused(ErrorCode.BAD_REQUEST.failure("program " + id + " was not prepared here"));
     }
 
-    /**
-     * Returns false if the node has no room for it.
-     *
-     * @param canBeTold whether the client will learn of that, and send the program whole
-     */
-    boolean prepare(EncodedProgram encoded, Access access, boolean canBeTold) {
+    /** Returns false if the node has no room for it. */
+    boolean prepare(EncodedProgram encoded, Access access) {
         int id = encoded.id();
         forget(id);
         Slot slot = hasPlaceFor(id) ? admit(encoded.bytes(), access) : null;
@@ -78,7 +71,7 @@ final class SessionPrograms {
         if (slot != null && slot.program != null) {
             shared.release(slot.program);
         }
-        unkept = canBeTold ? SEND_WHOLE : NEVER;
+        unkept = SEND_WHOLE;
         return false;
     }
 

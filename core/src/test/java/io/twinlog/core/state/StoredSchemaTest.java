@@ -2,7 +2,6 @@ package io.twinlog.core.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.core.port.WriteBatch;
 import io.twinlog.protocol.Column;
 import io.twinlog.protocol.ColumnType;
@@ -26,20 +25,23 @@ class StoredSchemaTest {
     @Test
     void anyMixOfWholeSchemasAndEditsLoadsAgain() {
         StoredSchema stored = new StoredSchema();
-        int lastLevel = FeatureLevel.LOWEST;
+        boolean lastWasWhole = true;
         for (int step = 0; step < 400; step++) {
-            int level = random.nextInt(5) == 0 ? FeatureLevel.RELEASE_0_2 : FeatureLevel.RELEASE_0_3;
+            boolean whole = random.nextInt(5) == 0;
+            SchemaEdit edit = randomEdit(stored.get());
             WriteBatch effects = new WriteBatch();
-            stored.apply(new SchemaChange.Edit(randomEdit(stored.get()), "").atLevel(level, stored.get()), effects);
+            stored.apply(
+                    whole ? new SchemaChange.Whole(edit.applyTo(stored.get()), "") : new SchemaChange.Edit(edit, ""),
+                    effects);
             write(effects);
 
             assertThat(load()).isEqualTo(stored.get());
-            if (level == FeatureLevel.RELEASE_0_2) {
+            if (whole) {
                 assertThat(store.values()).containsExactly(stored.get().encode());
-            } else if (lastLevel == level) {
+            } else if (!lastWasWhole) {
                 assertThat(effects.changes()).hasSize(2);
             }
-            lastLevel = level;
+            lastWasWhole = whole;
         }
     }
 

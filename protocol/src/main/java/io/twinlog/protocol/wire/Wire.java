@@ -14,28 +14,13 @@ public final class Wire {
     /** "TWLD", in place of {@link #MAGIC}: the node is to pass the whole connection on to the lock manager. */
     public static final int DETOUR_MAGIC = 0x54574C44;
 
-    /** A node whose welcome names at least this version takes {@link #DETOUR_MAGIC} on other connections. */
-    public static final int DETOURS_VERSION = 2;
-
-    public static final int LOWEST_VERSION = 1;
+    public static final int LOWEST_VERSION = 2;
 
     /**
      * Each side sends only what the version in the welcome allows. Whatever a version adds has a tag of its own, so
      * that reading a message does not depend on the version.
      */
     public static final int HIGHEST_VERSION = 2;
-
-    /** The first version in which a watched delete names its cause. */
-    public static final int DELETE_CAUSES_VERSION = 2;
-
-    /** The first version in which a timeout counts from when the call was made, and a client can say goodbye. */
-    public static final int DEADLINES_VERSION = 2;
-
-    /** The first version in which a change of the schema is sent as an edit. */
-    public static final int SCHEMA_EDITS_VERSION = 2;
-
-    /** The first version in which a node says that it has not kept a prepared program. */
-    public static final int UNPREPARED_VERSION = 2;
 
     public static final int LENGTH_BYTES = Integer.BYTES;
 

@@ -18,7 +18,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
@@ -58,7 +57,7 @@ public final class Metrics {
         flag(
                 "may_lose_rack",
                 "Whether both groups would outlast any one rack going down",
-                Objects.requireNonNull(status.links()).mayLoseRack());
+                status.links().mayLoseRack());
         flag(
                 "could_restart",
                 "Whether the certificates and root hashes would let a restarted node rejoin",
@@ -75,7 +74,7 @@ public final class Metrics {
                 "registration",
                 "Rises with each new lock manager",
                 status.activity().registration());
-        FeatureStatus features = Objects.requireNonNull(status.features());
+        FeatureStatus features = status.features();
         gauge("feature_level", "The cluster's feature level", features.level());
         gauge("feature_level_highest", "The highest that this node can follow", features.highest());
         byLog("log_term", "The Raft term", ClusterStatus.Log::term);
@@ -84,7 +83,7 @@ public final class Metrics {
     }
 
     private void addIntegrity() {
-        IntegrityStatus integrity = Objects.requireNonNull(status.integrity());
+        IntegrityStatus integrity = status.integrity();
         counters(
                 "checksum_comparisons",
                 "Checksums of the lock manager that this node has compared with its own",
@@ -100,7 +99,7 @@ public final class Metrics {
         Map<Labels, Long> up = new HashMap<>();
         Map<Labels, Long> lag = new HashMap<>();
         Map<Labels, Long> awaited = new HashMap<>();
-        List<String> awaitedSeats = Objects.requireNonNullElse(status.awaitedSeats(), List.of());
+        List<String> awaitedSeats = status.awaitedSeats();
         for (ClusterStatus.SeatStatus seat : status.seats()) {
             awaited.put(Labels.of("seat", seat.name()), awaitedSeats.contains(seat.name()) ? 1L : 0L);
             boolean heard = seat.contact() == ClusterStatus.Contact.HEARD;
@@ -126,7 +125,7 @@ public final class Metrics {
         gauge("watch_history_bytes", "Used by the history for watches that resume", memory.historyBytes());
         Map<Labels, Long> used = new HashMap<>();
         Map<Labels, Long> limits = new HashMap<>();
-        Objects.requireNonNull(memory.callers()).forEach((pool, use) -> {
+        memory.callers().forEach((pool, use) -> {
             used.put(Labels.of("pool", pool), use.usedBytes());
             limits.put(Labels.of("pool", pool), use.limitBytes());
         });
@@ -158,8 +157,8 @@ public final class Metrics {
         all.add(HistogramSnapshot.builder()
                 .name(PREFIX + "commit_latency_seconds")
                 .help("How long an answer waits for its commit, by the log that commits it")
-                .dataPoint(histogram("memory", Objects.requireNonNull(activity.memoryLatency())))
-                .dataPoint(histogram("disk", Objects.requireNonNull(activity.diskLatency())))
+                .dataPoint(histogram("memory", activity.memoryLatency()))
+                .dataPoint(histogram("disk", activity.diskLatency()))
                 .build());
     }
 

@@ -20,19 +20,15 @@ import org.jspecify.annotations.Nullable;
  * The answer of {@code GET /v1/status}, field for field, from which the status page, the command and the metrics are
  * all made.
  *
- * @param awaitedSeats null only from a node of release 0.2
  * @param version the last transaction that this node has applied
  * @param certificateExpiresAt in ISO 8601; null without TLS
  * @param restartObstacle why a node that is up could not rejoin after a restart; null if nothing is known against it
- * @param integrity null only from a node of release 0.2
- * @param features null only from a node of release 0.2
- * @param links null only from a node of release 0.2
  */
 public record NodeStatus(
         String node,
         boolean ready,
         String waitingFor,
-        @Nullable List<String> awaitedSeats,
+        List<String> awaitedSeats,
         long epoch,
         @Nullable LockManager lockManager,
         @Nullable Reset reset,
@@ -47,9 +43,9 @@ public record NodeStatus(
         Memory memory,
         Counts counts,
         Activity activity,
-        @Nullable IntegrityStatus integrity,
-        @Nullable FeatureStatus features,
-        @Nullable LinkStatus links,
+        IntegrityStatus integrity,
+        FeatureStatus features,
+        LinkStatus links,
         @Nullable String certificateExpiresAt,
         @Nullable String restartObstacle) {
 
@@ -60,7 +56,7 @@ public record NodeStatus(
 
     /**
      * @param tableLimitBytes the smallest among the seats
-     * @param callers what callers hold, by the stage of their calls; null only from a node of release 0.2
+     * @param callers what callers hold, by the stage of their calls
      */
     public record Memory(
             long tableBytes,
@@ -70,12 +66,12 @@ public record NodeStatus(
             long cacheBytes,
             long heapBytes,
             long historyBytes,
-            @Nullable Map<String, Budget.Use> callers,
+            Map<String, Budget.Use> callers,
             Map<String, Long> rows) {}
 
     public record Counts(int connections, int sessions, int locks, int waiting, long leases, int watches) {}
 
-    /** What this process has done since it started, as the lock manager or in serving reads. The first latency is the sum of the other two, which a node of release 0.2 lacks. */
+    /** What this process has done since it started, as the lock manager or in serving reads. The first latency is the sum of the other two. */
     public record Activity(
             long registration,
             long memoryCommits,
@@ -85,8 +81,8 @@ public record NodeStatus(
             long cacheMisses,
             Map<String, Long> failures,
             Latency latency,
-            @Nullable Latency memoryLatency,
-            @Nullable Latency diskLatency) {}
+            Latency memoryLatency,
+            Latency diskLatency) {}
 
     /** Each count is of the answers under its bound and not under the one before. The last count has no bound. */
     public record Latency(List<Long> boundsMicros, List<Long> counts, long sumMicros) {}

@@ -1,7 +1,6 @@
 package io.twinlog.server.runtime;
 
 import io.twinlog.core.cluster.ClusterStatus;
-import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.server.admin.SecurityStatus;
 import io.twinlog.server.http.NodeHandle;
 import io.twinlog.server.security.RootHashes;
@@ -44,7 +43,6 @@ final class SecurityWatch implements AutoCloseable {
     private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("security").daemon().factory());
     private volatile String fileProblem = "";
-    private volatile int featureLevel;
     private long seconds;
 
     /** What it needs of the running node. */
@@ -68,10 +66,6 @@ final class SecurityWatch implements AutoCloseable {
         return rootHashes == null ? List.of() : rootHashes.current();
     }
 
-    boolean admitsOldNodes() {
-        return featureLevel < FeatureLevel.RELEASE_0_3;
-    }
-
     boolean couldRestart() {
         return fileProblem.isEmpty() && !status().hasExpired();
     }
@@ -86,7 +80,6 @@ final class SecurityWatch implements AutoCloseable {
     }
 
     private void look(Hooks node) {
-        var _ = node.handle.onLoop(running -> featureLevel = running.cluster().featureLevel());
         boolean renewed = reload();
         node.onRootHashes.accept(rootHashes());
         if (renewed

@@ -93,8 +93,7 @@ public final class Server implements NodeHandle, AutoCloseable {
         Store tableStore = openStore(StoreKind.TABLES, settings.memory().tableStoreBytes());
 
         security = new SecurityWatch(settings);
-        PeerAdmission admission =
-                new PeerAdmission(security::rootHashes, security::admitsOldNodes, security::couldRestart);
+        PeerAdmission admission = new PeerAdmission(security::rootHashes, security::couldRestart);
         TcpPeerNetwork peers = own(new TcpPeerNetwork(loop, settings.tls(), admission));
         var random = new SplittableRandom(new SecureRandom().nextLong());
         node = new Node(nodeSettings(), new Ports(new SystemClock(), random, peers, logStore, tableStore), workers);

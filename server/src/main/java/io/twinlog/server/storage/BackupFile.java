@@ -1,5 +1,6 @@
 package io.twinlog.server.storage;
 
+import io.twinlog.core.port.FeatureLevel;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -13,11 +14,10 @@ import java.util.Arrays;
 import java.util.function.LongConsumer;
 
 /**
- * A backup: a line that names the format, then each part of a checkpoint of the table store after its length. Every
+ * A backup: a line that names the format and the feature level, then each part of a checkpoint of the table store after its length. Every
  * part carries a checksum, its number and the count of all, so nothing can be changed, moved or cut off unseen.
  */
 public final class BackupFile {
-    private static final byte[] FIRST_LINE = "twinlog-backup 1\n".getBytes(StandardCharsets.US_ASCII);
     private static final int MAX_PART_BYTES = 2 * CheckpointPart.CONTENT_BYTES;
 
     /** Gives the parts by number, and then an empty one. */
@@ -27,14 +27,19 @@ public final class BackupFile {
 
     private BackupFile() {}
 
+    /** Releases 0.2 and 0.3 know only the first form, which stands for the lowest level. */
+    private static String firstLine(int level) {
+        return level == FeatureLevel.LOWEST ? "twinlog-backup 1\n" : "twinlog-backup 2, feature level " + level + "\n";
+    }
+
     /** The file appears only once it is whole and durable, and only its owner may read it. */
-    public static void write(Path file, Source source) throws IOException {
+    public static void write(Path file, int level, Source source) throws IOException {
         Path draft = file.resolveSibling(file.getFileName() + ".partial");
         Files.deleteIfExists(draft);
         Files.createFile(draft, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
         try {
             try (DataOutputStream out = new DataOutputStream(Files.newOutputStream(draft))) {
-                out.write(FIRST_LINE);
+                out.writeBytes(firstLine(level));
                 PartSequence sequence = new PartSequence();
                 int number = 0;
                 for (byte[] part = source.part(number); part.length > 0; part = source.part(++number)) {
@@ -51,14 +56,16 @@ public final class BackupFile {
         }
     }
 
-    /** @param progress gets the bytes read so far */
-    static void read(Path file, CheckpointWriter to, LongConsumer progress) throws IOException {
+    /**
+     * Returns the backup's feature level.
+     *
+     * @param progress gets the bytes read so far
+     */
+    static int read(Path file, CheckpointWriter to, LongConsumer progress) throws IOException {
         try (DataInputStream in = new DataInputStream(new BufferedInputStream(Files.newInputStream(file)))) {
-            if (!Arrays.equals(in.readNBytes(FIRST_LINE.length), FIRST_LINE)) {
-                throw new IOException(file + " is not a Twinlog backup, or is of a newer format");
-            }
+            int level = readLevel(file, in);
             long size = Files.size(file);
-            for (long position = FIRST_LINE.length; position < size; progress.accept(position)) {
+            for (long position = firstLine(level).length(); position < size; progress.accept(position)) {
                 int length = in.readInt();
                 if (length <= 0 || length > MAX_PART_BYTES) {
                     throw new IOException(file + " is damaged at byte " + position);
@@ -68,8 +75,21 @@ public final class BackupFile {
                 to.write(part);
                 position += Integer.BYTES + length;
             }
+            return level;
         } catch (EOFException e) {
             throw new IOException(file + " is cut short", e);
         }
+    }
+
+    private static int readLevel(Path file, DataInputStream in) throws IOException {
+        for (int level = FeatureLevel.LOWEST; level <= FeatureLevel.HIGHEST; level++) {
+            byte[] line = firstLine(level).getBytes(StandardCharsets.US_ASCII);
+            in.mark(line.length);
+            if (Arrays.equals(in.readNBytes(line.length), line)) {
+                return level;
+            }
+            in.reset();
+        }
+        throw new IOException(file + " is not a Twinlog backup, or is of a newer release");
     }
 }

@@ -1,20 +1,21 @@
 package io.twinlog.server.storage;
 
-import io.twinlog.core.port.WriteBatch;
+import io.twinlog.core.cluster.disk.RestoreMark;
+import io.twinlog.core.port.FeatureLevel;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.LongConsumer;
 
-/** Prepares the folder of a stopped node to found a new cluster. The mark is the log store's word for that. */
+/** Prepares the folder of a stopped node to found a new cluster. A {@link RestoreMark} tells the node so. */
 public final class Restore {
     private static final long MEMORY_BYTES = 64 << 20;
 
     private Restore() {}
 
     /** @param progress gets the bytes of the backup read so far */
-    public static void fromBackup(Path backup, Path data, WriteBatch mark, LongConsumer progress) throws IOException {
+    public static void fromBackup(Path backup, Path data, LongConsumer progress) throws IOException {
         try (DataFolder folder = DataFolder.lock(data)) {
             if (!folder.restoring() && (folder.hasStore(StoreKind.LOG) || folder.hasStore(StoreKind.TABLES))) {
                 throw new IOException(data + " holds a node's data; restore into an empty folder");
@@ -26,14 +27,14 @@ public final class Restore {
             StoreFolder tables = new StoreFolder(data, StoreKind.TABLES, MEMORY_BYTES);
             tables.clean();
             CheckpointWriter files = new CheckpointWriter(tables.newScratch());
-            BackupFile.read(backup, files, progress);
+            int level = BackupFile.read(backup, files, progress);
             tables.replaceWith(files.finish());
-            verifyAndMark(folder, mark);
+            verifyAndMark(folder, level);
         }
     }
 
     /** Returns notes for the operator, on any set-aside files that were used or could not be read. */
-    public static List<String> fromSurvivor(Path data, WriteBatch mark) throws IOException {
+    public static List<String> fromSurvivor(Path data) throws IOException {
         for (StoreKind kind : StoreKind.values()) {
             if (!Files.isDirectory(data.resolve(kind.label()))) {
                 throw new IOException(data + " holds no node's data");
@@ -44,17 +45,18 @@ public final class Restore {
                 throw new IOException("a restore into " + data + " did not finish: run that again");
             }
             List<String> notes = Salvage.bringBackNewest(data, MEMORY_BYTES);
-            verifyAndMark(folder, mark);
+            // The survivor's own identity holds its level.
+            verifyAndMark(folder, FeatureLevel.LOWEST);
             return notes;
         }
     }
 
-    private static void verifyAndMark(DataFolder folder, WriteBatch mark) throws IOException {
+    private static void verifyAndMark(DataFolder folder, int level) throws IOException {
         try (Database tables = open(folder, StoreKind.TABLES);
                 Database log = open(folder, StoreKind.LOG)) {
             tables.verify();
             log.verify();
-            log.write(List.of(mark), true);
+            log.write(List.of(RestoreMark.batch(level)), true);
         }
         folder.endRestore();
     }

@@ -80,12 +80,11 @@ final class IncomingPeer extends FrameReader {
     private void greet(PeerHello received) {
         hello = received;
         PeerAdmission admission = peers.admission();
-        PeerHello.Pass pass = received.pass();
         if (!received.compatible()) {
             answerAndClose(0);
         } else if (!admission.admits(received, channel.pipeline().get(SslHandler.class) != null)) {
             answerAndClose(PeerHello.TURNED_AWAY);
-        } else if (pass != null && pass.onlyAsks()) {
+        } else if (received.pass().onlyAsks()) {
             answerAndClose(admission.couldRestart().getAsBoolean() ? PeerHello.VERSION : PeerHello.COULD_NOT_RESTART);
         } else {
             onOpen.run();

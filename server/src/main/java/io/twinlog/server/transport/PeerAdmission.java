@@ -12,12 +12,10 @@ import java.util.function.Supplier;
  * the caller belongs, they must also share a root hash.
  *
  * @param rootHashes none if this node asks for no credentials
- * @param admitsOldNodes whether nodes of release 0.2.0, which show no pass, may still be in the cluster
  * @param couldRestart whether this node's files would let it start again
  */
-public record PeerAdmission(
-        Supplier<List<String>> rootHashes, BooleanSupplier admitsOldNodes, BooleanSupplier couldRestart) {
-    public static final PeerAdmission OPEN = new PeerAdmission(List::of, () -> true, () -> true);
+public record PeerAdmission(Supplier<List<String>> rootHashes, BooleanSupplier couldRestart) {
+    public static final PeerAdmission OPEN = new PeerAdmission(List::of, () -> true);
 
     PeerHello.Pass pass(boolean onlyAsks) {
         return new PeerHello.Pass(proofs(), onlyAsks);
@@ -33,9 +31,6 @@ public record PeerAdmission(
     boolean admits(PeerHello hello, boolean certified) {
         List<String> own = proofs();
         PeerHello.Pass pass = hello.pass();
-        if (pass == null) {
-            return own.isEmpty() || admitsOldNodes.getAsBoolean();
-        }
         if (own.isEmpty() || pass.proofs().isEmpty()) {
             return own.isEmpty() && pass.proofs().isEmpty();
         }

@@ -5,21 +5,14 @@ import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.wire.Wire;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Opens a connection between nodes: the magic, then this as a frame. The answer is one byte, the version that both will
  * speak, or zero if there is none. From then on the caller sends frames, and the other side only receipts.
  *
  * @param link random, and the same for each connection that a process makes to one address on one lane
- * @param pass null from release 0.2.0, which also passes over it
  */
-record PeerHello(
-        int lowestVersion,
-        int highestVersion,
-        Lane lane,
-        long link,
-        @Nullable Pass pass) {
+record PeerHello(int lowestVersion, int highestVersion, Lane lane, long link, Pass pass) {
     /** 0xFF, then "TWN" in ASCII. */
     static final int MAGIC = 0xFF54574E;
 
@@ -34,12 +27,8 @@ record PeerHello(
     /** @param onlyAsks the caller wants the answer and nothing more */
     record Pass(List<String> proofs, boolean onlyAsks) {}
 
-    PeerHello(int lowestVersion, int highestVersion, Lane lane, long link) {
-        this(lowestVersion, highestVersion, lane, link, null);
-    }
-
-    PeerHello showing(Pass shown) {
-        return new PeerHello(lowestVersion, highestVersion, lane, link, shown);
+    PeerHello(Lane lane, long link, Pass pass) {
+        this(VERSION, VERSION, lane, link, pass);
     }
 
     byte[] encode() {
@@ -47,19 +36,19 @@ record PeerHello(
         int header = out.reserve(Wire.LENGTH_BYTES);
         out.writeByte(lowestVersion).writeByte(highestVersion);
         out.writeByte(lane.ordinal()).writeLong(link);
-        if (pass != null) {
-            out.writeList(pass.proofs, (proof, sink) -> sink.writeString(proof)).writeBoolean(pass.onlyAsks);
-        }
+        out.writeList(pass.proofs, (proof, sink) -> sink.writeString(proof)).writeBoolean(pass.onlyAsks);
         out.setInt(header, out.size() - header - Wire.LENGTH_BYTES);
         return out.toByteArray();
     }
 
     static PeerHello decode(byte[] frame) {
         ByteSource in = new ByteSource(frame);
-        PeerHello hello = new PeerHello(in.readByte(), in.readByte(), in.readEnum(Lane.values()), in.readLong());
-        return in.hasRemaining()
-                ? hello.showing(new Pass(in.readList(ByteSource::readString), in.readBoolean()))
-                : hello;
+        return new PeerHello(
+                in.readByte(),
+                in.readByte(),
+                in.readEnum(Lane.values()),
+                in.readLong(),
+                new Pass(in.readList(ByteSource::readString), in.readBoolean()));
     }
 
     boolean compatible() {

@@ -24,7 +24,8 @@ final class PeerLink {
 
     private final Shared shared;
     private final String address;
-    private final PeerHello hello;
+    private final Lane lane;
+    private final long id = ThreadLocalRandom.current().nextLong();
     private final PeerWriter writer;
 
     private List<byte[][]> queue = new ArrayList<>();
@@ -41,14 +42,13 @@ final class PeerLink {
         this.shared = shared;
         this.address = address;
         this.writer = writer;
-        long id = ThreadLocalRandom.current().nextLong();
-        this.hello = new PeerHello(PeerHello.VERSION, PeerHello.VERSION, lane, id);
+        this.lane = lane;
     }
 
     /** Returns true if the message is the first in the queue, so that the link now needs a flush. */
     boolean add(byte[][] message) {
         long backlog = queuedBytes + (connection == null ? 0 : connection.unsentBytes());
-        if (backlog >= (hello.lane() == Lane.CONTROL ? CONTROL_QUEUE_BYTES : QUEUE_BYTES)) {
+        if (backlog >= (lane == Lane.CONTROL ? CONTROL_QUEUE_BYTES : QUEUE_BYTES)) {
             return false;
         }
         queue.add(message);
@@ -79,7 +79,10 @@ final class PeerLink {
                             address,
                             shared.dialThread(),
                             channel -> new OutgoingPeer(
-                                    channel, hello.showing(shared.admission().pass(false)), writer.thread(), attempt),
+                                    channel,
+                                    new PeerHello(lane, id, shared.admission().pass(false)),
+                                    writer.thread(),
+                                    attempt),
                             attempt::onDialed);
         }
     }
@@ -130,7 +133,7 @@ final class PeerLink {
         public void onEnded(boolean closedByPeer) {
             shared.loop().execute(() -> {
                 end();
-                if (closedByPeer && !forgotten && hello.lane() == Lane.CONTROL) {
+                if (closedByPeer && !forgotten && lane == Lane.CONTROL) {
                     shared.listener().onClosed(address);
                 }
             });
@@ -145,7 +148,7 @@ final class PeerLink {
             if (connection != null) {
                 connection = null;
                 // A refusal is how the node learns that the process has gone. A dying one may still accept, once.
-                inDoubt = hello.lane() == Lane.CONTROL;
+                inDoubt = lane == Lane.CONTROL;
                 if (inDoubt) {
                     connect();
                 }

@@ -41,7 +41,7 @@ public final class SeatProbe extends SimpleChannelInboundHandler<ByteBuf> {
 
     static CompletableFuture<Finding> run(Dialer dialer, EventLoop thread, String address, PeerHello.Pass pass) {
         long link = ThreadLocalRandom.current().nextLong();
-        PeerHello hello = new PeerHello(PeerHello.VERSION, PeerHello.VERSION, Lane.BULK, link).showing(pass);
+        PeerHello hello = new PeerHello(Lane.BULK, link, pass);
         CompletableFuture<Finding> finding = new CompletableFuture<>();
         dialer.dial(address, thread, _ -> new SeatProbe(hello, finding), result -> {
             if (result != Dialer.Result.ACCEPTED) {

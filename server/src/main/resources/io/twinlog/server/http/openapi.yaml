@@ -365,7 +365,7 @@ components:
         row: {oneOf: [{$ref: "#/components/schemas/Row"}, {type: "null"}]}
         old: {oneOf: [{$ref: "#/components/schemas/Row"}, {type: "null"}]}
         lease: {$ref: "#/components/schemas/Version"}
-        cause: {enum: [delete, lease, expiry, unknown], description: Why a deleted row went. It is unknown only during an upgrade from 0.2.0}
+        cause: {enum: [delete, lease, expiry], description: Why a deleted row went}
         retryable: {type: boolean, description: "On an error: watch again after its version, on any node"}
         last: {type: boolean, description: This is the last change of its transaction}
         message: {type: string}

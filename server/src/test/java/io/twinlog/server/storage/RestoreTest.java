@@ -1,10 +1,9 @@
 package io.twinlog.server.storage;
 
-import static io.twinlog.server.storage.DrivenStore.bytes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.twinlog.core.port.WriteBatch;
+import io.twinlog.core.port.FeatureLevel;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -35,11 +34,11 @@ class RestoreTest {
     }
 
     private static void write(Path file, List<byte[]> parts) throws IOException {
-        BackupFile.write(file, number -> number < parts.size() ? parts.get(number) : new byte[0]);
+        BackupFile.write(file, FeatureLevel.LOWEST, number -> number < parts.size() ? parts.get(number) : new byte[0]);
     }
 
     private void restore(Path file) throws IOException {
-        Restore.fromBackup(file, data, new WriteBatch().put(bytes("mark"), bytes("")), _ -> {});
+        Restore.fromBackup(file, data, _ -> {});
     }
 
     private void startNode() throws IOException {
@@ -56,7 +55,18 @@ class RestoreTest {
         try (DrivenStore tables = new DrivenStore(data, StoreKind.TABLES);
                 DrivenStore log = new DrivenStore(data, StoreKind.LOG)) {
             assertThat(tables.get("row")).contains("value");
-            assertThat(log.get("mark")).isPresent();
+            assertThat(log.get("\0r")).contains(Character.toString(FeatureLevel.LOWEST));
+        }
+    }
+
+    @Test
+    void theFolderIsMarkedWithTheLevelOfTheBackup() throws IOException {
+        Path newest = folder.resolve("newest");
+        BackupFile.write(
+                newest, FeatureLevel.HIGHEST, number -> number < parts.size() ? parts.get(number) : new byte[0]);
+        restore(newest);
+        try (DrivenStore log = new DrivenStore(data, StoreKind.LOG)) {
+            assertThat(log.get("\0r")).contains(Character.toString(FeatureLevel.HIGHEST));
         }
     }
 

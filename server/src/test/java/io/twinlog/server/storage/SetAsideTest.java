@@ -31,7 +31,7 @@ class SetAsideTest {
         fill("second", 2, 3);
         setBothAside();
 
-        assertThat(Restore.fromSurvivor(data, RestoreMark.batch())).hasSize(2);
+        assertThat(Restore.fromSurvivor(data)).hasSize(2);
 
         try (DrivenStore tables = new DrivenStore(data, StoreKind.TABLES);
                 DrivenStore log = new DrivenStore(data, StoreKind.LOG)) {
@@ -48,7 +48,7 @@ class SetAsideTest {
         setBothAside();
         fill("second", 2, 12);
 
-        Restore.fromSurvivor(data, RestoreMark.batch());
+        Restore.fromSurvivor(data);
 
         try (DrivenStore log = new DrivenStore(data, StoreKind.LOG)) {
             assertThat(log.get("row")).contains("second");
@@ -58,8 +58,7 @@ class SetAsideTest {
     @Test
     void recoverRefusesAFolderWithNoData() throws IOException {
         setBothAside();
-        assertThatThrownBy(() -> Restore.fromSurvivor(data, RestoreMark.batch()))
-                .hasMessageContaining("holds no data");
+        assertThatThrownBy(() -> Restore.fromSurvivor(data)).hasMessageContaining("holds no data");
     }
 
     @Test

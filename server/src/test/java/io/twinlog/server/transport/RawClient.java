@@ -55,12 +55,14 @@ final class RawClient implements AutoCloseable {
         return frames.finish().toByteArray();
     }
 
+    /** Passes over the readings of the clock, which a node sends unasked. */
     Reply next() throws IOException {
         if (!frame.hasRemaining()) {
             DataInputStream in = new DataInputStream(socket.getInputStream());
             frame = new ByteSource(in.readNBytes(in.readInt()));
         }
-        return ReplyCodec.read(frame);
+        Reply reply = ReplyCodec.read(frame);
+        return reply instanceof Reply.Clock ? next() : reply;
     }
 
     boolean closedByNode() throws IOException {

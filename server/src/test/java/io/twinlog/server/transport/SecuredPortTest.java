@@ -172,20 +172,18 @@ class SecuredPortTest {
                 |   | false | true
             """)
     void nodesTalkOnlyIfTheyAskClientsForTheSame(String own, String other, boolean certified, boolean admitted) {
-        PeerHello hello =
-                new PeerHello(1, 1, Lane.CONTROL, 1).showing(admission(other).pass(false));
+        PeerHello hello = new PeerHello(Lane.CONTROL, 1, admission(other).pass(false));
         assertThat(admission(own).admits(hello, certified)).isEqualTo(admitted);
     }
 
     private static PeerAdmission admission(String hashes) {
-        return new PeerAdmission(
-                () -> hashes == null ? List.of() : List.of(hashes.split(" ")), () -> false, () -> true);
+        return new PeerAdmission(() -> hashes == null ? List.of() : List.of(hashes.split(" ")), () -> true);
     }
 
     @Test
     void aClientCannotPassAsANode() throws Exception {
         try (Socket socket = encryptedSocket()) {
-            socket.getOutputStream().write(new PeerHello(1, 1, Lane.CONTROL, 1).encode());
+            socket.getOutputStream().write(new PeerHello(Lane.CONTROL, 1, PeerAdmission.OPEN.pass(false)).encode());
             assertThat(socket.getInputStream().read()).isEqualTo(-1);
         }
     }

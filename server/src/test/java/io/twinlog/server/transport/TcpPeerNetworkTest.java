@@ -144,7 +144,8 @@ class TcpPeerNetworkTest {
     @Test
     void aNodeOfAnotherVersionIsTurnedAway() throws IOException {
         try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), receiver.port)) {
-            socket.getOutputStream().write(new PeerHello(2, 3, Lane.CONTROL, 1).encode());
+            socket.getOutputStream()
+                    .write(new PeerHello(2, 3, Lane.CONTROL, 1, PeerAdmission.OPEN.pass(false)).encode());
             assertThat(socket.getInputStream().readAllBytes()).containsExactly(0);
         }
     }

@@ -26,6 +26,7 @@ import io.twinlog.core.worker.Workplace;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Request;
 import io.twinlog.protocol.Version;
+import io.twinlog.protocol.wire.Wire;
 import io.twinlog.server.runtime.SystemClock;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -171,7 +172,7 @@ final class TestEndpoint implements PeerNetwork.Listener, Desk, AutoCloseable {
     @Override
     public void onRequest(ClientConnection connection, Request request) {
         if (request instanceof Request.Hello) {
-            connection.send(new Reply.Welcome(1, 1, connection.principal(), List.of()));
+            connection.send(new Reply.Welcome(Wire.HIGHEST_VERSION, 1, connection.principal(), List.of()));
         } else if (request instanceof Request.Attach attach) {
             Binding binding = new Binding(attach.clientId(), new ClientRecord(1, connection.principal()), 0);
             connection.bind(binding, new Reply.Attached(attach.attempt(), 1, new Version(EPOCH, 1), 0));

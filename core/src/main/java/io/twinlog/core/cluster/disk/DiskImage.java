@@ -14,12 +14,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * All that a node reads from its two stores before it takes part in the disk log.
  *
+ * @param restoredLevel the feature level in its {@link RestoreMark}, or zero if it has none
  * @param logStart the stored entries begin after this
  * @param tail the stored entries after the applied one, or null if the stored log does not lead up to that
  */
 record DiskImage(
         @Nullable Identity identity,
-        boolean restoreMark,
+        int restoredLevel,
         Ballot ballot,
         long flushCount,
         long commitIndex,

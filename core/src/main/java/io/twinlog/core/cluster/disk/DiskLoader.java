@@ -67,7 +67,7 @@ final class DiskLoader {
                                         decode(log.get(4), LogMark::read).orElse(LogMark.START);
                                 image = new DiskImage(
                                         decode(log.get(0), Identity::read).orElse(null),
-                                        log.get(1).isPresent(),
+                                        decode(log.get(1), ByteSource::readByte).orElse(0),
                                         decode(log.get(2), RaftCodec::readBallot)
                                                 .orElse(Ballot.NONE),
                                         decode(log.get(5), ByteSource::readLong).orElse(0L),

@@ -289,10 +289,11 @@ public final class DiskSide {
     private void onLoaded(DiskImage loaded) {
         Identity found = loaded.identity();
         Charter charter = found == null ? null : found.charter();
-        if (found != null && charter != null) {
+        if (found != null && (charter != null || found.restoredFrom() != 0)) {
             context.levels.adoptStored(found.level());
         }
-        if (loaded.restoreMark()) {
+        if (loaded.restoredLevel() != 0) {
+            context.levels.adoptStored(loaded.restoredLevel());
             new Restoration(context, machine, trust.tally).prepare(loaded, inThisLife(this::open));
         } else if (found == null && loaded.header() == null) {
             begin(Identity.blank(context.newId(), 0));

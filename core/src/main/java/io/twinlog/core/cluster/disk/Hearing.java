@@ -137,8 +137,7 @@ final class Hearing {
     Optional<Position> floorFromOverlap(long fence) {
         List<Log> rising = witnesses.stream()
                 .filter(knowsOurBoot)
-                .filter(peer -> !peer.report().diskTestimony().tellsTerm()
-                        || peer.report().diskTestimony().term() >= fence)
+                .filter(peer -> peer.report().diskTestimony().term() >= fence)
                 .map(Log::of)
                 .filter(log -> log.trust() == Trust.SOUND)
                 .sorted(BY_LAST)

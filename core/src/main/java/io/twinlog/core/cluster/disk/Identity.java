@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param diskId the voter in the disk log; zero between giving one up and having emptied the table store
  * @param mayFound false for a disk that once held data, so that losing every disk never passes for a first start
  * @param restoredFrom the fingerprint of the tables that the folder was restored with, or zero
- * @param level the cluster's feature level. It is the first byte stored, where release 0.2 refuses anything but 1.
+ * @param level the cluster's feature level. It is the first byte stored, so that an older release refuses the folder.
  */
 record Identity(long diskId, @Nullable Charter charter, boolean mayFound, long restoredFrom, Boots boots, int level) {
     static Identity blank(long diskId, long restoredFrom) {

@@ -36,7 +36,7 @@ final class Restoration {
         LOG.info(
                 "This folder starts a new cluster from its tables, as of entry {}",
                 image.applied().index());
-        Identity identity = Identity.blank(context.newId(), image.fingerprint());
+        Identity identity = Identity.blank(context.newId(), image.fingerprint()).atLeastAt(context.levels.current());
         tally.vouchFor(identity, 0);
         WriteBatch blank = new WriteBatch()
                 .deleteRange(new byte[] {0}, LogKeys.ENTRIES_END)

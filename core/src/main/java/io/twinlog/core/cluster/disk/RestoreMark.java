@@ -13,8 +13,9 @@ import io.twinlog.protocol.ByteSource;
 public final class RestoreMark {
     private RestoreMark() {}
 
-    public static WriteBatch batch() {
-        return new WriteBatch().put(LogKeys.RESTORE_MARK, new byte[] {1});
+    /** @param level the feature level of the tables */
+    public static WriteBatch batch(int level) {
+        return new WriteBatch().put(LogKeys.RESTORE_MARK, new byte[] {(byte) level});
     }
 
     /** Where a table store says how much of the log it holds. */

@@ -4,7 +4,6 @@ import io.twinlog.core.cluster.Seat;
 import io.twinlog.core.cluster.messages.PeerMessage.Beacon;
 import io.twinlog.core.cluster.messages.Roster;
 import io.twinlog.core.cluster.messages.Testimony;
-import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.core.port.LifelineEnd;
 import io.twinlog.core.port.NodeLog;
 import io.twinlog.raft.Configuration;
@@ -38,7 +37,7 @@ public final class DeathWatch {
             diedAt.remove(beacon.process());
             LOG.warn("{} still runs, although its lifeline ended as if it had died", peer.seat);
         }
-        if (peer.reads(FeatureLevel.RELEASE_0_3) && peer.inTouch() && !diedAt.containsKey(beacon.process())) {
+        if (peer.inTouch() && !diedAt.containsKey(beacon.process())) {
             context.ports.network().watch(context.addressOf(peer.seat), beacon.process());
         }
     }

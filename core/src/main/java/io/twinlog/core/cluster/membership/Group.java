@@ -1,12 +1,10 @@
 package io.twinlog.core.cluster.membership;
 
 import io.twinlog.core.cluster.messages.PeerMessage.Consensus;
-import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.core.port.Lane;
 import io.twinlog.core.port.NodeLog;
 import io.twinlog.raft.Ballot;
 import io.twinlog.raft.Configuration;
-import io.twinlog.raft.Delivery;
 import io.twinlog.raft.Host;
 import io.twinlog.raft.LinkPolicy;
 import io.twinlog.raft.LogStorage;
@@ -28,7 +26,6 @@ public final class Group implements Host {
 
     private static final long UNKNOWN = -1;
     private static final long NOT_WAITING = Long.MAX_VALUE;
-    private static final LinkPolicy NO_RELAYS = LinkPolicy.always(Delivery.DIRECT);
     private static final Logger LOG = NodeLog.of(Group.class);
 
     public final Raft raft;
@@ -199,12 +196,7 @@ public final class Group implements Host {
 
     @Override
     public @Nullable LinkPolicy linkPolicy() {
-        if (epoch == DISK_EPOCH) {
-            return null;
-        }
-        return context.levels.current() >= FeatureLevel.RELEASE_0_3
-                ? context.settings.links().policy()
-                : NO_RELAYS;
+        return epoch == DISK_EPOCH ? null : context.settings.links().policy();
     }
 
     @Override

@@ -179,14 +179,6 @@ public final class Peer {
         return report == null ? FeatureLevel.LOWEST : report.highestLevel();
     }
 
-    /**
-     * Whether it can be sent a message of this level. Until the cluster has that level, an older process may take its place
-     * at any time. That one drops the message.
-     */
-    boolean reads(int level) {
-        return level <= Math.max(context.levels.current(), highestLevel());
-    }
-
     /** Only for a peer that has been heard at some time, as are all that follow. */
     public Report report() {
         return Objects.requireNonNull(report);

@@ -5,7 +5,7 @@ import io.twinlog.protocol.ByteSource;
 import java.util.List;
 
 /**
- * The part of a report that lets a disk in doubt find out what it may have forgotten. Release 0.2 sends none.
+ * The part of a report that lets a disk in doubt find out what it may have forgotten.
  *
  * @param term the term of the disk log that the sender has flushed
  * @param fence a term that every receiver should move on to, or zero
@@ -21,26 +21,18 @@ public record DiskTestimony(long term, Trust trust, long fence, List<String> awa
         FORKED
     }
 
-    static final DiskTestimony NONE = new DiskTestimony(-1, Trust.SOUND, 0, List.of(), List.of());
-
-    public boolean tellsTerm() {
-        return term >= 0;
-    }
-
     void write(ByteSink out) {
         out.writeLong(term).writeByte(trust.ordinal()).writeVarLong(fence);
         out.writeList(awaited, DiskTestimony::writeSeat).writeList(declaredLost, DiskTestimony::writeSeat);
     }
 
     static DiskTestimony read(ByteSource in) {
-        return in.hasRemaining()
-                ? new DiskTestimony(
-                        in.readLong(),
-                        in.readEnum(Trust.values()),
-                        in.readVarLong(),
-                        in.readList(ByteSource::readString),
-                        in.readList(ByteSource::readString))
-                : NONE;
+        return new DiskTestimony(
+                in.readLong(),
+                in.readEnum(Trust.values()),
+                in.readVarLong(),
+                in.readList(ByteSource::readString),
+                in.readList(ByteSource::readString));
     }
 
     private static void writeSeat(String seat, ByteSink out) {

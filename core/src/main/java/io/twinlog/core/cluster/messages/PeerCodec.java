@@ -18,7 +18,6 @@ import io.twinlog.core.cluster.messages.PeerMessage.ProbeReply;
 import io.twinlog.core.cluster.messages.PeerMessage.Pull;
 import io.twinlog.core.cluster.messages.PeerMessage.Pulled;
 import io.twinlog.core.cluster.messages.PeerMessage.WarmUp;
-import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.MalformedException;
@@ -150,7 +149,7 @@ public final class PeerCodec {
     /** The message shares no array with the source. */
     public static Envelope decode(ByteSource in, int highestLevel) {
         int level = in.readByte();
-        if (level < FeatureLevel.LOWEST || level > highestLevel) {
+        if (level > highestLevel) {
             throw new MalformedException(
                     "it is of feature level " + level + ", and this node follows only up to " + highestLevel);
         }
@@ -164,11 +163,6 @@ public final class PeerCodec {
     /** The level at which a message of any release was sent. */
     public static int levelOf(byte[] bytes) {
         return bytes.length == 0 ? 0 : Byte.toUnsignedInt(bytes[0]);
-    }
-
-    /** A level that release 0.2 leaves out. */
-    static int readAddedLevel(ByteSource in) {
-        return in.hasRemaining() ? in.readByte() : FeatureLevel.RELEASE_0_2;
     }
 
     private static PeerMessage readMessage(ByteSource in) {
@@ -196,7 +190,7 @@ public final class PeerCodec {
                         in.readVarLong(),
                         in.readVarLong(),
                         readPlace(in),
-                        readAddedLevel(in));
+                        in.readByte());
             case PULLED -> readPulled(in);
             case DECLINED -> new Declined(in.readLong(), in.readBoolean(), Optionals.read(in, PeerCodec::readAddress));
             case NEWS -> new News(Charter.read(in), Roster.read(in), readRacks(in));
@@ -219,7 +213,7 @@ public final class PeerCodec {
 
     private static Map<String, String> readRacks(ByteSource in) {
         Map<String, String> racks = new TreeMap<>();
-        for (int left = in.hasRemaining() ? in.readVarInt() : 0; left > 0; left--) {
+        for (int left = in.readVarInt(); left > 0; left--) {
             racks.put(in.readString(), in.readString());
         }
         return racks;

@@ -2,7 +2,6 @@ package io.twinlog.core.cluster.messages;
 
 import io.twinlog.core.cluster.OrderResult;
 import io.twinlog.core.cluster.Seat;
-import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.raft.Configuration;
 import io.twinlog.raft.Entry;
 import io.twinlog.raft.Message;
@@ -14,21 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What nodes say to each other. {@link PeerCodec} adds the cluster's id and the sender's name to each. */
 public sealed interface PeerMessage {
-    /** The feature level that brought this kind. Send it only to a node that {@link Peer#reads} that level. */
-    default int level() {
-        return FeatureLevel.RELEASE_0_2;
-    }
 
     /** A Raft message: of the memory log in the given epoch, or of the disk log if that is zero. */
-    record Consensus(long epoch, long fromId, long toId, Message message) implements PeerMessage {
-        @Override
-        public int level() {
-            boolean relaying = message instanceof Message.Relayed
-                    || message instanceof Message.Forward
-                    || message instanceof Message.Missing;
-            return relaying ? FeatureLevel.RELEASE_0_3 : FeatureLevel.RELEASE_0_2;
-        }
-    }
+    record Consensus(long epoch, long fromId, long toId, Message message) implements PeerMessage {}
 
     /**
      * A node's report on itself. It doubles as a poll: the report was made after the receiver's own clock read {@code
@@ -106,7 +93,7 @@ public sealed interface PeerMessage {
     /** @param gone whether the entries asked for have left the source's window */
     record Declined(long stream, boolean gone, @Nullable String askInstead) implements PeerMessage {}
 
-    /** @param racks by seat; release 0.2 tells none */
+    /** @param racks by seat */
     record News(Charter charter, Roster roster, Map<String, String> racks) implements PeerMessage {}
 
     /** Part zero of an unknown id makes a checkpoint, which must have applied at least the given entry. */
@@ -134,12 +121,7 @@ public sealed interface PeerMessage {
      * @param sick whether the sender is about to give up the lead because its machine is sick
      * @param overloaded whether it keeps the lead because its trouble came with the load
      */
-    record Probe(long sentAt, boolean callsExamination, boolean sick, boolean overloaded) implements PeerMessage {
-        @Override
-        public int level() {
-            return FeatureLevel.RELEASE_0_3;
-        }
-    }
+    record Probe(long sentAt, boolean callsExamination, boolean sick, boolean overloaded) implements PeerMessage {}
 
     /**
      * @param timed whether the sender was watching its loop
@@ -149,12 +131,7 @@ public sealed interface PeerMessage {
             long sentAt,
             boolean timed,
             long awayNanos,
-            @Nullable Vitals vitals) implements PeerMessage {
-        @Override
-        public int level() {
-            return FeatureLevel.RELEASE_0_3;
-        }
-    }
+            @Nullable Vitals vitals) implements PeerMessage {}
 
     /** Opens a connection before a failover needs it. */
     record WarmUp() implements PeerMessage {}

@@ -25,8 +25,6 @@ public record Report(
         DiskTestimony diskTestimony,
         long tableLimitBytes,
         String rack) {
-    /** Release 0.2 does not tell its limit. */
-    public static final long UNKNOWN_LIMIT = 0;
 
     public byte[] encode() {
         ByteSink out = new ByteSink(2048);
@@ -35,8 +33,7 @@ public record Report(
         standing.write(out);
         disk.write(out);
         out.writeVarLong(memoryApplied).writeBoolean(memoryLed);
-        // Release 0.2 lists the seats that refuse its connections here. An empty list keeps it from counting them as
-        // lost.
+        // The format has an empty list here, which nothing reads.
         out.writeVarLong(0);
         out.writeByte(highestLevel).writeByte(highestLevelWithPullers);
         testimony.write(out);
@@ -61,11 +58,11 @@ public record Report(
                 disk,
                 memoryApplied,
                 memoryLed,
-                PeerCodec.readAddedLevel(in),
-                PeerCodec.readAddedLevel(in),
+                in.readByte(),
+                in.readByte(),
                 Testimony.read(in),
                 DiskTestimony.read(in),
-                in.hasRemaining() ? in.readVarLong() : UNKNOWN_LIMIT,
-                in.hasRemaining() ? in.readString() : "");
+                in.readVarLong(),
+                in.readString());
     }
 }

@@ -14,7 +14,6 @@ import java.util.List;
  * @param heard the processes that it hears now
  */
 public record Testimony(Configuration newest, List<Member> dead, List<Member> heard) {
-    static final Testimony NONE = new Testimony(Configuration.UNKNOWN, List.of(), List.of());
 
     /** The voters before any change that is still under way. */
     public List<Member> voters() {
@@ -26,13 +25,10 @@ public record Testimony(Configuration newest, List<Member> dead, List<Member> he
         out.writeList(dead, RaftCodec::write).writeList(heard, RaftCodec::write);
     }
 
-    /** The report of a node of release 0.2 ends before it. */
     static Testimony read(ByteSource in) {
-        return in.hasRemaining()
-                ? new Testimony(
-                        RaftCodec.readConfiguration(in),
-                        in.readList(RaftCodec::readMember),
-                        in.readList(RaftCodec::readMember))
-                : NONE;
+        return new Testimony(
+                RaftCodec.readConfiguration(in),
+                in.readList(RaftCodec::readMember),
+                in.readList(RaftCodec::readMember));
     }
 }

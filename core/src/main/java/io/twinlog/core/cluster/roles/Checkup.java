@@ -8,7 +8,6 @@ import io.twinlog.core.cluster.membership.Peers;
 import io.twinlog.core.cluster.membership.Timings;
 import io.twinlog.core.cluster.messages.PeerMessage.Probe;
 import io.twinlog.core.cluster.messages.Vitals;
-import io.twinlog.core.port.FeatureLevel;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.LongBinaryOperator;
@@ -88,9 +87,6 @@ final class Checkup {
      * @param led the memory group, if this node is the lock manager
      */
     long poll(@Nullable Group led) {
-        if (context.levels.current() < FeatureLevel.RELEASE_0_3) {
-            return Long.MAX_VALUE;
-        }
         long now = context.now();
         if (led == null) {
             leadingSince = Long.MAX_VALUE;

@@ -204,15 +204,6 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
         return context.levels.current();
     }
 
-    @Override
-    public int featureLevelOf(String address) {
-        return participant instanceof SeatedNode node
-                ? context.namesAt(address).stream()
-                        .mapToInt(name -> node.peers.get(name).highestLevel())
-                        .reduce(featureLevel(), Math::max)
-                : featureLevel();
-    }
-
     public FeatureStatus features() {
         return new FeatureStatus(
                 featureLevel(),
@@ -275,7 +266,6 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
     @Override
     public long smallestTableLimit(long usedBytes) {
         return reportsOfOthers()
-                .filter(report -> report.tableLimitBytes() != Report.UNKNOWN_LIMIT)
                 .filter(report -> report.standing().memoryWhole() || Logs.canHold(report.tableLimitBytes(), usedBytes))
                 .mapToLong(Report::tableLimitBytes)
                 .reduce(tables.limitBytes(), Math::min);
@@ -361,10 +351,6 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
             return;
         }
         if (!admits(envelope)) {
-            return;
-        }
-        if (envelope.message().level() > context.levels.highest()) {
-            LOG.error("Dropped a message of a feature level that this node cannot follow");
             return;
         }
         if (envelope.clusterId() != 0 && envelope.clusterId() == context.clusterId()) {

@@ -16,7 +16,6 @@ import io.twinlog.core.cluster.messages.PeerMessage.Declined;
 import io.twinlog.core.cluster.messages.PeerMessage.News;
 import io.twinlog.core.cluster.messages.PeerMessage.Place;
 import io.twinlog.core.cluster.messages.PeerMessage.Pulled;
-import io.twinlog.core.cluster.messages.Report;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -113,7 +112,7 @@ final class ReadReplica implements Participant {
                         0,
                         Role.UNKNOWN,
                         0,
-                        Report.UNKNOWN_LIMIT))
+                        0))
                 .toList();
         return new ClusterStatus(
                 context.name(),

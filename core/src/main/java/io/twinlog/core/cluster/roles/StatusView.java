@@ -194,8 +194,7 @@ final class StatusView {
         Report report = reports.get(seat);
         if (report == null) {
             Contact contact = node.peers.get(seat).refusing() ? Contact.REFUSING : Contact.SILENT;
-            return new SeatStatus(
-                    seat, context.addressOf(seat), contact, Role.UNKNOWN, 0, Role.UNKNOWN, 0, Report.UNKNOWN_LIMIT);
+            return new SeatStatus(seat, context.addressOf(seat), contact, Role.UNKNOWN, 0, Role.UNKNOWN, 0, 0);
         }
         return new SeatStatus(
                 seat,

@@ -73,26 +73,11 @@ class PeerCodecTest {
     void aMessageThatIsCutShortIsRefused() {
         for (PeerMessage message : messages()) {
             byte[] whole = encode(message);
-            int added = message instanceof Pull ? 1 : 0;
-            int withoutRacks = message instanceof News ? encode(new News(CHARTER, ROSTER, Map.of())).length - 1 : -1;
-            for (int length = 0; length < whole.length - added; length++) {
+            for (int length = 0; length < whole.length; length++) {
                 byte[] cut = Arrays.copyOf(whole, length);
-                if (length == withoutRacks) {
-                    assertThat(((News) PeerCodec.decode(cut, LEVEL).message()).racks())
-                            .isEmpty();
-                    continue;
-                }
                 assertThatExceptionOfType(MalformedException.class).isThrownBy(() -> PeerCodec.decode(cut, LEVEL));
             }
         }
-    }
-
-    @Test
-    void aPullWithoutALevelIsFromTheFirstRelease() {
-        byte[] whole = encode(new Pull("a:1", 1, 2, true, -1, 3, 4, Place.START_OF_COPY, 2));
-        Pull old = (Pull)
-                PeerCodec.decode(Arrays.copyOf(whole, whole.length - 1), LEVEL).message();
-        assertThat(old.highestLevel()).isEqualTo(FeatureLevel.RELEASE_0_2);
     }
 
     @Test

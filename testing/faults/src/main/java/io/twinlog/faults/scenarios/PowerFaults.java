@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 
 /** A bare majority of the nodes loses its memory, at one instant. Rolling restarts must not add up to that. */
 final class PowerFaults {
-    /** Longer than the ten seconds after which release 0.2 took refused connections for a death. */
+    /** Long enough that a rule which took refused connections for a death would show. */
     static final double LONG_WAIT_SECONDS = 13;
 
     private static final Path GERMAN_MESSAGES = Path.of("/usr/share/locale/de/LC_MESSAGES/libc.mo");

@@ -2,7 +2,6 @@ package io.twinlog.simulation.checks;
 
 import io.twinlog.core.integrity.IntegrityStatus;
 import io.twinlog.core.integrity.VerifyReport;
-import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.simulation.SimulatedCluster;
 import io.twinlog.simulation.SimulatedNode;
 import io.twinlog.simulation.SimulatedNode.Life;
@@ -30,8 +29,7 @@ public final class NoFalseAlarm implements SimulatedNode.Observer {
         cluster.findLeader()
                 .map(SimulatedNode::life)
                 .ifPresent(life -> life.task().deliver(() -> {
-                    if (life.node().cluster().leadership() != 0
-                            && life.node().cluster().featureLevel() >= FeatureLevel.RELEASE_0_3) {
+                    if (life.node().cluster().leadership() != 0) {
                         life.node().integrity().verify(NoFalseAlarm::expectNoDifference);
                     }
                 }));

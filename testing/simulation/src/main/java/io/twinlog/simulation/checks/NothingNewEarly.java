@@ -17,17 +17,19 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Nothing that release 0.2 cannot read reaches a node that stands for it, or is applied at feature level 1; and the level
+ * Nothing that release 0.3 cannot read reaches a node that stands for it, or is applied at feature level 2; and the level
  * does not rise past a seat. What that release reads is written out here, apart from the code that is checked.
  */
 public final class NothingNewEarly implements SimulatedNode.Observer {
-    private static final int LAST_MESSAGE_KIND = 12;
+    private static final int LAST_MESSAGE_KIND = 14;
     private static final int CONSENSUS = 0;
-    private static final int LAST_CONSENSUS_KIND = 10;
+    private static final int LAST_CONSENSUS_KIND = 13;
     private static final int ENGINE_NOTE = 2;
     private static final int LAST_QUESTION = 2;
-    private static final int LAST_RECORD_KIND = 5;
-    private static final String ENGINE_KEYS = "hsbo";
+    private static final int CHECKSUM_NOTE = 0xFF;
+    private static final int LAST_RECORD_KIND = 6;
+    private static final int LAST_HIDDEN_TABLE = 2;
+    private static final String ENGINE_KEYS = "hstboc";
 
     private final SimulatedCluster cluster;
     private final Map<Life, Long> checkedUpTo = new HashMap<>();
@@ -39,7 +41,7 @@ public final class NothingNewEarly implements SimulatedNode.Observer {
 
     @Override
     public void started(Life life) {
-        if (life.node().cluster().features().highest() == FeatureLevel.RELEASE_0_2) {
+        if (life.node().cluster().features().highest() == FeatureLevel.RELEASE_0_3) {
             life.peers().listen(new Tap(life.node().peers()));
         }
     }
@@ -47,7 +49,7 @@ public final class NothingNewEarly implements SimulatedNode.Observer {
     @Override
     public void passEnded(Life life) {
         Cluster node = life.node().cluster();
-        if (node.featureLevel() == FeatureLevel.RELEASE_0_2) {
+        if (node.featureLevel() == FeatureLevel.RELEASE_0_3) {
             checkEntries(life);
         } else if (!risen) {
             risen = true;
@@ -75,7 +77,7 @@ public final class NothingNewEarly implements SimulatedNode.Observer {
                 checkedUpTo.put(life, index);
             }
         }
-        if (life.machine().settings().cluster().highestLevel() == FeatureLevel.RELEASE_0_2) {
+        if (life.machine().settings().cluster().highestLevel() == FeatureLevel.RELEASE_0_3) {
             life.machine()
                     .tableDisk()
                     .rows()
@@ -90,7 +92,7 @@ public final class NothingNewEarly implements SimulatedNode.Observer {
             expect(record.kind().ordinal() <= LAST_RECORD_KIND, "a record of kind " + record.kind() + " was logged");
             for (Writes writes = record.writes(); writes.next(); ) {
                 expect(
-                        writes.tableId() == 0 || writes.tableId() >= Schema.FIRST_TABLE_ID,
+                        writes.tableId() <= LAST_HIDDEN_TABLE || writes.tableId() >= Schema.FIRST_TABLE_ID,
                         "a new hidden table was written");
             }
         }
@@ -98,7 +100,7 @@ public final class NothingNewEarly implements SimulatedNode.Observer {
 
     /** A message of a higher level is turned away whole, whatever it holds. */
     private static void checkMessage(ByteSource message) {
-        if (message.readByte() != FeatureLevel.RELEASE_0_2) {
+        if (message.readByte() != FeatureLevel.RELEASE_0_3) {
             return;
         }
         message.readLong();
@@ -114,7 +116,8 @@ public final class NothingNewEarly implements SimulatedNode.Observer {
             message.readString();
             message.readVarLong();
             message.readVarLong();
-            expect(message.readByte() <= LAST_QUESTION, "a new kind of question was asked");
+            int question = message.readByte();
+            expect(question <= LAST_QUESTION || question == CHECKSUM_NOTE, "a new kind of question was asked");
         }
     }
 

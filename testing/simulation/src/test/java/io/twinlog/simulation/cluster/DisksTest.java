@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twinlog.core.cluster.ClusterSettings;
 import io.twinlog.core.cluster.disk.RestoreMark;
+import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.core.port.WriteBatch;
 import io.twinlog.simulation.world.Disk;
 import io.twinlog.simulation.world.DiskStore;
@@ -457,7 +458,7 @@ class DisksTest {
         long digest = survivor.disk.digest;
         all.nodes.forEach(ToyNode::kill);
         all.nodes.stream().filter(node -> node != survivor).forEach(ToyNode::wipe);
-        writeWithATool(all, survivor, RestoreMark.batch());
+        writeWithATool(all, survivor, RestoreMark.batch(FeatureLevel.LOWEST));
 
         ToyCluster.configure(survivor, List.of(survivor));
         survivor.start();
@@ -471,6 +472,27 @@ class DisksTest {
         all.expectAgreement(all.nodes);
         assertThat(survivor.cluster.clusterId()).isNotEqualTo(oldCluster);
         assertThat(survivor.epoch()).isGreaterThan(1_000_000_000_000L);
+    }
+
+    /** The level comes from the mark after a restore, and from the folder's own identity after a recovery. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aRestoredFolderKeepsTheLevelOfItsData(boolean fromBackup) {
+        ToyCluster all = ToyCluster.running(1, 3);
+        ToyNode node = all.leader();
+        all.nodes.forEach(ToyNode::kill);
+        if (fromBackup) {
+            node.wipe();
+        }
+        writeWithATool(all, node, RestoreMark.batch(fromBackup ? FeatureLevel.HIGHEST : FeatureLevel.LOWEST));
+        node.start();
+        all.world.runFor(SECOND);
+        node.kill();
+
+        node.settings = node.settings.withHighestLevel(FeatureLevel.LOWEST);
+        node.start();
+        assertThatThrownBy(() -> all.world.runFor(SECOND))
+                .hasStackTraceContaining("feature level " + FeatureLevel.HIGHEST);
     }
 
     private static void writeWithATool(ToyCluster all, ToyNode stopped, WriteBatch batch) {

@@ -10,12 +10,10 @@ import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import io.twinlog.client.Result;
 import io.twinlog.client.Row;
 import io.twinlog.client.TableBuilder;
-import io.twinlog.core.port.Access;
 import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.Table;
-import io.twinlog.protocol.wire.Wire;
 import io.twinlog.simulation.SimulatedNode;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -67,9 +65,8 @@ class SchemaCostTest extends EngineScenario {
     }
 
     @Test
-    void aNewClientGetsEditsAndAnOldOneWholeSchemas() {
+    void aClientGetsTheWholeSchemaOnceAndThenEdits() {
         RawSession current = new RawSession(cluster, follower());
-        RawSession old = new RawSession(cluster, follower(), Wire.LOWEST_VERSION, Access.OPEN);
         createAndDrop(3);
 
         assertThat(current.all(Reply.SchemaChanged.class)).hasSize(1);
@@ -79,8 +76,6 @@ class SchemaCostTest extends EngineScenario {
             followed = edited.edit().applyTo(followed);
         }
         assertThat(followed).isEqualTo(schemaOn(manager()));
-        assertThat(old.all(Reply.SchemaEdited.class)).isEmpty();
-        assertThat(old.all(Reply.SchemaChanged.class).getLast().schema()).isEqualTo(followed);
     }
 
     @Test
