@@ -7,7 +7,6 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoHandlerFactory;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -19,7 +18,6 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioChannelOption;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.TimeUnit;
 import jdk.net.ExtendedSocketOptions;
 
@@ -36,11 +34,15 @@ public final class Sockets {
     }
 
     public static EventLoopGroup threads(String name, int count) {
-        return new MultiThreadIoEventLoopGroup(count, new DefaultThreadFactory(name, true), ioHandlers());
+        return new SocketThreads(name, count, ioHandlers());
     }
 
+    /** It asks each thread, since the news that all have ended can be lost to a full heap. */
     public static void stop(EventLoopGroup threads) {
-        threads.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+        var ended = threads.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+        while (!threads.isTerminated()) {
+            ended.awaitUninterruptibly(100);
+        }
     }
 
     public static Class<? extends ServerSocketChannel> serverChannel() {

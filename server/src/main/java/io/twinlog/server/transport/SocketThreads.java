@@ -1,0 +1,44 @@
+package io.twinlog.server.transport;
+
+import io.netty.channel.IoEventLoop;
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.SingleThreadIoEventLoop;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.concurrent.Executor;
+
+/**
+ * Netty's threads, but for one thing. An error, such as a full heap, would end one of Netty's in silence and leave its
+ * sockets open for good. These report it as uncaught, and go on until they are stopped.
+ */
+final class SocketThreads extends MultiThreadIoEventLoopGroup {
+    SocketThreads(String name, int count, IoHandlerFactory handlers) {
+        super(count, new DefaultThreadFactory(name, true), handlers);
+    }
+
+    @Override
+    protected IoEventLoop newChild(Executor executor, IoHandlerFactory handlers, Object... unused) {
+        return new SingleThreadIoEventLoop(this, executor, handlers) {
+            @Override
+            protected void run() {
+                while (true) {
+                    try {
+                        super.run();
+                        return;
+                    } catch (RuntimeException | Error error) {
+                        report(error);
+                    }
+                }
+            }
+        };
+    }
+
+    private static void report(Throwable error) {
+        try {
+            Thread thread = Thread.currentThread();
+            thread.getUncaughtExceptionHandler().uncaughtException(thread, error);
+        } catch (OutOfMemoryError stillFull) {
+            // A handler notes the error before it logs it.
+        }
+    }
+}
