@@ -13,7 +13,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.FlushOptions;
-import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Snapshot;
@@ -37,12 +36,12 @@ final class Database implements AutoCloseable {
     /** The log has none: its files are deleted whole as it is cut. */
     private final @Nullable Reclaimer reclaimer;
 
-    private Database(StoreKind kind, RocksOptions options, SyncMark mark, RocksDB rocks) {
+    private Database(StoreKind kind, RocksOptions options, SyncMark mark, RocksDB rocks, boolean writable) {
         this.kind = kind;
         this.options = options;
         this.mark = mark;
         this.rocks = rocks;
-        reclaimer = kind == StoreKind.TABLES ? new Reclaimer(rocks) : null;
+        reclaimer = writable && kind == StoreKind.TABLES ? new Reclaimer(rocks) : null;
     }
 
     static void create(Path folder, StoreKind kind, long memoryBytes) throws IOException {
@@ -55,26 +54,58 @@ final class Database implements AutoCloseable {
         }
     }
 
+    /** Replays the write-ahead log up to its first bad record, after a dry run that leaves damaged files as they are. */
     static Database open(Path folder, StoreKind kind, long memoryBytes) throws IOException {
+        openToRead(folder, kind, memoryBytes).close();
+        return open(folder, kind, new RocksOptions(kind, memoryBytes), true);
+    }
+
+    /** Changes no file. Throws a {@link DamageException} unless all that was synced is there. */
+    static Database openToRead(Path folder, StoreKind kind, long memoryBytes) throws IOException {
         RocksLibrary.load();
-        SyncMark mark = new SyncMark(folder);
-        RocksOptions options = new RocksOptions(kind, memoryBytes);
+        Database database = open(folder, kind, new RocksOptions(kind, memoryBytes), false);
         try {
-            return new Database(kind, options, mark, recover(folder.toString(), options.options(), mark));
+            database.checkWhole();
+            return database;
         } catch (IOException e) {
-            options.close();
-            mark.close();
+            database.close();
             throw e;
         }
     }
 
-    /** Replays the write-ahead log up to its first bad record, after a dry run that leaves damaged files as they are. */
-    private static RocksDB recover(String folder, Options options, SyncMark mark) throws IOException {
+    /** Changes no file, and takes whatever is left of them. */
+    static Database openRemains(Path folder, StoreKind kind, long memoryBytes) throws IOException {
+        RocksLibrary.load();
+        return open(folder, kind, new RocksOptions(kind, memoryBytes, false), false);
+    }
+
+    private static Database open(Path folder, StoreKind kind, RocksOptions options, boolean writable)
+            throws IOException {
+        SyncMark mark = null;
+        Database database = null;
         try {
-            try (RocksDB dryRun = RocksDB.openReadOnly(options, folder)) {
-                mark.checkReached(dryRun.getLatestSequenceNumber());
+            mark = new SyncMark(folder);
+            RocksDB rocks = writable
+                    ? RocksDB.open(options.options(), folder.toString())
+                    : RocksDB.openReadOnly(options.options(), folder.toString());
+            database = new Database(kind, options, mark, rocks, writable);
+            return database;
+        } catch (RocksDBException e) {
+            throw DamageException.from(e);
+        } finally {
+            if (database == null) {
+                options.close();
+                if (mark != null) {
+                    mark.close();
+                }
             }
-            return RocksDB.open(options, folder);
+        }
+    }
+
+    private void checkWhole() throws IOException {
+        try {
+            int notes = kind == StoreKind.TABLES ? Reclaimer.notes(rocks).size() : 0;
+            mark.checkReached(rocks.getLatestSequenceNumber(), notes);
         } catch (RocksDBException e) {
             throw DamageException.from(e);
         }
@@ -89,16 +120,18 @@ final class Database implements AutoCloseable {
                 }
             }
             rocks.write(kind == StoreKind.LOG ? how.setSync(sync) : how.setDisableWAL(true), joined);
+            // The reclaimer writes too, and the flush need not cover what it writes from now on.
+            long written = rocks.getLatestSequenceNumber();
             if (sync && kind == StoreKind.TABLES) {
                 try (FlushOptions flush = new FlushOptions()) {
                     rocks.flush(flush.setWaitForFlush(true).setAllowWriteStall(true));
                 }
             }
+            if (sync) {
+                mark.advance(written);
+            }
         } catch (RocksDBException e) {
             throw DamageException.from(e);
-        }
-        if (sync) {
-            mark.advance(rocks.getLatestSequenceNumber());
         }
     }
 

@@ -70,7 +70,7 @@ final class Reclaimer implements AutoCloseable {
 
     /** Returns once the files hold nothing of any range that was deleted before the call. */
     synchronized void reclaim() throws RocksDBException {
-        List<byte[]> notes = notes();
+        List<byte[]> notes = notes(rocks);
         if (notes.isEmpty()) {
             return;
         }
@@ -96,7 +96,8 @@ final class Reclaimer implements AutoCloseable {
         }
     }
 
-    private List<byte[]> notes() throws RocksDBException {
+    /** One for each range that is still to be removed. */
+    static List<byte[]> notes(RocksDB rocks) throws RocksDBException {
         List<byte[]> notes = new ArrayList<>();
         try (RocksIterator cursor = rocks.newIterator()) {
             for (cursor.seek(NOTES); cursor.isValid(); cursor.next()) {

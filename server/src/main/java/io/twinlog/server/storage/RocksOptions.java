@@ -24,9 +24,15 @@ final class RocksOptions implements AutoCloseable {
 
     private final Cache cache;
     private final Filter filter = new BloomFilter(FILTER_BITS_PER_KEY);
-    private final Options options = trackingLogFiles();
+    private final Options options;
 
     RocksOptions(StoreKind kind, long memoryBytes) {
+        this(kind, memoryBytes, true);
+    }
+
+    /** @param strict whether a file that is missing or cut short stops the database from opening */
+    RocksOptions(StoreKind kind, long memoryBytes, boolean strict) {
+        options = strict ? trackingLogFiles() : new Options().setParanoidChecks(false);
         long memtableBytes = Math.min(memoryBytes / 4, MAX_MEMTABLE_BYTES);
         cache = new LRUCache(memoryBytes - 2 * memtableBytes, -1, false, 0.5);
         // Indexes and filters come in small parts through the cache, so memory does not grow with the data.

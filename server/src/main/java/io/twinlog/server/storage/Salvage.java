@@ -1,8 +1,10 @@
 package io.twinlog.server.storage;
 
 import io.twinlog.core.cluster.disk.RestoreMark;
-import io.twinlog.core.port.Store.Page;
+import io.twinlog.core.port.WriteBatch;
+import io.twinlog.protocol.StoredRow;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,62 +13,74 @@ import java.util.Optional;
 /**
  * Finds, among a stopped node's present files and those that it set aside, the tables and the log that together reach
  * furthest. A node that gave up its disk and found nobody to copy from has its only data in the files set aside.
+ *
+ * <p>Tables count if every block of them can be read, even if their last writes are lost. A damaged log counts up to the
+ * first entry that is needed and cannot be read.
  */
-final class Salvage {
-    private static final int PAGE_ROWS = 10_000;
-    private static final int PAGE_BYTES = 4 << 20;
+final class Salvage implements AutoCloseable {
+    /** @param whole whether it holds all that was synced, as far as opening and verifying it can tell */
+    private record Candidate(Path path, Database database, boolean whole) {}
 
-    private record Candidate(Path path, Database database) {}
+    /** The tables hold the entries up to {@code applied}, and the log continues them to {@code reach}. */
+    private record Pair(Candidate tables, Candidate log, long applied, long reach, boolean logWhole) {}
 
+    private final long memoryBytes;
+    private final StoreFolder tables;
+    private final StoreFolder log;
     private final List<String> notes = new ArrayList<>();
     private final List<Database> opened = new ArrayList<>();
 
-    private Salvage() {}
+    private Salvage(Path data, long memoryBytes) {
+        this.memoryBytes = memoryBytes;
+        tables = new StoreFolder(data, StoreKind.TABLES, memoryBytes);
+        log = new StoreFolder(data, StoreKind.LOG, memoryBytes);
+    }
 
     /** Makes the best pair current, and marks all other files as never to be deleted. Returns notes for the operator. */
     static List<String> bringBackNewest(Path data, long memoryBytes) throws IOException {
-        Salvage salvage = new Salvage();
-        StoreFolder tables = new StoreFolder(data, StoreKind.TABLES, memoryBytes);
-        StoreFolder log = new StoreFolder(data, StoreKind.LOG, memoryBytes);
-        Path bestTables = tables.current();
-        Path bestLog = log.current();
-        long bestReach = 0;
-        try {
-            List<Candidate> logs = salvage.candidates(log);
-            for (Candidate someTables : salvage.candidates(tables)) {
-                for (Candidate someLog : logs) {
-                    long reach = reach(someTables.database(), someLog.database());
-                    if (reach > bestReach) {
-                        bestReach = reach;
-                        bestTables = someTables.path();
-                        bestLog = someLog.path();
-                    }
-                }
-            }
-        } finally {
-            for (Database database : salvage.opened) {
-                database.close();
-            }
+        Salvage salvage = new Salvage(data, memoryBytes);
+        Pair best;
+        Path bestLog;
+        try (salvage) {
+            best = salvage.bestPair().orElseThrow(() -> {
+                salvage.notes.addFirst(data + " holds no data to start from, and is unchanged.");
+                return new IOException(String.join(" ", salvage.notes));
+            });
+            bestLog = best.logWhole() ? best.log().path() : salvage.copyReadableLog(best);
         }
-        if (bestReach == 0) {
-            salvage.notes.addFirst(data + " holds no data to start from, and is unchanged.");
-            throw new IOException(String.join(" ", salvage.notes));
+        if (!best.tables().whole()) {
+            SyncMark.forget(best.tables().path());
         }
-        salvage.use(tables, bestTables);
-        salvage.use(log, bestLog);
+        salvage.use(salvage.tables, best.tables().path());
+        salvage.use(salvage.log, bestLog);
         return salvage.notes;
     }
 
-    /** The present database comes first, so that it wins a tie. */
-    private List<Candidate> candidates(StoreFolder folder) throws IOException {
+    private Optional<Pair> bestPair() throws IOException {
+        List<Candidate> logs = candidates(log, StoreKind.LOG);
+        Pair best = null;
+        for (Candidate someTables : candidates(tables, StoreKind.TABLES)) {
+            for (Candidate someLog : logs) {
+                Pair pair = pair(someTables, someLog);
+                if (pair.reach() > (best == null ? 0 : best.reach())) {
+                    best = pair;
+                }
+            }
+        }
+        return Optional.ofNullable(best);
+    }
+
+    /** The present database comes first, so that it wins a tie. An empty one stands in if none can be read. */
+    private List<Candidate> candidates(StoreFolder folder, StoreKind kind) throws IOException {
         folder.clean();
-        opened.add(folder.open());
-        List<Candidate> found = new ArrayList<>(List.of(new Candidate(folder.current(), opened.getLast())));
-        for (Path path : folder.listSetAside()) {
+        folder.finishSwap();
+        List<Path> paths = new ArrayList<>(Files.exists(folder.current()) ? List.of(folder.current()) : List.of());
+        paths.addAll(folder.listSetAside());
+        paths.add(folder.newEmpty());
+        List<Candidate> found = new ArrayList<>();
+        for (Path path : paths) {
             try {
-                opened.add(folder.openSetAside(path));
-                opened.getLast().verify();
-                found.add(new Candidate(path, opened.getLast()));
+                found.add(inspect(path, kind));
             } catch (IOException unreadable) {
                 notes.add(path + " cannot be read: " + unreadable.getMessage() + ".");
             }
@@ -74,28 +88,84 @@ final class Salvage {
         return found;
     }
 
-    /** The last entry that the tables hold, or that the log continues them to. */
-    private static long reach(Database tables, Database log) throws IOException {
-        Optional<byte[]> applied =
-                tables.get(List.of(RestoreMark.appliedKey()), Long.MAX_VALUE).getFirst();
-        long reach = applied.map(RestoreMark::appliedIndex).orElse(0L);
-        while (true) {
-            if (log.get(List.of(RestoreMark.entryKey(reach + 1)), Long.MAX_VALUE)
-                    .getFirst()
-                    .isEmpty()) {
-                return reach;
+    private Candidate inspect(Path path, StoreKind kind) throws IOException {
+        try {
+            opened.add(Database.openToRead(path, kind, memoryBytes));
+            opened.getLast().verify();
+            return new Candidate(path, opened.getLast(), true);
+        } catch (DamageException damage) {
+            Database remains = Database.openRemains(path, kind, memoryBytes);
+            opened.add(remains);
+            if (kind == StoreKind.TABLES) {
+                remains.verify();
+            } else {
+                var _ = headOf(remains);
             }
-            Page page = log.scan(
-                    RestoreMark.entryKey(reach + 1), RestoreMark.entryKey(Long.MAX_VALUE), PAGE_ROWS, PAGE_BYTES, null);
-            reach += page.rows().size();
+            notes.add(path + " is damaged, and what is left of it can be used: " + damage.getMessage() + ".");
+            return new Candidate(path, remains, false);
         }
+    }
+
+    private static Pair pair(Candidate tables, Candidate log) throws IOException {
+        long applied = get(tables.database(), RestoreMark.appliedKey())
+                .map(RestoreMark::appliedIndex)
+                .orElse(0L);
+        long reach = applied;
+        try {
+            // A node reads this entry too, to see that the log continues its tables.
+            var _ = get(log.database(), RestoreMark.entryKey(applied));
+            while (get(log.database(), RestoreMark.entryKey(reach + 1)).isPresent()) {
+                reach++;
+            }
+            return new Pair(tables, log, applied, reach, log.whole());
+        } catch (DamageException damage) {
+            return new Pair(tables, log, applied, reach, false);
+        }
+    }
+
+    /** The damaged log stays as it is. */
+    private Path copyReadableLog(Pair pair) throws IOException {
+        Path path = log.newEmpty();
+        try (Database copy = Database.open(path, StoreKind.LOG, memoryBytes)) {
+            for (long index = pair.applied(); pair.reach() > pair.applied() && index <= pair.reach(); index++) {
+                byte[] key = RestoreMark.entryKey(index);
+                Optional<byte[]> entry = get(pair.log().database(), key);
+                if (entry.isPresent()) {
+                    copy.write(List.of(new WriteBatch().put(key, entry.get())), false);
+                }
+            }
+            WriteBatch head = new WriteBatch();
+            headOf(pair.log().database()).forEach(row -> head.put(row.key(), row.value()));
+            copy.write(List.of(head), true);
+        }
+        notes.add("The log in " + pair.log().path() + " can be read up to entry " + pair.reach() + ".");
+        return path;
+    }
+
+    /** What a log holds before its entries, such as the node's identity. */
+    private static List<StoredRow> headOf(Database log) throws IOException {
+        return log.scan(new byte[0], RestoreMark.entryKey(0), Integer.MAX_VALUE, Integer.MAX_VALUE, null)
+                .rows();
+    }
+
+    private static Optional<byte[]> get(Database database, byte[] key) throws IOException {
+        return database.get(List.of(key), Long.MAX_VALUE).getFirst();
     }
 
     private void use(StoreFolder folder, Path database) throws IOException {
         folder.keepSetAside();
+        if (folder.listSetAside().contains(database)) {
+            notes.add("Brought back " + database + ", which reaches further than the files that were in use.");
+        }
         if (!database.equals(folder.current())) {
             folder.bringBack(database);
-            notes.add("Brought back " + database + ", which reaches further than the files that were in use.");
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        for (Database database : opened) {
+            database.close();
         }
     }
 }

@@ -44,15 +44,24 @@ final class StoreFolder {
     /** Opens the database, after finishing a swap if one was decided, or making an empty one if there is none. */
     Database open() throws IOException {
         if (!Files.exists(current) && !Files.exists(next)) {
-            Path empty = newScratch();
-            Database.create(empty, kind, memoryBytes);
-            replaceWith(empty);
+            replaceWith(newEmpty());
         }
+        finishSwap();
+        return Database.open(current, kind, memoryBytes);
+    }
+
+    void finishSwap() throws IOException {
         if (Files.exists(next)) {
             Folders.delete(current);
             Folders.rename(next, current);
         }
-        return Database.open(current, kind, memoryBytes);
+    }
+
+    /** An empty database in a scratch folder. */
+    Path newEmpty() throws IOException {
+        Path empty = newScratch();
+        Database.create(empty, kind, memoryBytes);
+        return empty;
     }
 
     /** The next {@link #open} finds this database, whose files must be synced. */
@@ -72,11 +81,6 @@ final class StoreFolder {
         return Folders.list(root).stream()
                 .filter(entry -> entry.getFileName().toString().startsWith(SET_ASIDE))
                 .toList();
-    }
-
-    /** Opens a database that was set aside, where it lies. */
-    Database openSetAside(Path database) throws IOException {
-        return Database.open(database, kind, memoryBytes);
     }
 
     /** The next {@link #open} finds a database that was set aside, and the present one is set aside in its turn. */

@@ -22,7 +22,9 @@ final class SurfaceScan {
         try {
             if (!Files.notExists(database)) {
                 for (Path file : Folders.list(database)) {
-                    check(file, buffer);
+                    if (!Files.isDirectory(file)) {
+                        check(file, buffer);
+                    }
                 }
             }
         } catch (DamageException damage) {

@@ -3,6 +3,7 @@ package io.twinlog.server.storage;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 
@@ -12,24 +13,38 @@ import java.nio.file.StandardOpenOption;
  * synced itself, so it may be behind the truth and is never ahead.
  */
 final class SyncMark implements AutoCloseable {
+    private static final String FILE = "SYNCED";
+    /** A mark of 0.3.0 or earlier ends here. A later one has one more byte. */
+    private static final int OLD_BYTES = 2 * Long.BYTES;
+
     private final FileChannel file;
-    private final ByteBuffer content = ByteBuffer.allocateDirect(2 * Long.BYTES);
+    private final ByteBuffer content = ByteBuffer.allocateDirect(OLD_BYTES + 1);
 
     SyncMark(Path database) throws IOException {
         file = FileChannel.open(
-                database.resolve("SYNCED"),
-                StandardOpenOption.CREATE,
-                StandardOpenOption.READ,
-                StandardOpenOption.WRITE);
+                database.resolve(FILE), StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
     }
 
     void advance(long sequence) throws IOException {
-        file.write(content.clear().putLong(sequence).putLong(~sequence).flip(), 0);
+        file.write(
+                content.clear()
+                        .putLong(sequence)
+                        .putLong(~sequence)
+                        .put((byte) 1)
+                        .flip(),
+                0);
     }
 
-    void checkReached(long recovered) throws IOException {
-        boolean whole = read() == content.capacity() && content.getLong(0) == ~content.getLong(Long.BYTES);
-        if (whole && recovered < content.getLong(0)) {
+    /** Accepts whatever the database holds now. */
+    static void forget(Path database) throws IOException {
+        Files.deleteIfExists(database.resolve(FILE));
+    }
+
+    /** @param notes how many the {@link Reclaimer} has. An old mark may count their removal, which was not synced. */
+    void checkReached(long recovered, int notes) throws IOException {
+        int bytes = read();
+        boolean whole = bytes >= OLD_BYTES && content.getLong(0) == ~content.getLong(Long.BYTES);
+        if (whole && recovered + (bytes == OLD_BYTES ? notes : 0) < content.getLong(0)) {
             throw new DamageException("writes up to number " + content.getLong(0) + " were synced, but only "
                     + recovered + " can be read");
         }

@@ -1,0 +1,91 @@
+package io.twinlog.server.storage;
+
+import static io.twinlog.server.storage.DrivenStore.bytes;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.twinlog.core.port.WriteBatch;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The mark never claims more than was synced, although the reclaimer writes from a thread of its own. */
+class SyncMarkTest {
+    private static final long MEMORY_BYTES = 16 << 20;
+    private static final int DROPS = 8;
+
+    @TempDir
+    Path folder;
+
+    @BeforeEach
+    void create() throws IOException {
+        Database.create(folder, StoreKind.TABLES, MEMORY_BYTES);
+    }
+
+    private Database open() throws IOException {
+        return Database.open(folder, StoreKind.TABLES, MEMORY_BYTES);
+    }
+
+    private static void dropTables(Database tables) throws IOException {
+        WriteBatch drops = new WriteBatch();
+        for (int table = 0; table < DROPS; table++) {
+            drops.deleteRange(bytes("table" + table), bytes("table" + table + "~"));
+        }
+        tables.write(List.of(drops), true);
+    }
+
+    @Test
+    void aStopAfterAnyFlushBesideTheReclaimerIsNoDamage() throws IOException {
+        for (int round = 0; round < 10; round++) {
+            try (Database tables = open()) {
+                dropTables(tables);
+                CompletableFuture<Void> reclaiming = CompletableFuture.runAsync(() -> {
+                    try {
+                        tables.reclaim();
+                    } catch (IOException e) {
+                        throw new UncheckedIOException(e);
+                    }
+                });
+                do {
+                    tables.write(List.of(new WriteBatch().put(bytes("row"), bytes("" + round))), true);
+                } while (!reclaiming.isDone());
+                reclaiming.join();
+            }
+        }
+        try (Database tables = open()) {
+            assertThat(tables.get(List.of(bytes("row")), 100).getFirst()).hasValue(bytes("9"));
+        }
+    }
+
+    @Test
+    void anOlderBuildsMarkMayCountTheReclaimersWritesButNoMore() throws IOException {
+        try (Database tables = open()) {
+            dropTables(tables);
+        }
+        long synced =
+                ByteBuffer.wrap(Files.readAllBytes(folder.resolve("SYNCED"))).getLong();
+
+        writeOldMark(synced + DROPS + 1);
+        assertThatThrownBy(this::open).isInstanceOf(DamageException.class);
+        writeOldMark(synced + DROPS);
+        open().close();
+
+        try (SyncMark mark = new SyncMark(folder)) {
+            mark.advance(synced + 1);
+        }
+        assertThatThrownBy(this::open).isInstanceOf(DamageException.class);
+    }
+
+    private void writeOldMark(long sequence) throws IOException {
+        Files.write(
+                folder.resolve("SYNCED"),
+                ByteBuffer.allocate(16).putLong(sequence).putLong(~sequence).array());
+    }
+}
