@@ -17,6 +17,7 @@ import io.twinlog.core.port.Authenticator;
 import io.twinlog.server.OpenFileBudget;
 import io.twinlog.server.clients.WatchRoom;
 import io.twinlog.server.transport.AcceptLimit;
+import io.twinlog.server.transport.KeptBuffers;
 import io.twinlog.server.transport.Sockets;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -67,6 +68,7 @@ public final class HttpServer implements AutoCloseable {
                 .channel(Sockets.serverChannel())
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .handler(new AcceptLimit(places::admit))
+                .childOption(ChannelOption.ALLOCATOR, KeptBuffers.SHARED)
                 .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
                 .childHandler(new ChannelInitializer<>() {
                     @Override

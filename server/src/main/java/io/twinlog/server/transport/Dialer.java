@@ -64,6 +64,7 @@ final class Dialer implements AutoCloseable {
                 .group(thread)
                 .channel(Sockets.channel())
                 .disableResolver()
+                .option(ChannelOption.ALLOCATOR, KeptBuffers.SHARED)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
                 // A close then drops what is unsent, and does not leave it to arrive late on a healed path.
                 .option(ChannelOption.SO_LINGER, 0)

@@ -1,7 +1,6 @@
 package io.twinlog.server.transport;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoop;
 import java.util.ArrayList;
@@ -88,11 +87,11 @@ final class PeerWriter {
     }
 
     private static ByteBuf addBuffer(List<ByteBuf> buffers) {
-        buffers.add(ByteBufAllocator.DEFAULT.ioBuffer());
+        buffers.add(KeptBuffers.SHARED.ioBuffer());
         return buffers.getLast();
     }
 
     private static ByteBuf copy(byte[] part) {
-        return ByteBufAllocator.DEFAULT.ioBuffer(part.length).writeBytes(part);
+        return KeptBuffers.SHARED.ioBuffer(part.length).writeBytes(part);
     }
 }

@@ -71,6 +71,7 @@ public final class SeatPort implements AutoCloseable {
                 .channel(Sockets.serverChannel())
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .handler(new AcceptLimit(_ -> unknownPlaces.tryAcquire()))
+                .childOption(ChannelOption.ALLOCATOR, KeptBuffers.SHARED)
                 .childOption(ChannelOption.SO_KEEPALIVE, true)
                 .childHandler(new ChannelInitializer<>() {
                     @Override
