@@ -92,6 +92,26 @@ class TableAccessTest {
         assertThat(first.scan(table, START, null, null, true, ALL)).isEqualTo(ENDED);
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"ORDERED", "HASHED_BY_GROUP"})
+    void inALeafThatIsLatchedByKeyEveryUseOfAKeyExcludesItsWriters(Kind kind) {
+        MemoryTable table = create(kind);
+        IntStream.range(10, 100).forEach(i -> put(first, table, i));
+        IntStream.range(0, 8).forEach(i -> put(first, table, i));
+        assertThat(put(second, table, 8)).isEqualTo(BUSY);
+        first.releaseLatches();
+
+        assertThat(first.get(table, key(1), false, sink)).isEqualTo(8);
+        assertThat(first.get(table, key(9), false, sink)).isEqualTo(ABSENT);
+        assertThat(put(first, table, 2)).isEqualTo(8);
+        assertThat(first.remove(table, key(3), sink)).isEqualTo(8);
+
+        assertThat(put(second, table, 4)).as("another key of the leaf").isEqualTo(8);
+        assertThat(second.get(table, key(1), false, sink)).isEqualTo(8);
+        assertThat(List.of(1, 9, 2, 3)).allMatch(i -> put(second, table, i) == BUSY);
+        assertThat(List.of(2, 3)).allMatch(i -> second.get(table, key(i), false, sink) == BUSY);
+    }
+
     @Test
     void aSegmentThatAnotherKeepsLatchedIsSplitByMaintenance() {
         MemoryTable table = store.createHashed();

@@ -5,6 +5,7 @@ import static io.twinlog.simulation.Scripts.MEMORY;
 import static io.twinlog.simulation.Scripts.connectAndCreateTables;
 import static io.twinlog.simulation.Scripts.count;
 import static io.twinlog.simulation.Scripts.increment;
+import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -216,6 +217,28 @@ class OldDiskTest {
         cluster.await("it takes part", () -> status(forgetful).disk().term() != 0);
 
         assertThat(witnesses).allMatch(node -> status(node).disk().term() > term);
+    }
+
+    /** Until then the witness could lose power, return to the old term, and acknowledge that leader's entries after all. */
+    @Test
+    void aWitnessCountsOnlyOnceItHasFlushedTheFence() {
+        start(5);
+        SimulatedNode leader = cluster.awaitLeader();
+        List<SimulatedNode> followers = cluster.nodesExcept(List.of(leader));
+        SimulatedNode forgetful = followers.getFirst();
+        SimulatedNode slow = followers.getLast();
+        long term = status(leader).disk().term();
+        forgetful.cutPower();
+        cluster.network().cut(forgetful.host(), leader.host());
+        forgetful.start();
+        cluster.runFor(300 * MILLISECOND);
+        slow.logDisk().hang(5 * SECOND, false);
+
+        cluster.runFor(4 * SECOND);
+        assertThat(status(slow).disk().term()).as("the fence was set").isGreaterThan(term);
+        assertThat(status(forgetful).disk().term()).isZero();
+
+        cluster.await("it takes part", () -> status(forgetful).disk().term() != 0);
     }
 
     @ParameterizedTest

@@ -159,6 +159,7 @@ class DeathsTest {
     }
 
     private static void expectEpochKept(ToyCluster all) {
+        // Twice the ten seconds after which release 0.2 took refused connections for a death.
         all.world.runFor(20 * SECOND);
         all.network.heal();
         all.expectAgreement(all.nodes);
