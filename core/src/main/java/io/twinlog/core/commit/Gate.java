@@ -28,6 +28,15 @@ public final class Gate {
     private volatile boolean shut;
     private Runnable onShut = () -> {};
     private long timesShut;
+    private final Shut handle = new Shut();
+
+    /**
+     * The loop's leave to write or free what the workers use. Whatever does so takes one, and only {@link #shut} gives one.
+     * It is good until the gate opens, so it is passed down and never kept.
+     */
+    public static final class Shut {
+        private Shut() {}
+    }
 
     public enum Entry {
         REFUSED,
@@ -83,9 +92,9 @@ public final class Gate {
     }
 
     /** On the loop. Returns once no worker is inside. */
-    public void shut() {
+    public Shut shut() {
         if (shut) {
-            return;
+            return handle;
         }
         shut = true;
         timesShut++;
@@ -97,6 +106,13 @@ public final class Gate {
             }
         }
         onShut.run();
+        return handle;
+    }
+
+    /** Once the workers' threads have ended, one perhaps inside. */
+    public Shut shutForGood() {
+        shut = true;
+        return handle;
     }
 
     private boolean mustWaitFor(int slot, long sinceNanos) {
@@ -105,13 +121,6 @@ public final class Gate {
             return clock.nowNanos() - sinceNanos < INVITATION_NANOS || !states.compareAndSet(slot, INVITED, WAITING);
         }
         return state == INSIDE;
-    }
-
-    /** On the loop, before it touches what workers use. */
-    public void checkShut() {
-        if (!shut) {
-            throw new IllegalStateException("the loop touched the tables while workers could use them");
-        }
     }
 
     /** On the loop. */

@@ -93,8 +93,7 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
     }
 
     @Override
-    public void restartAt(long diskIndex) {
-        gate.checkShut();
+    public void restartAt(Gate.Shut shut, long diskIndex) {
         cache.clear();
         absentKeys.clear();
         recent.restartAt(diskIndex);
@@ -103,8 +102,7 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
     }
 
     @Override
-    public void publish(long diskIndex, Writes writes) {
-        gate.checkShut();
+    public void publish(Gate.Shut shut, long diskIndex, Writes writes) {
         published = diskIndex;
         while (writes.next()) {
             // A longer key is the delete of an index entry that was too long ever to be stored.

@@ -1,10 +1,12 @@
 package io.twinlog.core.engine;
 
 import io.twinlog.core.cluster.MemoryMachine.CopyPart;
+import io.twinlog.core.commit.Gate;
 import io.twinlog.core.manager.EngineContext;
 import io.twinlog.core.memory.MemoryStore;
 import io.twinlog.core.state.MemoryCopy;
 import io.twinlog.core.state.MemoryState;
+import io.twinlog.core.state.MemoryTables;
 import io.twinlog.core.watches.Watches;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.Schema;
@@ -22,7 +24,7 @@ final class Applier implements AutoCloseable {
     private final Watches watches;
     private final ByteSink undo = new ByteSink();
     /** The tables of earlier epochs, which are given back a little in each pass. */
-    private final Deque<MemoryStore> retired = new ArrayDeque<>();
+    private final Deque<MemoryTables> retired = new ArrayDeque<>();
 
     private EngineContext context;
     private long appliedIndex;
@@ -56,7 +58,10 @@ final class Applier implements AutoCloseable {
         long bytes = memory().tables().store().reservedBytes();
         return retired.isEmpty()
                 ? bytes
-                : bytes + retired.stream().mapToLong(MemoryStore::reservedBytes).sum();
+                : bytes
+                        + retired.stream()
+                                .mapToLong(tables -> tables.store().reservedBytes())
+                                .sum();
     }
 
     /** Whether the tables are no half-made copy, and a lock manager has registered in them. */
@@ -71,9 +76,8 @@ final class Applier implements AutoCloseable {
             leading.manager().onCommitted(index, this::onCommitted);
             return;
         }
-        context.gate().shut();
         undo.clear();
-        if (memory().apply(entry, undo) && !copying) {
+        if (memory().apply(context.gate().shut(), entry, undo) && !copying) {
             onCommitted(index, entry, undo.array(), undo.size());
         }
     }
@@ -95,8 +99,7 @@ final class Applier implements AutoCloseable {
     }
 
     void clear(long epoch, long hashSeed) {
-        context.gate().shut();
-        retired.add(memory().tables().store());
+        retired.add(memory().tables());
         context = context.with(new MemoryState(
                 context.gate(), context.threads(), this::isWorthSharing, epoch, hashSeed, context.diskRows()));
         appliedIndex = 0;
@@ -121,8 +124,7 @@ final class Applier implements AutoCloseable {
     }
 
     void installCopy(CopyPart part) {
-        context.gate().shut();
-        MemoryCopy.install(memory(), part.content());
+        MemoryCopy.install(context.gate().shut(), memory(), part.content());
         appliedIndex = part.index();
         copying = part.next() != null;
         if (!copying) {
@@ -133,20 +135,22 @@ final class Applier implements AutoCloseable {
 
     /** Does a little of the tables' upkeep. Returns whether there is more. */
     boolean maintain() {
-        if (!retired.isEmpty() && !retired.getFirst().releaseSome()) {
-            retired.removeFirst().close();
+        if (!retired.isEmpty() && !storeOf(retired.getFirst()).releaseSome()) {
+            storeOf(retired.removeFirst()).close();
         }
-        MemoryStore store = memory().tables().store();
-        if (store.needsMaintenance()) {
-            context.gate().shut();
-            return store.maintain() || !retired.isEmpty();
-        }
-        return !retired.isEmpty();
+        MemoryTables tables = memory().tables();
+        return (tables.store().needsMaintenance() && storeOf(tables).maintain()) || !retired.isEmpty();
     }
 
+    private MemoryStore storeOf(MemoryTables tables) {
+        return tables.store(context.gate().shut());
+    }
+
+    /** The workers' threads must have ended. */
     @Override
     public void close() {
-        retired.forEach(MemoryStore::close);
-        memory().tables().store().close();
+        Gate.Shut shut = context.gate().shutForGood();
+        retired.forEach(tables -> tables.store(shut).close());
+        memory().tables().store(shut).close();
     }
 }

@@ -218,7 +218,7 @@ public final class Engine implements MemoryMachine, Desk, AutoCloseable {
                 ? leading.manager().view()
                 : applier.isWhole() ? new View.Following(memory()) : new View.Unfit();
         if (!view.equals(workplace.view())) {
-            workplace.setView(view);
+            workplace.setView(gate.shut(), view);
             barrier.clear();
             watchStarts.refuseAll();
             workers.forEach(Worker::onViewChanged);
@@ -314,7 +314,12 @@ public final class Engine implements MemoryMachine, Desk, AutoCloseable {
         return applier.memory();
     }
 
-    /** The same, with the gate shut until the end of this pass. */
+    /** Shuts the gate until the end of this pass. */
+    public Gate.Shut shutGate() {
+        return gate.shut();
+    }
+
+    /** The tables, with the gate shut until the end of this pass. */
     public MemoryState stillMemory() {
         gate.shut();
         return memory();

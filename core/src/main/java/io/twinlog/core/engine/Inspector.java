@@ -91,7 +91,6 @@ public final class Inspector {
     }
 
     public List<EngineStatus.LeaseView> leases(int limit) {
-        context.gate().shut();
         return Lease.all(memory).stream()
                 .limit(limit)
                 .map(lease -> new EngineStatus.LeaseView(

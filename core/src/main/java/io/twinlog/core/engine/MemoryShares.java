@@ -3,7 +3,7 @@ package io.twinlog.core.engine;
 import io.twinlog.core.cluster.Logs;
 import io.twinlog.core.disk.DiskRows;
 import io.twinlog.core.manager.EngineSettings;
-import io.twinlog.core.memory.MemoryStore;
+import io.twinlog.core.memory.SharedStore;
 import io.twinlog.core.watches.Watches;
 import java.util.concurrent.TimeUnit;
 
@@ -48,7 +48,7 @@ final class MemoryShares {
         tablesReserved = applier.reservedBytes();
         lendTheRest();
 
-        MemoryStore tables = applier.memory().tables().store();
+        SharedStore tables = applier.memory().tables().store();
         tables.setCeiling(settings.tableBytes() + (settings.sharedBytes() - settings.tableBytes()) / 2);
         long used = tables.usedBytes();
         tableLimitBytes = logs.smallestTableLimit(used);

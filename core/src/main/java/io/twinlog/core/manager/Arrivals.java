@@ -38,7 +38,7 @@ final class Arrivals {
     /** At the gate. */
     Arrivals(EngineContext context) {
         this.context = context;
-        var access = context.memory().tables().ownAccess();
+        var access = context.memory().tables().store(context.gate().shut()).access();
         reader = new Workspace(context.memory(), access, context.diskReader());
         lookahead = new Lookahead(context.memory(), access, context.diskReader());
     }

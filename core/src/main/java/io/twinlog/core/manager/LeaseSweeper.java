@@ -90,8 +90,7 @@ final class LeaseSweeper {
         if (toList.isEmpty()) {
             return;
         }
-        context.gate().shut();
-        MemoryStore store = context.memory().tables().store();
+        MemoryStore store = context.memory().tables().store(context.gate().shut());
         Map<MemoryTable, Table> tables = leasedTables();
         LeasedRows found = new LeasedRows();
         LeasedRowVisitor collector = (rows, key, valueLength) -> {

@@ -2,6 +2,7 @@ package io.twinlog.core.manager;
 
 import io.twinlog.core.callers.Binding;
 import io.twinlog.core.callers.RestingTransaction;
+import io.twinlog.core.commit.Gate;
 import io.twinlog.core.disk.Fetched;
 import io.twinlog.core.disk.Wanted;
 import io.twinlog.core.locks.LockOwner;
@@ -148,7 +149,7 @@ final class Scheduler {
             fail(transaction, ErrorCode.TIMED_OUT.failure("its time ran out before it could run"));
             return;
         }
-        context.gate().shut();
+        Gate.Shut shut = context.gate().shut();
         LockingWorkspace locking = transaction.locking;
         WritingWorkspace workspace = locking != null && transaction.runsWithLocks(call) ? locking : direct;
         direct.setOwnLocks(locking == null ? null : locking.owner());
@@ -183,7 +184,7 @@ final class Scheduler {
                 workspace.discard();
                 fail(transaction, failure);
             } else {
-                finish(transaction, call, workspace);
+                finish(shut, transaction, call, workspace);
             }
         }
     }
@@ -215,12 +216,12 @@ final class Scheduler {
         return room.refusalToCommit(workspace, binding == null ? null : binding.record(), result.size());
     }
 
-    private void finish(Transaction transaction, Call call, WritingWorkspace workspace) {
+    private void finish(Gate.Shut shut, Transaction transaction, Call call, WritingWorkspace workspace) {
         byte[] results = result.size() == 0 ? NO_RESULT : result.toByteArray();
         long before = context.memory().position();
         long position = before;
         if (!(workspace instanceof LockingWorkspace locking)) {
-            position = direct.commit(call.clientId(), call.sequence(), result) ? sequencer.takePosition() : before;
+            position = direct.commit(call.clientId(), call.sequence(), result) ? sequencer.takePosition(shut) : before;
             end(transaction);
         } else if (call.ending() == Command.Ending.CONTINUE) {
             if (!park(transaction, "its client")) {
@@ -268,8 +269,8 @@ final class Scheduler {
             transaction.age = nowMicros();
         }
         LockOwner owner = new LockOwner(transaction.age, ++serial, () -> wounded(transaction));
-        context.gate().shut();
-        transaction.locking = new LockingWorkspace(context.memory(), context.diskReader(), locks, owner);
+        transaction.locking =
+                new LockingWorkspace(context.gate().shut(), context.memory(), context.diskReader(), locks, owner);
     }
 
     /** An interactive transaction is run again by its client, which has seen its reads; a one-shot one, here. */

@@ -1,5 +1,6 @@
 package io.twinlog.core.manager;
 
+import io.twinlog.core.commit.Gate;
 import io.twinlog.core.commit.Tail;
 import io.twinlog.core.locks.LockTable;
 import io.twinlog.core.state.Cut;
@@ -68,7 +69,8 @@ final class Sequencer {
         this.registration = registration;
         this.tail = new Tail(
                 context.threads(), memory.position(), context.settings().pendingBytes() / 2);
-        this.direct = new DirectWorkspace(memory, memory.tables().ownAccess(), context.diskReader(), locks);
+        this.direct = new DirectWorkspace(
+                memory, memory.tables().store(context.gate().shut()).access(), context.diskReader(), locks);
         beginEntry();
         context.gate().whenShut(this::gatherAll);
     }
@@ -110,9 +112,8 @@ final class Sequencer {
         memory.advanceTo(tail.gather(memory.position(), entry, undo, enoughBytes, open::add));
     }
 
-    /** At the gate: gives the next position to a record that has just been put in the open entry. */
-    long takePosition() {
-        context.gate().checkShut();
+    /** Gives the next position to a record that has just been put in the open entry. */
+    long takePosition(Gate.Shut shut) {
         tail.moveTo(memory.takePosition());
         return memory.position();
     }
@@ -132,20 +133,20 @@ final class Sequencer {
 
     /** Orders a transaction that kept its memory writes private, and returns its position. */
     long commit(byte[] writes, long clientId, long sequence, ByteSink result) {
-        context.gate().shut();
+        Gate.Shut shut = context.gate().shut();
         int writesStart = MemoryEntry.beginCommit(entry);
         MemoryEntry.endCommit(entry.writeRaw(writes), writesStart, clientId, sequence, result);
-        memory.write(new Writes(new ByteSource(writes)), undo);
-        return takePosition();
+        memory.write(shut, new Writes(new ByteSource(writes)), undo);
+        return takePosition(shut);
     }
 
     /** Makes both parts of a disk commit visible together, and returns its position. */
     long publish(long diskIndex, DiskCommand.Commit commit) {
-        context.gate().shut();
+        Gate.Shut shut = context.gate().shut();
         MemoryEntry.publish(entry, diskIndex, context.disk().settledThrough(), commit);
-        memory.publish(diskIndex, commit.schemaChange(), new Writes(new ByteSource(commit.writes())));
-        memory.write(new Writes(new ByteSource(commit.writes())), undo);
-        return takePosition();
+        memory.publish(shut, diskIndex, commit.schemaChange(), new Writes(new ByteSource(commit.writes())));
+        memory.write(shut, new Writes(new ByteSource(commit.writes())), undo);
+        return takePosition(shut);
     }
 
     private int batchBytes() {
@@ -233,13 +234,14 @@ final class Sequencer {
 
     /** Takes all that is not committed out of the tables. Entries that commit after all are applied like any others. */
     void rollBack() {
-        context.gate().shut();
+        Gate.Shut shut = context.gate().shut();
         context.gate().whenShut(() -> {});
-        memory.undo(entry.toByteArray(), undo.toByteArray());
-        proposed.reversed().forEach(uncommitted -> memory.undo(uncommitted.entry, uncommitted.undo.toByteArray()));
+        memory.undo(shut, entry.toByteArray(), undo.toByteArray());
+        proposed.reversed()
+                .forEach(uncommitted -> memory.undo(shut, uncommitted.entry, uncommitted.undo.toByteArray()));
         proposed.forEach(uncommitted -> uncommitted.answers.abandon());
         open.abandon();
         proposed.clear();
-        memory.rollBack();
+        memory.rollBack(shut);
     }
 }

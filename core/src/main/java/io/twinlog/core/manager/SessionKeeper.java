@@ -1,6 +1,7 @@
 package io.twinlog.core.manager;
 
 import io.twinlog.core.callers.Binding;
+import io.twinlog.core.commit.Gate;
 import io.twinlog.core.port.NodeLog;
 import io.twinlog.core.state.ClientRecord;
 import io.twinlog.core.state.MemoryEntry;
@@ -88,7 +89,7 @@ final class SessionKeeper {
             link.accept(movedOn());
             return;
         }
-        context.gate().shut();
+        Gate.Shut shut = context.gate().shut();
         unbind(link);
         if (client.link != null) {
             client.link.accept(movedOn());
@@ -101,7 +102,7 @@ final class SessionKeeper {
         unboundSince.remove(client);
         silences.heard(client.id);
         MemoryEntry.openSession(sequencer.entry(), client.id, principal);
-        sequencer.takePosition();
+        sequencer.takePosition(shut);
         sequencer.afterCommit(() -> answer(client, attach.attempt()));
     }
 

@@ -9,7 +9,7 @@ import java.util.stream.Stream;
  * thread at work, at a time when no access holds a latch. A store must be closed or released, since the garbage
  * collector does not free its memory.
  */
-public final class MemoryStore implements AutoCloseable {
+public final class MemoryStore implements SharedStore, AutoCloseable {
     private static final int CHUNKS_PER_RELEASE = 64;
     private static final int SPLITS_PER_STEP = 8;
 
@@ -28,6 +28,7 @@ public final class MemoryStore implements AutoCloseable {
         compactor = new Compactor(tables, tables.ownersAllocator, new BlockMover(tables, access));
     }
 
+    @Override
     public KeyedHash hasher() {
         return hasher;
     }
@@ -38,6 +39,7 @@ public final class MemoryStore implements AutoCloseable {
     }
 
     /** Makes an access for one more thread. Any thread may call it at any time. */
+    @Override
     public TableAccess newAccess(TableAccess.Mode mode) {
         return mode == TableAccess.Mode.SOLE ? access : new TableAccess(this, tables, mode);
     }
@@ -115,6 +117,7 @@ public final class MemoryStore implements AutoCloseable {
     }
 
     /** Whether {@link #maintain} has work to do. Any thread may ask at any time. */
+    @Override
     public boolean needsMaintenance() {
         return (tables.hasOverdueSplits || trimmer.hasWork() || !tables.leasesToForget.isEmpty() || compactor.hasWork())
                 && !tables.isClosed();
@@ -146,6 +149,7 @@ public final class MemoryStore implements AutoCloseable {
      * The bytes that rows and indexes take. Any thread may ask at any time. Every delete by the sole owner lowers it. It
      * lacks each latching access's current batch, and at most a 4,096th of the total from its earlier ones.
      */
+    @Override
     public long usedBytes() {
         return tables.usedBytes();
     }
@@ -154,11 +158,13 @@ public final class MemoryStore implements AutoCloseable {
      * Makes compaction aim to keep {@link #reservedBytes} within about 12 MiB of this, instead of within a quarter more
      * than is used. It never aims closer than a sixteenth more than is used, and it refuses no write.
      */
+    @Override
     public void setCeiling(long reservedBytes) {
         tables.heap.setCeiling(reservedBytes);
     }
 
     /** The bytes taken from the operating system, for any thread. The first 2 MiB cost memory only as they fill. */
+    @Override
     public long reservedBytes() {
         return tables.heap.reservedBytes();
     }

@@ -1,5 +1,6 @@
 package io.twinlog.core.state;
 
+import io.twinlog.core.commit.Gate;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.Schema;
@@ -67,13 +68,13 @@ public final class MemoryCopy {
         return out.writeRaw(rows.array(), 0, rows.size()).toByteArray();
     }
 
-    public static void install(MemoryState state, byte[] content) {
+    public static void install(Gate.Shut shut, MemoryState state, byte[] content) {
         ByteSource in = new ByteSource(content);
         if (in.readBoolean()) {
             state.register(in.readVarLong(), in.readString());
-            state.startAt(Cut.read(in));
+            state.startAt(shut, Cut.read(in));
             state.outcomes().read(in);
         }
-        state.write(new Writes(in), new ByteSink());
+        state.write(shut, new Writes(in), new ByteSink());
     }
 }

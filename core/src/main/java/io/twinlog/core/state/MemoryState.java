@@ -42,9 +42,9 @@ public final class MemoryState {
         this.gate = gate;
         this.epoch = epoch;
         this.tables = new MemoryTables(gate, hashSeed);
-        this.images = new RowImages(tables, threads, isWorthSharing);
+        this.images = new RowImages(gate.shut(), tables, threads, isWorthSharing);
         this.diskRows = diskRows;
-        diskRows.restartAt(0);
+        diskRows.restartAt(gate.shut(), 0);
     }
 
     public long epoch() {
@@ -88,10 +88,10 @@ public final class MemoryState {
     }
 
     /** Applies a committed entry and leaves its old rows in the sink. Returns false if its registration is over. */
-    public boolean apply(byte[] entry, ByteSink undo) {
+    public boolean apply(Gate.Shut shut, byte[] entry, ByteSink undo) {
         MemoryEntry record = new MemoryEntry(entry);
         if (record.registration() != registration) {
-            return record.registration() > registration && record.next() && register(record);
+            return record.registration() > registration && record.next() && register(shut, record);
         }
         if (record.position() != position) {
             throw new IllegalStateException("an entry follows position " + record.position() + ", not " + position);
@@ -99,19 +99,19 @@ public final class MemoryState {
         while (record.next()) {
             if (record.kind() == MemoryEntry.Kind.PUBLISH) {
                 if (record.schemaChange() != null) {
-                    images.write(undo);
+                    images.write(shut, undo);
                 }
-                publish(record.diskIndex(), record.schemaChange(), record.writes());
+                publish(shut, record.diskIndex(), record.schemaChange(), record.writes());
             }
             if (record.hasWrites()) {
-                images.add(record.writes(), undo);
+                images.add(shut, record.writes(), undo);
             }
             if (record.kind() == MemoryEntry.Kind.MARK) {
                 mark = record.payload();
             }
             outcomes.apply(record);
         }
-        images.write(undo);
+        images.write(shut, undo);
 
         position = record.position();
         commitThrough(tail());
@@ -125,13 +125,13 @@ public final class MemoryState {
         return taken;
     }
 
-    private boolean register(MemoryEntry record) {
+    private boolean register(Gate.Shut shut, MemoryEntry record) {
         SchemaChange start = record.schemaChange();
         if (record.kind() != MemoryEntry.Kind.REGISTER || start == null) {
             return false;
         }
         if (registration == 0) {
-            startAt(new Cut(0, record.diskIndex(), start.applyTo(Schema.EMPTY)));
+            startAt(shut, new Cut(0, record.diskIndex(), start.applyTo(Schema.EMPTY)));
         }
         register(record.registration(), new String(record.payload(), StandardCharsets.UTF_8));
         return true;
@@ -142,11 +142,11 @@ public final class MemoryState {
         registeredNode = node;
     }
 
-    void startAt(Cut start) {
+    void startAt(Gate.Shut shut, Cut start) {
         committed = start;
         moveTailToCommitted();
-        tables.createMissing(schema);
-        diskRows.restartAt(publishedDiskIndex);
+        tables.createMissing(shut, schema);
+        diskRows.restartAt(shut, publishedDiskIndex);
     }
 
     /** Gives the next position to a record that the lock manager has just put at the tail. */
@@ -160,22 +160,22 @@ public final class MemoryState {
     }
 
     /** The part of a publish that is not memory rows. */
-    public void publish(long diskIndex, @Nullable SchemaChange change, Writes writes) {
+    public void publish(Gate.Shut shut, long diskIndex, @Nullable SchemaChange change, Writes writes) {
         if (diskIndex <= publishedDiskIndex) {
             throw new IllegalStateException("disk entry " + diskIndex + " is published after " + publishedDiskIndex);
         }
         publishedDiskIndex = diskIndex;
         if (change != null) {
             schema = change.applyTo(schema);
-            tables.createMissing(schema);
+            tables.createMissing(shut, schema);
         }
-        diskRows.publish(diskIndex, writes);
+        diskRows.publish(shut, diskIndex, writes);
     }
 
     /** Writes the memory rows among these. */
-    public void write(Writes writes, ByteSink undo) {
-        images.add(writes, undo);
-        images.write(undo);
+    public void write(Gate.Shut shut, Writes writes, ByteSink undo) {
+        images.add(shut, writes, undo);
+        images.write(shut, undo);
     }
 
     /** An entry whose rows the lock manager has already written is now committed. */
@@ -189,29 +189,28 @@ public final class MemoryState {
     /** A dropped table keeps its rows until the drop is committed, because nothing could bring them back. */
     private void commitThrough(Cut cut) {
         if (cut.schema().revision() != committed.schema().revision()) {
-            gate.shut();
-            tables.dropOthers(cut.schema(), cut.schema().nextId());
+            tables.dropOthers(gate.shut(), cut.schema(), cut.schema().nextId());
         }
         committed = cut;
         outcomes.endEntry();
     }
 
     /** Takes out the rows of an entry that was never committed here. The last such entry goes first. */
-    public void undo(byte[] entry, byte[] undo) {
+    public void undo(Gate.Shut shut, byte[] entry, byte[] undo) {
         List<Writes> transactions = new ArrayList<>();
         for (MemoryEntry record = new MemoryEntry(entry); record.next(); ) {
             transactions.add(record.writes());
         }
-        tables.undo(tables.ownAccess(), transactions, new ByteSource(undo));
+        tables.undo(tables.store(shut).access(), transactions, new ByteSource(undo));
     }
 
     /** Moves the tail back to what is committed, once every later entry has been {@link #undo undone}. */
-    public void rollBack() {
+    public void rollBack(Gate.Shut shut) {
         if (publishedDiskIndex != committed.publishedDiskIndex()) {
-            diskRows.restartAt(committed.publishedDiskIndex());
+            diskRows.restartAt(shut, committed.publishedDiskIndex());
         }
         moveTailToCommitted();
-        tables.dropOthers(schema, Integer.MAX_VALUE);
+        tables.dropOthers(shut, schema, Integer.MAX_VALUE);
     }
 
     private void moveTailToCommitted() {

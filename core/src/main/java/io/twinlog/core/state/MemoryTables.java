@@ -4,6 +4,7 @@ import io.twinlog.core.commit.Gate;
 import io.twinlog.core.memory.MemoryStore;
 import io.twinlog.core.memory.MemoryTable;
 import io.twinlog.core.memory.RowKey;
+import io.twinlog.core.memory.SharedStore;
 import io.twinlog.core.memory.TableAccess;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
@@ -49,14 +50,13 @@ public final class MemoryTables {
         store.keepRosters(table(TableRef.LEASES.id()));
     }
 
-    public MemoryStore store() {
+    public SharedStore store() {
         return store;
     }
 
-    /** The loop's own, which takes no latches and so is good only while the gate is shut. */
-    public TableAccess ownAccess() {
-        gate.checkShut();
-        return store.access();
+    /** The store as its sole owner has it, who may write without latches, compact and free. */
+    public MemoryStore store(Gate.Shut shut) {
+        return store;
     }
 
     /** For the loop to read with while the gate is open. It must release the latches before it does anything else. */
@@ -67,9 +67,9 @@ public final class MemoryTables {
         return loopsLatching;
     }
 
-    /** A table for the loop to use directly, while the gate is shut. */
+    /** Shuts the gate, so that the loop may read the table without latches. */
     public MemoryTable owned(int id) {
-        gate.checkShut();
+        gate.shut();
         return table(id);
     }
 
@@ -97,9 +97,16 @@ public final class MemoryTables {
      * {@link TableAccess#BUSY}.
      */
     public int write(TableAccess access, int id, RowKey key, byte[] value, int offset, int length, ByteSink undo) {
+        try {
+            return change(access, id, key, value, offset, length, undo);
+        } catch (RuntimeException e) {
+            throw new BrokenTablesError(id, e);
+        }
+    }
+
+    private int change(TableAccess access, int id, RowKey key, byte[] value, int offset, int length, ByteSink undo) {
         int lengthAt = undo.reserve(Integer.BYTES);
         if (id == TableRef.LEASES.id()) {
-            gate.checkShut();
             leaseWrites++;
         }
         int oldLength;
@@ -161,8 +168,7 @@ public final class MemoryTables {
         restores.reversed().forEach(Runnable::run);
     }
 
-    void createMissing(Schema schema) {
-        gate.checkShut();
+    void createMissing(Gate.Shut shut, Schema schema) {
         for (Table table : schema.tables()) {
             if (!TableRef.of(table).onDisk()) {
                 if (find(table.id()) == null) {
@@ -191,11 +197,11 @@ public final class MemoryTables {
     }
 
     /** Drops the tables below this id that the schema does not have. */
-    void dropOthers(Schema schema, int belowId) {
+    void dropOthers(Gate.Shut shut, Schema schema, int belowId) {
         Set<TableRef> kept = new HashSet<>(TableRef.allOf(schema));
         for (int id : ids()) {
             if (id >= Schema.FIRST_TABLE_ID && id < belowId && !kept.contains(new TableRef(id, false))) {
-                store.drop(owned(id));
+                store.drop(table(id));
                 tables[id] = null;
                 indexes.remove(id);
             }

@@ -1,10 +1,12 @@
 package io.twinlog.core.state;
 
+import io.twinlog.core.commit.Gate;
+
 /** Follows the disk rows that the memory log publishes, so that they can be read as of the last one published. */
 public interface PublishedRows {
     /** Forgets everything: rows are now published through this disk index, and what led there is not known. */
-    void restartAt(long diskIndex);
+    void restartAt(Gate.Shut shut, long diskIndex);
 
     /** The writes may include memory rows, which are of no concern here. */
-    void publish(long diskIndex, Writes writes);
+    void publish(Gate.Shut shut, long diskIndex, Writes writes);
 }

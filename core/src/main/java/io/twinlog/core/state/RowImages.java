@@ -1,5 +1,6 @@
 package io.twinlog.core.state;
 
+import io.twinlog.core.commit.Gate;
 import io.twinlog.core.memory.MemoryTable;
 import io.twinlog.core.memory.RowKey;
 import io.twinlog.core.memory.TableAccess;
@@ -63,18 +64,18 @@ final class RowImages {
     private int end;
 
     /** @param isWorthSharing is given the bytes that some images span. Sharing them is sooner done, but costs more in all. */
-    RowImages(MemoryTables tables, Threads threads, IntPredicate isWorthSharing) {
+    RowImages(Gate.Shut shut, MemoryTables tables, Threads threads, IntPredicate isWorthSharing) {
         this.tables = tables;
         this.threads = threads;
         this.isWorthSharing = isWorthSharing;
-        this.sole = new Writer(tables.store().access());
+        this.sole = new Writer(tables.store(shut).access());
     }
 
     /**
      * Adds the memory rows among these, which lie in the same array as the others since the last {@link #write}. They are
      * in the tables after the next at the latest.
      */
-    void add(Writes writes, ByteSink undo) {
+    void add(Gate.Shut shut, Writes writes, ByteSink undo) {
         while (writes.next()) {
             if (writes.onDisk()) {
                 continue;
@@ -90,17 +91,17 @@ final class RowImages {
             images[end + VALUE_LENGTH] = writes.valueLength();
             end += FIELDS;
             if (end == MOST_IMAGES * FIELDS) {
-                write(undo);
+                write(shut, undo);
             }
         }
     }
 
     /** Appends the rows that the images replace to the sink, in the order of the images. */
-    void write(ByteSink undo) {
+    void write(Gate.Shut shut, ByteSink undo) {
         if (end == 0) {
             return;
         }
-        var _ = tables.ownAccess();
+
         if (threads.workers() > 1 && isWorthSharing.test(images[end - FIELDS + KEY] - images[KEY])) {
             writeTogether(undo);
         } else {

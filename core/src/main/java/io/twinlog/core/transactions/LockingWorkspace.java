@@ -1,5 +1,6 @@
 package io.twinlog.core.transactions;
 
+import io.twinlog.core.commit.Gate;
 import io.twinlog.core.disk.DiskRows;
 import io.twinlog.core.disk.RowChanges;
 import io.twinlog.core.locks.LockOwner;
@@ -49,8 +50,9 @@ public final class LockingWorkspace extends WritingWorkspace {
     private long earlierGrowthBytes;
 
     /** It runs on the loop, at the gate. */
-    public LockingWorkspace(MemoryState state, DiskRows.Reader diskRows, LockTable locks, LockOwner owner) {
-        super(state, state.tables().ownAccess(), diskRows, locks);
+    public LockingWorkspace(
+            Gate.Shut shut, MemoryState state, DiskRows.Reader diskRows, LockTable locks, LockOwner owner) {
+        super(state, state.tables().store(shut).access(), diskRows, locks);
         this.owner = owner;
     }
 

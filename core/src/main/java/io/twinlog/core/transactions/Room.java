@@ -1,7 +1,7 @@
 package io.twinlog.core.transactions;
 
 import io.twinlog.core.callers.Pool;
-import io.twinlog.core.memory.MemoryStore;
+import io.twinlog.core.memory.SharedStore;
 import io.twinlog.core.state.ClientRecord;
 import io.twinlog.core.state.MemoryState;
 import io.twinlog.protocol.ErrorCode;
@@ -68,7 +68,7 @@ public final class Room {
      * whatever it says, no row is put once the store has really used or reserved more than it may.
      */
     private boolean lacksRoomInTables(WritingWorkspace workspace) {
-        MemoryStore store = memory.tables().store();
+        SharedStore store = memory.tables().store();
         long limit = tableBytes;
         long growth = workspace.growthBytes();
         // The store counts a worker's rows only when its batch ends.

@@ -53,8 +53,7 @@ public final class Workplace {
         return view;
     }
 
-    public void setView(View newView) {
-        gate.checkShut();
+    public void setView(Gate.Shut shut, View newView) {
         view = newView;
     }
 

@@ -119,8 +119,7 @@ class DiskRowsTest {
         byte[] value = number == null ? null : new byte[] {number.byteValue()};
         ByteSink writes = new ByteSink();
         Writes.append(writes, TABLE, key(key), value, null);
-        gate.shut();
-        rows.publish(index, new Writes(new ByteSource(writes.toByteArray())));
+        rows.publish(gate.shut(), index, new Writes(new ByteSource(writes.toByteArray())));
         published.compute(key, (_, _) -> number);
         unsettled.add(() -> {
             store.compute(DiskKeys.row(TABLE.id(), key(key)), (_, _) -> value);

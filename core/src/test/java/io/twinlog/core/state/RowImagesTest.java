@@ -31,7 +31,7 @@ class RowImagesTest {
     @ValueSource(booleans = {false, true})
     void imagesThatWorkersShareLeaveTheRowsAndOldRowsOfOneThread(boolean ordered) {
         Gate gate = new Gate(threads, threads);
-        gate.shut();
+        Gate.Shut shut = gate.shut();
         List<Column> columns = List.of(new Column("group", ColumnType.INT64), new Column("id", ColumnType.INT64));
         Table table = new Table(
                 Schema.FIRST_TABLE_ID,
@@ -40,10 +40,10 @@ class RowImagesTest {
         Schema schema = new Schema(1, table.id() + 1, List.of(table));
         MemoryTables alone = new MemoryTables(gate, 1);
         MemoryTables shared = new MemoryTables(gate, 1);
-        alone.createMissing(schema);
-        shared.createMissing(schema);
-        RowImages byOne = new RowImages(alone, threads, _ -> false);
-        RowImages byMany = new RowImages(shared, threads, _ -> true);
+        alone.createMissing(shut, schema);
+        shared.createMissing(shut, schema);
+        RowImages byOne = new RowImages(shut, alone, threads, _ -> false);
+        RowImages byMany = new RowImages(shut, shared, threads, _ -> true);
         Random random = new Random(1);
 
         for (int entry = 0; entry < 60; entry++) {
@@ -54,19 +54,19 @@ class RowImagesTest {
                 random.nextBytes(value);
                 Writes.append(images, TableRef.of(table), key, random.nextInt(3) == 0 ? null : value, null);
             }
-            assertThat(Arrays.mismatch(write(byMany, images), write(byOne, images)))
+            assertThat(Arrays.mismatch(write(shut, byMany, images), write(shut, byOne, images)))
                     .isEqualTo(-1);
             assertThat(shared.table(table.id()).checksum())
                     .isEqualTo(alone.table(table.id()).checksum());
         }
-        alone.store().close();
-        shared.store().close();
+        alone.store(shut).close();
+        shared.store(shut).close();
     }
 
-    private static byte[] write(RowImages writer, ByteSink images) {
+    private static byte[] write(Gate.Shut shut, RowImages writer, ByteSink images) {
         ByteSink undo = new ByteSink();
-        writer.add(new Writes(new ByteSource(images.toByteArray())), undo);
-        writer.write(undo);
+        writer.add(shut, new Writes(new ByteSource(images.toByteArray())), undo);
+        writer.write(shut, undo);
         return undo.toByteArray();
     }
 }

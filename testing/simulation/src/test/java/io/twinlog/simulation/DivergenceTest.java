@@ -272,7 +272,8 @@ class DivergenceTest {
     private static void changeLastMemoryRow(SimulatedNode node, int tableId) {
         MemoryTables tables = node.node().engine().stillMemory().tables();
         StoredRow last = lastRow(tables.table(tableId));
-        tables.overwrite(tables.ownAccess(), tableId, last.key(), changed(last.value()));
+        tables.overwrite(
+                tables.store(node.node().engine().shutGate()).access(), tableId, last.key(), changed(last.value()));
     }
 
     /** An entry has no value of its own that could be changed, so this adds one for a row that does not exist. */
