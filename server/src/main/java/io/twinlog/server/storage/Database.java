@@ -229,7 +229,15 @@ final class Database implements AutoCloseable {
         }
     }
 
-    /** Returns once the files hold no rows of a dropped table. */
+    boolean holdsDroppedRows() throws IOException {
+        try {
+            return reclaimer != null && reclaimer.hasWork();
+        } catch (RocksDBException e) {
+            throw DamageException.from(e);
+        }
+    }
+
+    /** Returns once the files hold no rows of a dropped table, unless there is a snapshot. */
     void reclaim() throws IOException {
         try {
             if (reclaimer != null) {

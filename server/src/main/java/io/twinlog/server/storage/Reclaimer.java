@@ -68,10 +68,17 @@ final class Reclaimer implements AutoCloseable {
         }
     }
 
-    /** Returns once the files hold nothing of any range that was deleted before the call. */
+    boolean hasWork() throws RocksDBException {
+        return !notes(rocks).isEmpty();
+    }
+
+    /**
+     * Returns once the files hold nothing of any range that was deleted before the call. It does nothing while there is a
+     * snapshot, since a merge keeps the rows that the snapshot can see.
+     */
     synchronized void reclaim() throws RocksDBException {
         List<byte[]> notes = notes(rocks);
-        if (notes.isEmpty()) {
+        if (notes.isEmpty() || rocks.getLongProperty("rocksdb.num-snapshots") > 0) {
             return;
         }
         try (FlushOptions flush = new FlushOptions();
@@ -79,20 +86,24 @@ final class Reclaimer implements AutoCloseable {
             rocks.flush(flush.setWaitForFlush(true));
             for (byte[] note : notes) {
                 ByteSource range = new ByteSource(note, NOTES.length, note.length - NOTES.length);
-                rocks.compactRange(range.readBytes(), range.readBytes());
+                merge(range.readBytes(), range.readBytes());
                 rocks.delete(how.setDisableWAL(true), note);
             }
         }
     }
 
     private void closeGaps() throws RocksDBException {
+        for (RangeScan.Gap gap : List.copyOf(gaps)) {
+            merge(gap.from(), gap.to());
+            gaps.remove(gap);
+        }
+    }
+
+    private void merge(byte[] from, byte[] to) throws RocksDBException {
         try (CompactRangeOptions how = new CompactRangeOptions()) {
             // Otherwise a file that holds only deletes may be moved to the last level as it is.
             how.setBottommostLevelCompaction(CompactRangeOptions.BottommostLevelCompaction.kForceOptimized);
-            for (RangeScan.Gap gap : List.copyOf(gaps)) {
-                rocks.compactRange(rocks.getDefaultColumnFamily(), gap.from(), gap.to(), how);
-                gaps.remove(gap);
-            }
+            rocks.compactRange(rocks.getDefaultColumnFamily(), from, to, how);
         }
     }
 

@@ -205,16 +205,27 @@ public final class RocksStore implements Store, AutoCloseable {
         }));
     }
 
-    /**
-     * Clears the files of dropped tables, so that a backup does not hold them. Then it reads every block, so that damage
-     * is reported now and not by the restore that needs the data.
-     */
-    public void prepareBackup(Runnable done) {
+    /** A checkpoint that holds no rows of a dropped table. */
+    public void checkpointForBackup(Consumer<Checkpoint> done) {
+        Path made = folder.newScratch();
+        Completions stretch = completions;
+        onWriter(() -> slot.use(database -> {
+            boolean holdsDroppedRows = database.holdsDroppedRows();
+            database.checkpoint(made);
+            return () -> stretch.submit(readers, () -> {
+                Path files = holdsDroppedRows ? folder.withoutDroppedRows(made) : made;
+                Checkpoint checkpoint = new FrozenFiles(files, new CheckpointReader(files), stretch);
+                return () -> done.accept(checkpoint);
+            });
+        }));
+    }
+
+    /** Reads every block, so that damage is reported before a backup and not by the restore that needs the data. */
+    public void verify(Runnable done) {
         Completions stretch = completions;
         onWriter(() -> () -> stretch.submit(
                 readers,
                 () -> slot.use(database -> {
-                    database.reclaim();
                     database.verify();
                     return done;
                 })));

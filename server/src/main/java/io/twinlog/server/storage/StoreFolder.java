@@ -18,6 +18,7 @@ final class StoreFolder {
     private static final String SCRATCH = "scratch-";
     private static final String SET_ASIDE = "set-aside";
     private static final String KEPT = "kept";
+    private static final long CLEARING_BYTES = 8 << 20;
     private static final int PROBE_BYTES = 64 << 10;
 
     private final Path root;
@@ -133,6 +134,17 @@ final class StoreFolder {
         } catch (IOException refused) {
             return 0;
         }
+    }
+
+    /** Replaces a checkpoint with one that holds no rows of dropped tables. No snapshot of the store can keep them here. */
+    Path withoutDroppedRows(Path checkpoint) throws IOException {
+        Path cleared = newScratch();
+        try (Database copy = Database.open(checkpoint, kind, CLEARING_BYTES)) {
+            copy.reclaim();
+            copy.checkpoint(cleared);
+        }
+        Folders.delete(checkpoint);
+        return cleared;
     }
 
     /** A new name for a folder that does not exist yet. */

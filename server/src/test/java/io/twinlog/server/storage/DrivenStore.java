@@ -90,7 +90,10 @@ final class DrivenStore implements AutoCloseable {
     }
 
     List<byte[]> checkpointParts() {
-        Store.Checkpoint checkpoint = await(store::checkpoint);
+        return partsOf(await(store::checkpoint));
+    }
+
+    List<byte[]> partsOf(Store.Checkpoint checkpoint) {
         List<byte[]> parts = new ArrayList<>();
         while (true) {
             byte[] part = await(done -> checkpoint.read(parts.size(), done));

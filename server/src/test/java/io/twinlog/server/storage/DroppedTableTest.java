@@ -1,5 +1,10 @@
 package io.twinlog.server.storage;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.twinlog.core.port.FeatureLevel;
+import io.twinlog.core.port.Store;
+import java.util.List;
 import static io.twinlog.server.storage.DrivenStore.bytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -19,7 +24,7 @@ class DroppedTableTest {
     @TempDir
     Path data;
 
-    private static void fillAndDrop(DrivenStore tables, boolean sync) {
+    private static void fill(DrivenStore tables) {
         Random random = new Random(1);
         tables.put("a-kept", "1", false);
         tables.put("z-kept", "2", false);
@@ -28,13 +33,17 @@ class DroppedTableTest {
             random.nextBytes(value);
             tables.write(new WriteBatch().put(bytes("dropped" + row), value), row == DROPPED_ROWS - 1);
         }
+    }
+
+    private static void drop(DrivenStore tables, boolean sync) {
         tables.write(new WriteBatch().deleteRange(bytes("d"), bytes("e")), sync);
     }
 
     @Test
     void itsRoomComesBackWithNoFurtherWriteEvenAfterARestart() throws IOException, InterruptedException {
         try (DrivenStore tables = new DrivenStore(data, StoreKind.TABLES)) {
-            fillAndDrop(tables, true);
+            fill(tables);
+ drop(tables, true);
         }
         try (DrivenStore tables = new DrivenStore(data, StoreKind.TABLES)) {
             while (tableFileBytes() > ROW_BYTES) {
@@ -44,16 +53,41 @@ class DroppedTableTest {
         }
     }
 
-    @Test
-    void theNextBackupHoldsNoneOfItsRows() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theNextBackupHoldsNoneOfItsRows(boolean whileVerifying) throws IOException {
         try (DrivenStore tables = new DrivenStore(data, StoreKind.TABLES)) {
-            fillAndDrop(tables, false);
-            tables.awaitDone(tables.store::prepareBackup);
-            assertThat(tables.checkpointParts().stream()
-                            .mapToInt(part -> part.length)
-                            .sum())
-                    .isLessThan(ROW_BYTES);
+            fill(tables);
+            if (whileVerifying) {
+                var _ = tables.<Store.Snapshot>await(tables.store::snapshot);
+            }
+            drop(tables, false);
+            List<byte[]> parts = tables.partsOf(tables.await(tables.store::checkpointForBackup));
+            assertThat(parts.stream().mapToInt(part -> part.length).sum()).isLessThan(ROW_BYTES);
             assertThat(tables.get("z-kept")).contains("2");
+
+            Path backup = data.resolve("backup");
+            BackupFile.write(backup, FeatureLevel.HIGHEST, number -> number < parts.size() ? parts.get(number) : new byte[0]);
+            Restore.fromBackup(backup, data.resolve("restored"), _ -> {});
+        }
+        try (DrivenStore restored = new DrivenStore(data.resolve("restored"), StoreKind.TABLES)) {
+            assertThat(restored.scan("a", "zz", 10, 1000).rows()).hasSize(2);
+        }
+    }
+
+    @Test
+    void itsRoomComesBackOnceASnapshotThatSawItHasGone() throws IOException {
+        Path folder = data.resolve("tables/current");
+        try (DrivenStore tables = new DrivenStore(data, StoreKind.TABLES)) {
+            fill(tables);
+        }
+        try (Database tables = Database.open(folder, StoreKind.TABLES, 16 << 20)) {
+            var snapshot = tables.takeSnapshot();
+            tables.write(List.of(new WriteBatch().deleteRange(bytes("d"), bytes("e"))), true);
+            tables.reclaim();
+            tables.release(snapshot);
+            tables.reclaim();
+            assertThat(tableFileBytes()).isLessThan(ROW_BYTES);
         }
     }
 
