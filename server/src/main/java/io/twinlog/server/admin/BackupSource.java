@@ -85,8 +85,8 @@ public final class BackupSource implements AdminHandler {
                 begun,
                 index,
                 // The check is long, and the tables may have gone back meanwhile.
-                () -> tables.verify(() ->
-                        ifStillPossible(begun, index, () -> tables.checkpointForBackup(made -> lend(made, begun, sequence)))));
+                () -> tables.verify(() -> ifStillPossible(
+                        begun, index, () -> tables.checkpointForBackup(made -> lend(made, begun, sequence)))));
     }
 
     /** A store that has failed never calls back, so its callers would wait for their whole timeout. */

@@ -1,20 +1,20 @@
 package io.twinlog.server.storage;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.twinlog.core.port.FeatureLevel;
-import io.twinlog.core.port.Store;
-import java.util.List;
 import static io.twinlog.server.storage.DrivenStore.bytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.core.port.FeatureLevel;
+import io.twinlog.core.port.Store;
 import io.twinlog.core.port.WriteBatch;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class DroppedTableTest {
@@ -43,7 +43,7 @@ class DroppedTableTest {
     void itsRoomComesBackWithNoFurtherWriteEvenAfterARestart() throws IOException, InterruptedException {
         try (DrivenStore tables = new DrivenStore(data, StoreKind.TABLES)) {
             fill(tables);
- drop(tables, true);
+            drop(tables, true);
         }
         try (DrivenStore tables = new DrivenStore(data, StoreKind.TABLES)) {
             while (tableFileBytes() > ROW_BYTES) {
@@ -67,7 +67,8 @@ class DroppedTableTest {
             assertThat(tables.get("z-kept")).contains("2");
 
             Path backup = data.resolve("backup");
-            BackupFile.write(backup, FeatureLevel.HIGHEST, number -> number < parts.size() ? parts.get(number) : new byte[0]);
+            BackupFile.write(
+                    backup, FeatureLevel.HIGHEST, number -> number < parts.size() ? parts.get(number) : new byte[0]);
             Restore.fromBackup(backup, data.resolve("restored"), _ -> {});
         }
         try (DrivenStore restored = new DrivenStore(data.resolve("restored"), StoreKind.TABLES)) {
