@@ -45,6 +45,9 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
     private final RecentWrites recent;
     private long cacheBytes;
     private final long maxRecentBytes;
+    /** What the store may reserve beyond a quarter more than its budget. */
+    private static final long SLACK_BYTES = 16 << 20;
+
     private final Gate gate;
     private final ByteSink storeKey = new ByteSink();
     private final LongAdder misses = new LongAdder();
@@ -131,6 +134,11 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
             cacheBytes = bytes;
             recent.setMaxBytes(Math.min(maxRecentBytes, bytes * 3 / 4));
             shareBudget();
+            // Tables can grow faster than one step of upkeep in each pass would give the evicted rows' memory back.
+            while (store.reservedBytes() > bytes + bytes / 4 + SLACK_BYTES && store.needsMaintenance()) {
+                gate.shut();
+                var _ = store.maintain();
+            }
         }
     }
 

@@ -156,7 +156,7 @@ public final class MemoryStore implements SharedStore, AutoCloseable {
 
     /**
      * Makes compaction aim to keep {@link #reservedBytes} within about 12 MiB of this, instead of within a quarter more
-     * than is used. It never aims closer than a sixteenth more than is used, and it refuses no write.
+     * than is used. It never aims closer than a thirty-second more than is used, and it refuses no write.
      */
     @Override
     public void setCeiling(long reservedBytes) {

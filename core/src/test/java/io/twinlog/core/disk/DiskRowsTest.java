@@ -97,6 +97,26 @@ class DiskRowsTest {
         }
     }
 
+    @Test
+    void aCacheWhoseBudgetFallsGivesTheMemoryBackAtOnce() {
+        try (DiskRows rows = new DiskRows(gate, 1, 64 << 20, 3_000)) {
+            DiskRows.Reader reader = rows.newReader();
+            gate.shut();
+            for (int step = 0; step < 15_000; step++) {
+                store.put(DiskKeys.row(TABLE.id(), key(step)), new byte[4000]);
+                List<Wanted> missed = new ArrayList<>();
+                reader.get(TABLE.id(), new RowKey(key(step)), new Fetched(), missed, new ByteSink());
+                var _ = rows.accept(List.of(fetch(missed.getFirst())));
+                rows.poll(step, 0);
+            }
+            assertThat(rows.reservedBytes()).isGreaterThan(56 << 20);
+
+            rows.setBudget(4 << 20);
+
+            assertThat(rows.reservedBytes()).isLessThan(22 << 20);
+        }
+    }
+
     private int read(DiskRows.Reader rows, long key, boolean scan, Fetched fetched, List<Wanted> missed) {
         Map<Long, Integer> seen = new LinkedHashMap<>();
         ByteSink out = new ByteSink();
