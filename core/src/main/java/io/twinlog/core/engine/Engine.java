@@ -109,7 +109,7 @@ public final class Engine implements MemoryMachine, Desk, AutoCloseable {
             case Request.Attach attach -> roles.attach(link, attach);
             case Request.Confirm confirm -> ifLeading(manager -> manager.confirm(link, confirm));
             case Request.Goodbye _ -> ifLeading(manager -> manager.goodbye(link));
-            case Request.Unwatch unwatch -> watches.cancel(connection, unwatch.sequence());
+            case Request.Unwatch unwatch -> watchStarts.cancel(link, unwatch.sequence());
             default -> throw new IllegalArgumentException("a worker answers " + request);
         }
     }

@@ -10,9 +10,9 @@ import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Request;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.SequencedSet;
+import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -20,14 +20,20 @@ import java.util.function.Consumer;
 final class WatchStarts {
     private static final long PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(Limits.READ_PATIENCE_MS);
 
-    private record Start(Link link, HandedCall call, Command.Watch command, long giveUpNanos) {}
+    private record Start(Link link, HandedCall call, Command.Watch command, long giveUpNanos) {
+        Name name() {
+            return new Name(link, call.request().sequence());
+        }
+    }
+
+    private record Name(Link link, long sequence) {}
 
     private final Applier applier;
     private final Watches watches;
     private final Consumer<Runnable> whenCurrent;
 
     /** The oldest first. */
-    private final SequencedSet<Start> waiting = new LinkedHashSet<>();
+    private final SequencedMap<Name, Start> waiting = new LinkedHashMap<>();
 
     WatchStarts(Applier applier, Watches watches, Consumer<Runnable> whenCurrent) {
         this.applier = applier;
@@ -38,7 +44,8 @@ final class WatchStarts {
     /** @param whole whether this node's tables are fit to be read */
     void add(Link link, HandedCall call, Command.Watch command, boolean whole) {
         Start start = new Start(link, call, command, applier.context().clock().nowNanos() + PATIENCE_NANOS);
-        waiting.add(start);
+        cancel(link, call.request().sequence());
+        waiting.put(start.name(), start);
         if (whole) {
             whenCurrent.accept(() -> begin(start));
         } else {
@@ -47,7 +54,7 @@ final class WatchStarts {
     }
 
     private void begin(Start start) {
-        if (!waiting.contains(start)) {
+        if (!start.equals(waiting.get(start.name()))) {
             return;
         }
         try {
@@ -72,27 +79,41 @@ final class WatchStarts {
     }
 
     private void end(Start start) {
-        waiting.remove(start);
+        waiting.remove(start.name());
         start.call.onTaken().run();
     }
 
+    /** Ends a watch, whether or not it has begun. */
+    void cancel(Link link, long sequence) {
+        Start start = waiting.get(new Name(link, sequence));
+        if (start != null) {
+            end(start);
+        }
+        watches.cancel(link.connection(), sequence);
+    }
+
     void forget(Link link) {
-        waiting.stream().filter(start -> start.link.equals(link)).toList().forEach(this::end);
+        waiting.values().stream()
+                .filter(start -> start.link.equals(link))
+                .toList()
+                .forEach(this::end);
     }
 
     /** They were waiting under other rules. */
     void refuseAll() {
-        List.copyOf(waiting)
+        List.copyOf(waiting.values())
                 .forEach(start -> refuse(start, ErrorCode.UNAVAILABLE.failure("this node's role has just changed")));
     }
 
     /** Returns the nanoseconds until it has more to do. */
     long poll(long nowNanos) {
-        while (!waiting.isEmpty() && nowNanos >= waiting.getFirst().giveUpNanos) {
-            refuse(
-                    waiting.getFirst(),
-                    ErrorCode.UNAVAILABLE.failure("this node could not reach a confirmed state in time"));
+        while (!waiting.isEmpty() && nowNanos >= oldest().giveUpNanos) {
+            refuse(oldest(), ErrorCode.UNAVAILABLE.failure("this node could not reach a confirmed state in time"));
         }
-        return waiting.isEmpty() ? Long.MAX_VALUE : waiting.getFirst().giveUpNanos - nowNanos;
+        return waiting.isEmpty() ? Long.MAX_VALUE : oldest().giveUpNanos - nowNanos;
+    }
+
+    private Start oldest() {
+        return waiting.firstEntry().getValue();
     }
 }

@@ -7,9 +7,11 @@ import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Keys;
 import io.twinlog.protocol.Limits;
+import io.twinlog.protocol.MalformedException;
 import io.twinlog.protocol.StoredRow;
 import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Values;
+import io.twinlog.protocol.Version;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -239,12 +241,19 @@ public final class Frame implements Operation {
         if (tag(offset) != Values.BYTES) {
             throw ErrorCode.WRONG_TYPE.failure("a lease is expected, not " + Values.typeName(tag(offset)));
         }
+        Version granted = leaseAt(offset);
+        Lease.checkOwner(workspace.ownerOfOpenLease(granted.epoch(), granted.position()), principal);
+        return granted.position();
+    }
+
+    /** These are the only bytes of a caller's that a run has to parse. */
+    private Version leaseAt(int offset) {
         int start = Values.contentStart(memory.array(), offset);
-        ByteSource lease = new ByteSource(memory.array(), start, Values.end(memory.array(), offset) - start);
-        long epoch = lease.readVarLong();
-        long number = lease.readVarLong();
-        Lease.checkOwner(workspace.ownerOfOpenLease(epoch, number), principal);
-        return number;
+        try {
+            return Version.read(new ByteSource(memory.array(), start, Values.end(memory.array(), offset) - start));
+        } catch (MalformedException e) {
+            throw ErrorCode.BAD_REQUEST.failure("the id of a lease is malformed: " + e.getMessage());
+        }
     }
 
     int tag(int offset) {

@@ -15,7 +15,6 @@ import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Limits;
-import io.twinlog.protocol.MalformedException;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.StoredRow;
 import io.twinlog.protocol.Version;
@@ -147,8 +146,6 @@ public class Workspace {
             return null;
         } catch (Failure failure) {
             return failure;
-        } catch (MalformedException e) {
-            return ErrorCode.BAD_REQUEST.failure("malformed arguments: " + e.getMessage());
         }
     }
 

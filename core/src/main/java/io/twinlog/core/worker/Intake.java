@@ -129,6 +129,16 @@ final class Intake {
      */
     @Nullable
     Call next(boolean first, long nowNanos) {
+        try {
+            return take(first, nowNanos);
+        } catch (MalformedException e) {
+            // Screening looks only at the outside of each message, so any decoding here may be the first to fail.
+            session.closeAsMalformed(e);
+            return null;
+        }
+    }
+
+    private @Nullable Call take(boolean first, long nowNanos) {
         awaitsPermit = false;
         for (int passed = 0; passed < MOST_PASSED && !stalled && !session.isClosed(); passed++) {
             // Room is shared with other cores, so it is looked at only once for a turn of calls that all run here.

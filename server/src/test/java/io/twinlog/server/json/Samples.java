@@ -5,7 +5,7 @@ import io.twinlog.protocol.Table;
 import java.util.List;
 
 /** A table with a column of every type, and a transaction that uses the whole language. */
-final class Samples {
+public final class Samples {
     static final Table TABLE = new Table(8, SchemaJson.readTable("t", Json.parse("""
             {"storage": "memory", "key": ["id"], "columns": [
               {"name": "raw", "type": "bytes"}, {"name": "id", "type": "string"}, {"name": "n", "type": "int64"},
@@ -13,7 +13,7 @@ final class Samples {
 
     static final Schema SCHEMA = new Schema(1, 9, List.of(TABLE));
 
-    static final String EVERY_STEP = """
+    public static final String EVERY_STEP = """
             [{"op": "get", "table": "t", "key": {"id": "a"}, "expect": {"on": true}, "name": "old"},
              {"op": "if", "condition": {"all": [{"found": "old"}, {"not": {"eq": ["AAE=", {"ref": "old.raw"}]}}]},
               "then": [{"op": "delete", "table": "t", "key": {"id": {"concat": [{"ref": "old.id"}, "-2"]}}},

@@ -40,11 +40,16 @@ final class RawSession implements Outlet {
 
     /** Returns once it has been welcomed. All such sessions are on one worker. */
     RawSession(SimulatedCluster cluster, SimulatedNode node, int version, Access access) {
+        this(cluster, node, access);
+        send(new Request.Hello(1, version, 0, ""));
+        cluster.await("a welcome", () -> !replies.isEmpty());
+    }
+
+    /** It has sent nothing yet, not even a hello. */
+    RawSession(SimulatedCluster cluster, SimulatedNode node, Access access) {
         this.cluster = cluster;
         this.task = node.life().task();
         this.session = node.node().workers().getFirst().open(this, (_, _) -> access);
-        send(new Request.Hello(1, version, 0, ""));
-        cluster.await("a welcome", () -> !replies.isEmpty());
     }
 
     RawSession attach(long clientId) {
