@@ -173,7 +173,8 @@ record Calls(
 
         @Override
         protected void failed(Reply.Failed failed) {
-            answer(null, TwinlogException.of(failed));
+            boolean refusal = failed.code().retryable() && failed.code() != ErrorCode.ERASED;
+            answer(null, TwinlogException.of(refusal && core().isClosed() ? ClientCore.CLOSURE : failed));
         }
 
         private void answer(@Nullable Result result, @Nullable TwinlogException error) {

@@ -32,14 +32,14 @@ final class Currency {
     }
 
     long ageNanos() {
-        return timing.now() - currentAt;
+        return timing.wary() - currentAt;
     }
 
     /** Starts a read, unless one is on its way. One that fails only lets the copy grow older. */
     void measure() {
         if (!asking) {
             asking = true;
-            long askedAt = timing.now();
+            long askedAt = timing.wary();
             reads.run(
                     NOTHING,
                     Arguments.none(),
@@ -52,7 +52,7 @@ final class Currency {
         }
     }
 
-    /** Takes the version of a read that began at this time. */
+    /** Takes the version of a read that began at this time, by the wary clock. */
     void mark(Version version, long askedAt) {
         if (unreached.size() == MOST_MARKS) {
             unreached.removeLast();

@@ -2,6 +2,7 @@ package io.twinlog.client;
 
 import io.twinlog.client.core.Alarm;
 import io.twinlog.client.core.ClientCore;
+import io.twinlog.client.core.Timing;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.LeaseId;
@@ -25,6 +26,9 @@ public final class Lease implements AutoCloseable {
     /** The rest of the TTL allows for a late timer, and for a clock that runs slower than the node's. */
     private static final double TRUSTED_SHARE = 0.9;
 
+    /** A timer stands still while the machine is suspended, so this is how late the listener may hear of that. */
+    private static final long LONGEST_NAP_NANOS = 100 * Timing.MS;
+
     private final Calls calls;
     private final LeaseId id;
     /** The id as a program takes it. */
@@ -36,6 +40,7 @@ public final class Lease implements AutoCloseable {
     private final Alarm alarm;
     private final ClientCore.Observer observer = new Fate();
 
+    // Times are by the wary clock.
     private volatile long trustedUntil;
     private volatile boolean ended;
     // The rest belongs to the event thread.
@@ -71,9 +76,9 @@ public final class Lease implements AutoCloseable {
         return id.granted().epoch();
     }
 
-    /** Read from the clock, so it is right even straight after a pause of this process, before the listener has run. */
+    /** Read from the clock, so it is right even straight after a pause or a suspension, before the listener has run. */
     public State state() {
-        return ended ? State.ENDED : calls.timing().now() < trustedUntil ? State.HELD : State.IN_DOUBT;
+        return ended ? State.ENDED : calls.timing().wary() < trustedUntil ? State.HELD : State.IN_DOUBT;
     }
 
     public boolean isHeld() {
@@ -95,10 +100,10 @@ public final class Lease implements AutoCloseable {
             calls.core().forget(observer);
             return;
         }
+        long now = calls.timing().wary();
         if (state == State.HELD) {
-            alarm.ringBy(trustedUntil);
+            ringIn(trustedUntil - now);
         }
-        long now = calls.timing().now();
         if (!renewing && now >= renewAt) {
             renewing = true;
             Callback answer = (result, error) -> onRenewal(now, error);
@@ -109,8 +114,12 @@ public final class Lease implements AutoCloseable {
                     calls.inEpoch(epoch()).terms(),
                     answer);
         } else if (!renewing) {
-            alarm.ringBy(renewAt);
+            ringIn(renewAt - now);
         }
+    }
+
+    private void ringIn(long nanos) {
+        alarm.ringBy(calls.timing().now() + Math.min(nanos, LONGEST_NAP_NANOS));
     }
 
     private void onRenewal(long requestedAt, @Nullable TwinlogException error) {
@@ -120,7 +129,7 @@ public final class Lease implements AutoCloseable {
         } else if (error.code() == ErrorCode.LEASE_ENDED || error.code() == ErrorCode.WRONG_EPOCH) {
             ended = true;
         } else {
-            renewAt = calls.timing().now() + calls.timing().backoff(RENEWALS_PER_TTL);
+            renewAt = calls.timing().wary() + calls.timing().backoff(RENEWALS_PER_TTL);
         }
         tend();
     }

@@ -27,7 +27,7 @@ public final class Leases {
 
     /** The lease is handed over before its listener can hear anything. */
     CompletableFuture<Lease> grantHeld(Duration ttl, Consumer<Lease.State> listener, Consumer<Lease> handOver) {
-        long requestedAt = calls.timing().now();
+        long requestedAt = calls.timing().wary();
         return grantAsync(ttl).thenApply(id -> {
             Lease lease = new Lease(calls, id, ttl, requestedAt, listener);
             handOver.accept(lease);
@@ -39,6 +39,9 @@ public final class Leases {
      * Holds a lease, and takes a new one whenever it ends. The listener gets each, the first included, and should write
      * the holder's rows under it. It may block. If it throws a {@link TwinlogException}, it is soon called again.
      * This returns after the listener's first call.
+     *
+     * <p>If the client is closed first, as when its embedded node ends, the listener gets one last call, with a lease that
+     * has ended. The holder must then give up whatever its rows stood for.
      */
     public StandingLease keep(Duration ttl, Consumer<Lease> onEachLease) {
         return calls.await(() -> keepAsync(ttl, onEachLease));

@@ -1,5 +1,6 @@
 package io.twinlog.client;
 
+import io.twinlog.client.core.ClientCore;
 import io.twinlog.client.core.Timing;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Keys;
@@ -89,7 +90,7 @@ public final class Mirror implements AutoCloseable {
 
     /** Whether the copy is whole, and its {@link #age} at most two seconds. */
     public boolean isFollowing() {
-        return whole && !closed && currency.ageNanos() <= FOLLOWING_AGE_NANOS;
+        return whole && !closed && !calls.core().isClosed() && currency.ageNanos() <= FOLLOWING_AGE_NANOS;
     }
 
     @Override
@@ -104,7 +105,9 @@ public final class Mirror implements AutoCloseable {
 
     private Optional<RowMap> usableRows() {
         TwinlogException cause = failure;
-        if (cause != null) {
+        if (calls.core().isClosed()) {
+            throw (TwinlogException) TwinlogException.of(ClientCore.CLOSURE).fillInStackTrace();
+        } else if (cause != null) {
             throw TwinlogException.of(cause.code(), "the mirror of " + name + " has ended: " + cause.detail());
         } else if (currency.ageNanos() > Math.max(calls.timeoutNanos(), FOLLOWING_AGE_NANOS)) {
             throw TwinlogException.of(

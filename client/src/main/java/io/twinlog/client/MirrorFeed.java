@@ -143,7 +143,7 @@ final class MirrorFeed {
      */
     private void fetch(Listing into, Scan next) {
         if (into == listing) {
-            long askedAt = calls.timing().now();
+            long askedAt = calls.timing().wary();
             var unused = new Reads(calls, false)
                     .scanAsync(next.withOrigin(new Scan.Origin(table.id(), 0)))
                     .whenCompleteAsync(

@@ -1,5 +1,6 @@
 package io.twinlog.client;
 
+import io.twinlog.client.core.ClientCore;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -13,6 +14,7 @@ public final class StandingLease implements AutoCloseable {
     private final Consumer<Lease> onEachLease;
     private final Mailbox mailbox;
     private volatile @Nullable Lease current;
+    private final ClientCore.Observer observer = new Closure();
     private volatile boolean closed;
 
     private StandingLease(Calls calls, Duration ttl, Consumer<Lease> onEachLease) {
@@ -25,7 +27,10 @@ public final class StandingLease implements AutoCloseable {
     static CompletableFuture<StandingLease> open(Calls calls, Duration ttl, Consumer<Lease> onEachLease) {
         StandingLease standing = new StandingLease(calls.inEpoch(0), ttl, onEachLease);
         // The mailbox gets to this only after the listener's first call.
-        return standing.grant().thenApplyAsync(first -> standing, standing.mailbox);
+        return standing.grant()
+                .thenRun(
+                        () -> standing.calls.driver().execute(() -> calls.core().observe(standing.observer)))
+                .thenApplyAsync(first -> standing, standing.mailbox);
     }
 
     /** The newest lease. It has ended if the cluster has not yet granted its successor. */
@@ -71,6 +76,9 @@ public final class StandingLease implements AutoCloseable {
                     onEachLease.accept(lease);
                 }
             } catch (TwinlogException e) {
+                if (calls.core().isClosed()) {
+                    return;
+                }
                 later(() -> announce(lease));
                 if (!isTrouble(e)) {
                     throw e;
@@ -95,6 +103,26 @@ public final class StandingLease implements AutoCloseable {
     @Override
     public void close() {
         closed = true;
+        calls.driver().execute(() -> calls.core().forget(observer));
         current().close();
+    }
+
+    private final class Closure implements ClientCore.Observer {
+        @Override
+        public void onNewEpoch(long epoch) {}
+
+        @Override
+        public void onClientClosed() {
+            current().abandon();
+            mailbox.execute(() -> {
+                try {
+                    if (!closed) {
+                        onEachLease.accept(current());
+                    }
+                } catch (TwinlogException.Closed expected) {
+                    // The listener tried to write its rows, and has learnt why it cannot.
+                }
+            });
+        }
     }
 }

@@ -7,6 +7,7 @@ import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Version;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -179,8 +180,9 @@ public final class Twinlog implements AutoCloseable {
 
     /**
      * Puts live rows back after a reset: runs a program, made with {@link Steps#claim}, once for each item, in this
-     * epoch only. Returns the items whose claim failed because another owner came first. After any other error it stops
-     * and throws, and may be run again. The items are read, and the function runs, on the event thread.
+     * epoch only. Returns the items whose claim failed because another owner came first, or all of them once this
+     * client is closed. After any other error it stops and throws, and may be run again. The items are read, and the
+     * function runs, on the event thread.
      */
     public <T> List<T> reregister(long epoch, Prepared claim, Iterable<T> items, Function<T, Arguments> arguments) {
         return calls.await(() -> reregisterAsync(epoch, claim, items, arguments));
@@ -190,7 +192,14 @@ public final class Twinlog implements AutoCloseable {
             long epoch, Prepared claim, Iterable<T> items, Function<T, Arguments> arguments) {
         CompletableFuture<List<T>> lost = calls.promise();
         calls.driver().execute(new Reregistration<>(inEpoch(epoch), claim, items.iterator(), arguments, lost)::advance);
-        return lost;
+        return lost.exceptionallyCompose(error -> {
+            if (!isClosed()) {
+                return lost;
+            }
+            List<T> all = new ArrayList<>();
+            items.forEach(all::add);
+            return CompletableFuture.completedFuture(all);
+        });
     }
 
     /** The newest epoch that any node has told of, or zero before the first has. */
@@ -224,13 +233,19 @@ public final class Twinlog implements AutoCloseable {
         return calls.core().isClosed();
     }
 
-    /** Closes the client and all its views. Calls in flight fail, watches end, and leases are left to expire. */
+    /**
+     * Closes the client and all its views. Calls fail from now on with {@link TwinlogException.Closed}. Watches and mirrors
+     * end, and leases are left to expire. Each of their listeners is told.
+     */
     @Override
     public void close() {
         CompletableFuture<Boolean> closed = calls.promise();
         calls.driver().execute(() -> {
-            calls.core().close();
-            closed.complete(true);
+            try {
+                calls.core().close();
+            } finally {
+                closed.complete(true);
+            }
         });
         if (calls.driver().mayBlock()) {
             closed.join();

@@ -1,5 +1,6 @@
 package io.twinlog.client;
 
+import io.twinlog.client.core.ClientCore;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Outcome;
@@ -29,6 +30,7 @@ public class TwinlogException extends RuntimeException {
             case LEASE_ENDED -> new LeaseEnded(failed);
             case ERASED -> new Erased(failed);
             case UNKNOWN_OUTCOME -> new UnknownOutcome(failed);
+            case UNAVAILABLE -> failed.equals(ClientCore.CLOSURE) ? new Closed(failed) : new Refused(failed);
             default -> failed.code().retryable() ? new Refused(failed) : new TwinlogException(failed);
         };
     }
@@ -118,6 +120,21 @@ public class TwinlogException extends RuntimeException {
 
         private Refused(Reply.Failed failed) {
             super(failed);
+        }
+    }
+
+    /** The client was closed, or the embedded node that it belongs to has ended. Nothing was applied. */
+    public static final class Closed extends TwinlogException {
+        private static final long serialVersionUID = 1;
+
+        private Closed(Reply.Failed failed) {
+            super(failed);
+        }
+
+        /** No call on this client will ever succeed again. */
+        @Override
+        public boolean retryable() {
+            return false;
         }
     }
 

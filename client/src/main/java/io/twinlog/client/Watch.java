@@ -58,7 +58,7 @@ public final class Watch implements AutoCloseable {
      * cluster, while it is paused for a slow listener, and once it has ended. Silence then does not mean that nothing changes.
      */
     public boolean isFollowing() {
-        return !closed && subscription.isFed(calls.timing().now());
+        return !closed && subscription.isFed(calls.timing());
     }
 
     /** Whether it waits for listeners, its own or others, to finish with earlier changes. */

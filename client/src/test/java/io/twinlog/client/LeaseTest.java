@@ -72,6 +72,31 @@ class LeaseTest extends ScriptedTest {
     }
 
     @Test
+    void aStandingLeasesListenerHearsOfTheClientsClosureEvenBetweenTwoLeases() {
+        List<Lease.State> states = new ArrayList<>();
+        Twinlog db = cluster.connect();
+        var unused = db.leases().keepAsync(TTL, lease -> states.add(lease.state()));
+        cluster.nextCall().done(3);
+        cluster.nextCall().fail(ErrorCode.LEASE_ENDED);
+        cluster.pass(1);
+        db.close();
+        cluster.pass(5000);
+        assertThat(states).containsExactly(Lease.State.HELD, Lease.State.ENDED);
+    }
+
+    @Test
+    void aClosedClientsErrorsAreNotRetryableEvenAfterARefusal() {
+        Twinlog db = cluster.connect();
+        CompletableFuture<Result> refusedOnce = write(db);
+        cluster.nextCall().fail(ErrorCode.OVERLOADED);
+        cluster.schedule(ScriptedCluster.MS / 5, db::close);
+        for (TwinlogException error : List.of(failure(refusedOnce), failure(write(db)))) {
+            assertThat(error).isInstanceOf(TwinlogException.Closed.class);
+            assertThat(error.retryable()).isFalse();
+        }
+    }
+
+    @Test
     void reregistrationIsTiedToItsEpochAndReportsTheLosers() {
         List<Integer> items = IntStream.range(0, 5000).boxed().toList();
         CompletableFuture<List<Integer>> lost =

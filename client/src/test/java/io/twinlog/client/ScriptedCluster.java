@@ -66,6 +66,8 @@ final class ScriptedCluster implements Driver {
     int version = 2;
     /** What the nodes' steady clocks show, less the client's. */
     long nodeClockAhead = 77_000 * MS;
+    /** It grows while the client's machine is suspended. */
+    long wallClockAhead;
     /** How long a reply is on its way. */
     long replyNanos = MS / 10;
     /** While set, links say that they have no room. */
@@ -239,7 +241,7 @@ final class ScriptedCluster implements Driver {
 
     @Override
     public long wallMicros() {
-        return now / 1000;
+        return (now + wallClockAhead) / 1000;
     }
 
     @Override

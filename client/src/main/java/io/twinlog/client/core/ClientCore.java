@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 public final class ClientCore {
     private static final String CLOSED = "the client was closed";
 
+    /** The answer to whatever a closed client leaves undone. No node sends it. */
+    public static final Reply.Failed CLOSURE = new Reply.Failed(0, 0, ErrorCode.UNAVAILABLE, CLOSED);
+
     /** Hears of what affects more than one call. */
     public interface Observer {
         /** Not called for the first epoch that the client sees. */
@@ -162,6 +165,8 @@ public final class ClientCore {
         if (closed) {
             return;
         }
+        // Looking at it often tells a wall clock that was set back from a suspension that follows.
+        var unused = timing.wary();
         long now = timing.now();
         boolean busy = false;
         for (Connection connection : nodes.connections()) {
@@ -247,7 +252,7 @@ public final class ClientCore {
     public void close() {
         boolean first = !closed;
         closed = true;
-        watches.endAll(CLOSED);
+        watches.endAll(CLOSURE);
         localCalls.abandon(call -> true, CLOSED);
         Session.take(backingOff, call -> true).forEach(call -> call.abandon(false, CLOSED));
         session.abandon(call -> true, CLOSED);

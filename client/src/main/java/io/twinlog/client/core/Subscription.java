@@ -68,7 +68,8 @@ public final class Subscription {
     }
 
     /** May be called on any thread. */
-    public boolean isFed(long now) {
-        return now < fedUntil;
+    public boolean isFed(Timing timing) {
+        long until = fedUntil;
+        return timing.now() < until && until - Timing.WATCH_SILENCE >= timing.wokeAt();
     }
 }

@@ -46,14 +46,29 @@ public final class Timing {
 
     private final Driver driver;
     private final long origin;
+    private final Suspensions suspensions;
 
     Timing(Driver driver) {
         this.driver = driver;
         this.origin = driver.nanoTime();
+        this.suspensions = new Suspensions(driver);
     }
 
     public long now() {
         return driver.nanoTime() - origin;
+    }
+
+    /**
+     * A clock for how long something may be trusted. It also counts the time for which the machine was suspended, and any
+     * forward jump of the wall clock. It never goes back.
+     */
+    public long wary() {
+        return suspensions.totalNanos() + now();
+    }
+
+    /** When, by {@link #now}, this client found that the machine had been suspended, or else its start. */
+    long wokeAt() {
+        return suspensions.lastNoticedAt() - origin;
     }
 
     /** A cheaper reading for the event thread, which may be a little behind. */

@@ -222,7 +222,7 @@ public final class Watches {
         end(watch, ErrorCode.NO_SUCH_TABLE, "the table " + watch.table + " was dropped");
     }
 
-    void endAll(String why) {
-        List.copyOf(all).forEach(watch -> end(watch, ErrorCode.UNAVAILABLE, why));
+    void endAll(Reply.Failed why) {
+        List.copyOf(all).forEach(watch -> end(watch, why.code(), why.message()));
     }
 }

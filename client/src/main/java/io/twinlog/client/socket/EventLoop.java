@@ -90,8 +90,16 @@ final class EventLoop extends Thread {
             try {
                 pass();
             } catch (IOException | RuntimeException | Error e) {
-                getUncaughtExceptionHandler().uncaughtException(this, e);
+                report(e);
             }
+        }
+    }
+
+    private void report(Throwable error) {
+        try {
+            getUncaughtExceptionHandler().uncaughtException(this, error);
+        } catch (OutOfMemoryError stillFull) {
+            // Every client on this thread would hang if it ended.
         }
     }
 

@@ -8,6 +8,7 @@ import io.twinlog.server.rehearsal.Rehearsal;
 import io.twinlog.server.runtime.Server;
 import io.twinlog.server.runtime.ServerSettings;
 import io.twinlog.server.runtime.SettingsBuilder;
+import io.twinlog.server.runtime.Teardown;
 import io.twinlog.server.transport.Sockets;
 import java.io.IOException;
 import java.time.Duration;
@@ -34,20 +35,19 @@ public final class TwinlogServer implements AutoCloseable {
     private static final long STATUS_SECONDS = 5;
     private static final long LOOK_MILLIS = 10;
 
-    private enum Ending {
-        PLANNED,
-        AT_ONCE
-    }
-
     private final ServerSettings settings;
     private final CompletableFuture<Server> started = new CompletableFuture<>();
-    private final CompletableFuture<Ending> told = new CompletableFuture<>();
-    private final CompletableFuture<Throwable> bug = new CompletableFuture<>();
+    private final Verdict verdict = new Verdict();
     private final CompletableFuture<@Nullable Void> ended = new CompletableFuture<>();
     /** Its thread starts with the first client, and so outside the node's group: a callback's error halts nothing. */
     private final EventLoopGroup clientThread = Sockets.threads("twinlog-client", 1);
 
     private final List<Twinlog> clients = new ArrayList<>();
+    private final Teardown teardown = new Teardown();
+    // Made in advance, since the heap may be full when they are needed.
+    private final AutoCloseable allClients = this::closeClients;
+    private final AutoCloseable clientsThread = () -> Sockets.stop(clientThread);
+    private final AutoCloseable news = this::announceEnd;
 
     private TwinlogServer(ServerSettings settings) {
         this.settings = settings;
@@ -88,7 +88,7 @@ public final class TwinlogServer implements AutoCloseable {
             if (!settings.cluster().replica() && settings.cluster().seats().size() > 1) {
                 Thread.ofPlatform().name("twinlog-rehearsal").daemon().start(Rehearsal::warmUp);
             }
-            if (told.join() == Ending.PLANNED) {
+            if (verdict.awaitWhetherPlanned()) {
                 closeClients();
                 server.leave();
             }
@@ -96,24 +96,28 @@ public final class TwinlogServer implements AutoCloseable {
             if (started.isDone()) {
                 onBug(failure);
             } else {
-                bug.complete(failure);
+                verdict.halt(failure);
             }
         } finally {
-            closeClients();
-            Sockets.stop(clientThread);
-            if (bug.isDone()) {
-                started.completeExceptionally(bug.join());
-                ended.completeExceptionally(bug.join());
-            } else {
-                ended.complete(null);
-            }
+            teardown.close(allClients);
+            teardown.close(clientsThread);
+            teardown.close(news);
+        }
+    }
+
+    private void announceEnd() {
+        Throwable bug = verdict.bug();
+        if (bug != null) {
+            started.completeExceptionally(bug);
+            ended.completeExceptionally(bug);
+        } else {
+            ended.complete(null);
         }
     }
 
     /** A node that has found itself wrong must not vote or answer again. A restart makes it a sound one. */
     private void onBug(Throwable error) {
-        bug.complete(error);
-        told.complete(Ending.AT_ONCE);
+        verdict.halt(error);
         LOG.error("The node {} stops", settings.cluster().name(), error);
     }
 
@@ -146,8 +150,8 @@ public final class TwinlogServer implements AutoCloseable {
     }
 
     private Server running() {
-        if (told.isDone()) {
-            throw new IllegalStateException("the node has ended", bug.getNow(null));
+        if (verdict.isGiven()) {
+            throw new IllegalStateException("the node has ended", verdict.bug());
         }
         return started.join();
     }
@@ -171,7 +175,6 @@ public final class TwinlogServer implements AutoCloseable {
         List<Twinlog> open;
         synchronized (this) {
             open = List.copyOf(clients);
-            clients.clear();
         }
         open.forEach(Twinlog::close);
     }
@@ -190,19 +193,19 @@ public final class TwinlogServer implements AutoCloseable {
      */
     @Override
     public void close() {
-        end(Ending.PLANNED);
+        end(true);
     }
 
     /** Stops at once, as a crash would, and frees everything. */
     public void kill() {
-        end(Ending.AT_ONCE);
+        end(false);
     }
 
-    private void end(Ending how) {
+    private void end(boolean planned) {
         if (clientThread.next().inEventLoop()) {
             throw new IllegalStateException("a client's callback must not wait for the node to end");
         }
-        told.complete(how);
+        verdict.end(planned);
         ended.exceptionally(_ -> null).join();
     }
 }

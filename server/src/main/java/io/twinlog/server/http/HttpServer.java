@@ -106,12 +106,13 @@ public final class HttpServer implements AutoCloseable {
     @Override
     public void close() {
         dispatcher.refuseNewRequests();
-        listening.channel().close().awaitUninterruptibly();
+        // If a full heap loses one of these tasks, stopping the threads closes the sockets.
+        listening.channel().close().awaitUninterruptibly(1000);
         long deadline = System.nanoTime() + TimeUnit.SECONDS.toNanos(DRAIN_SECONDS);
         while (!dispatcher.idle() && System.nanoTime() < deadline) {
             LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(1));
         }
-        byThread.values().forEach(thread -> thread.closeClients().awaitUninterruptibly());
+        byThread.values().forEach(thread -> thread.closeClients().awaitUninterruptibly(1000));
         largeBodies.close();
         Sockets.stop(threads);
     }

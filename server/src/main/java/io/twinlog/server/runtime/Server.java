@@ -45,6 +45,7 @@ import org.slf4j.LoggerFactory;
 /** One node, wired to real sockets, disks and threads. */
 public final class Server implements NodeHandle, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Server.class);
+    private static final Teardown TEARDOWN = new Teardown();
     private static final long HAND_OVER_SECONDS = 5;
 
     private final ServerSettings settings;
@@ -236,17 +237,17 @@ public final class Server implements NodeHandle, AutoCloseable {
     /** Stops as a crash would, with no hand-over, and frees everything. */
     @Override
     public void close() {
-        stopWorking();
+        try {
+            stopWorking();
+        } catch (OutOfMemoryError full) {
+            // It is also among the parts, which wait for room.
+        }
         closeAll(parts);
     }
 
     private static void closeAll(Deque<AutoCloseable> parts) {
         while (!parts.isEmpty()) {
-            try {
-                parts.pop().close();
-            } catch (Exception e) {
-                LOG.warn("A part of the node did not close", e);
-            }
+            TEARDOWN.close(parts.pop());
         }
     }
 }

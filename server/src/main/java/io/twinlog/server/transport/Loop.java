@@ -82,7 +82,11 @@ public final class Loop implements Executor, AutoCloseable {
 
     private void halt(Throwable bug) {
         broken = true;
-        onBug.accept(bug);
+        try {
+            onBug.accept(bug);
+        } catch (OutOfMemoryError stillFull) {
+            // The error is noted before it is logged. This thread must live on, since only it can close its sockets.
+        }
     }
 
     private void noteAwake() {
@@ -110,8 +114,9 @@ public final class Loop implements Executor, AutoCloseable {
     @Override
     public void close() {
         var ended = events.shutdownGracefully(0, 1, TimeUnit.SECONDS);
-        if (thread.isAlive()) {
-            ended.awaitUninterruptibly();
+        // The news of its end can be lost to a full heap.
+        while (thread.isAlive() && !ended.isDone()) {
+            ended.awaitUninterruptibly(100);
         }
     }
 }

@@ -183,7 +183,8 @@ public final class SeatPort implements AutoCloseable {
     @Override
     public void close() {
         if (listener != null) {
-            listener.close().awaitUninterruptibly();
+            // If a full heap loses this task, stopping the threads closes the socket.
+            listener.close().awaitUninterruptibly(1000);
             listener = null;
         }
         Sockets.stop(acceptors);

@@ -2,13 +2,18 @@ package io.twinlog.server.embedded;
 
 import static io.twinlog.client.Columns.with;
 import static io.twinlog.client.TableBuilder.memoryTable;
+import static io.twinlog.client.Terms.arg;
 import static io.twinlog.protocol.ColumnType.INT64;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.twinlog.client.Arguments;
+import io.twinlog.client.Mirror;
+import io.twinlog.client.Prepared;
 import io.twinlog.client.Steps;
 import io.twinlog.client.Twinlog;
 import io.twinlog.client.TwinlogException;
+import io.twinlog.client.WatchEvent;
 import io.twinlog.server.runtime.ServerSettings;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -124,6 +129,44 @@ class TwinlogServerTest {
     }
 
     @Test
+    void everyListenerOfANodesClientHearsThatTheNodeHasEnded() throws Exception {
+        startCluster(3);
+        Twinlog db = connect(lockManager() + 1);
+        Steps steps = new Steps();
+        steps.put("rows", with("id", arg(0))).lease(arg(1));
+        Prepared claim = steps.prepare();
+        CompletableFuture<List<Integer>> dropped = new CompletableFuture<>();
+        db.leases().keep(Duration.ofSeconds(30), held -> {
+            List<Integer> lost = db.reregister(
+                    held.epoch(),
+                    claim,
+                    List.of(1, 2),
+                    id -> new Arguments().add(id).add(held));
+            if (!lost.isEmpty()) {
+                dropped.complete(lost);
+            }
+        });
+        CompletableFuture<TwinlogException> watchEnd = new CompletableFuture<>();
+        db.watch("rows", event -> {
+            if (event instanceof WatchEvent.Ended(TwinlogException cause)) {
+                watchEnd.complete(cause);
+            }
+        });
+        Mirror mirror = db.mirror("rows");
+
+        nodes.get((lockManager() + 1) % 3).close();
+
+        assertThat(dropped).succeedsWithin(PATIENCE).isEqualTo(List.of(1, 2));
+        assertThat(watchEnd).succeedsWithin(PATIENCE).isInstanceOf(TwinlogException.Closed.class);
+        assertThat(mirror.isFollowing()).isFalse();
+        assertThatThrownBy(mirror::rows).isInstanceOf(TwinlogException.Closed.class);
+        assertThatThrownBy(() -> db.transact(tx -> tx.get("rows", with("id", 1))))
+                .isInstanceOfSatisfying(
+                        TwinlogException.class,
+                        error -> assertThat(error.retryable()).isFalse());
+    }
+
+    @Test
     void aSecondStartOnTheSameFolderIsRefusedAndHarmsNothing() throws Exception {
         startCluster(1);
         assertThatThrownBy(() -> TwinlogServer.start(settings.getFirst()))
@@ -138,16 +181,26 @@ class TwinlogServerTest {
     }
 
     @Test
+    void aNodeThatAFullHeapHaltsAlwaysEndsAndStartsAgain() throws Exception {
+        runInOwnJvm(FullHeaps.class, "-Xmx96m");
+    }
+
+    @Test
     void manyLivesInAJvmWithNoFlagsLeaveNothingBehind() throws Exception {
+        runInOwnJvm(ManyLives.class);
+    }
+
+    private void runInOwnJvm(Class<?> main, String... flags) throws Exception {
         Path output = folder.resolve("output");
         ProcessBuilder command = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                         "-cp",
                         System.getProperty("java.class.path"),
-                        ManyLives.class.getName(),
+                        main.getName(),
                         folder.resolve("data").toString())
                 .redirectErrorStream(true)
                 .redirectOutput(output.toFile());
+        command.command().addAll(1, List.of(flags));
         // Otherwise the C library keeps freed memory in an arena for each of many threads, which would hide a leak.
         command.environment().putAll(Map.of("MALLOC_ARENA_MAX", "1", "MALLOC_MMAP_THRESHOLD_", "65536"));
         Process java = command.start();

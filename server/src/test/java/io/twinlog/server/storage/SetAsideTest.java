@@ -1,18 +1,23 @@
 package io.twinlog.server.storage;
 
 import static io.twinlog.server.storage.DrivenStore.bytes;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twinlog.core.cluster.disk.RestoreMark;
 import io.twinlog.core.port.WriteBatch;
+import io.twinlog.protocol.StoredRow;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Files that were set aside may be the only copy of the data. */
 class SetAsideTest {
@@ -52,6 +57,88 @@ class SetAsideTest {
 
         try (DrivenStore log = new DrivenStore(data, StoreKind.LOG)) {
             assertThat(log.get("row")).contains("second");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void recoverUsesFilesThatEndShortOfWhatWasSynced(boolean setAside) throws IOException {
+        fill("first", 5, 9);
+        for (StoreKind kind : StoreKind.values()) {
+            try (SyncMark mark = new SyncMark(current(kind))) {
+                mark.advance(1000);
+            }
+        }
+        if (setAside) {
+            setBothAside();
+        }
+
+        assertThat(Restore.fromSurvivor(data)).anyMatch(note -> note.contains("is damaged"));
+
+        assertHolds(5, 9);
+    }
+
+    @Test
+    void recoverUsesALogUpToItsFirstBadEntry() throws IOException {
+        fill("first", 5, 9);
+        try (DrivenStore log = new DrivenStore(data, StoreKind.LOG)) {
+            for (long index = 10; index <= 14; index++) {
+                log.write(new WriteBatch().put(RestoreMark.entryKey(index), bytes(("#" + index).repeat(50))), true);
+            }
+        }
+        new DrivenStore(data, StoreKind.LOG).close();
+        spoil(StoreKind.LOG, ".blob", "#13");
+
+        assertThat(Restore.fromSurvivor(data)).anyMatch(note -> note.contains("up to entry 12"));
+
+        assertHolds(5, 12);
+    }
+
+    @Test
+    void recoverUsesTheTablesIfNothingOfTheLogCanBeRead() throws IOException {
+        fill("first", 5, 9);
+        Files.delete(current(StoreKind.LOG).resolve("CURRENT"));
+
+        assertThat(Restore.fromSurvivor(data)).anyMatch(note -> note.contains("cannot be read"));
+
+        assertHolds(5, 4);
+    }
+
+    @Test
+    void recoverPassesOverPresentTablesThatAreDamaged() throws IOException {
+        fill("first", 5, 9);
+        setBothAside();
+        fill("second", 20, 21);
+        spoil(StoreKind.TABLES, ".sst", "second");
+
+        Restore.fromSurvivor(data);
+
+        assertHolds(5, 9);
+    }
+
+    private Path current(StoreKind kind) {
+        return data.resolve(kind.label()).resolve("current");
+    }
+
+    private void spoil(StoreKind kind, String suffix, String text) throws IOException {
+        Path file = Folders.list(current(kind)).stream()
+                .filter(path -> path.toString().endsWith(suffix))
+                .toList()
+                .getLast();
+        byte[] content = Files.readAllBytes(file);
+        content[new String(content, ISO_8859_1).indexOf(text)] ^= 0x40;
+        Files.write(file, content);
+    }
+
+    private void assertHolds(long firstEntry, long lastEntry) throws IOException {
+        try (DrivenStore tables = new DrivenStore(data, StoreKind.TABLES);
+                DrivenStore log = new DrivenStore(data, StoreKind.LOG)) {
+            assertThat(tables.get("row")).contains("first");
+            assertThat(log.scan("\1", "\2", 100, 1 << 20).rows())
+                    .map(StoredRow::key)
+                    .containsExactlyElementsOf(LongStream.rangeClosed(firstEntry, lastEntry)
+                            .mapToObj(RestoreMark::entryKey)
+                            .toList());
         }
     }
 

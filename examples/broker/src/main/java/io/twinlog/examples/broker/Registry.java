@@ -73,6 +73,10 @@ final class Registry implements AutoCloseable {
 
     /** Runs at the start, after a reset, after the lease has expired, and after a gap in the watch. */
     private void beginTerm(Lease lease) {
+        if (db.isClosed()) {
+            byConnection.values().forEach(Device::disconnect);
+            return;
+        }
         Term ending = term;
         List<Value> ownRows = List.of(Value.of(lease.id().toString()));
         term = new Term(lease, db.watch(Programs.CONNECTIONS, ownRows, null, this::onOwnRows));
@@ -101,7 +105,7 @@ final class Registry implements AutoCloseable {
             if (batch.changes().stream().anyMatch(change -> change.cause() == DeleteCause.UNKNOWN)) {
                 presence.registerAgain();
             }
-        } else if (event instanceof WatchEvent.Gap) {
+        } else if (event instanceof WatchEvent.Gap || event instanceof WatchEvent.Ended) {
             presence.registerAgain();
         }
     }

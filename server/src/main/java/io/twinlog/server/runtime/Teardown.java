@@ -1,0 +1,58 @@
+package io.twinlog.server.runtime;
+
+import java.lang.ref.Reference;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Closes the parts of a node, whatever fails. An embedded node often ends because its application has filled the heap, and
+ * closing needs a little of that too.
+ */
+public final class Teardown {
+    private static final Logger LOG = LoggerFactory.getLogger(Teardown.class);
+    private static final int ROOM_BYTES = 1 << 20;
+    private static final long PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    /** A part that still fails with room in the heap is short of something else. */
+    private static final int MOST_TRIES = 20;
+
+    /** Make it in advance, while there is room to load it. */
+    public Teardown() {}
+
+    /** Never throws. While the heap is full it waits, since a part that is half closed may not close at all. */
+    public void close(AutoCloseable part) {
+        for (int tries = 1; ; tries++) {
+            awaitRoom();
+            try {
+                part.close();
+                return;
+            } catch (Exception | Error failure) {
+                if (!(failure instanceof OutOfMemoryError) || tries == MOST_TRIES) {
+                    warn(failure);
+                    return;
+                }
+                LockSupport.parkNanos(PAUSE_NANOS);
+            }
+        }
+    }
+
+    private static void awaitRoom() {
+        while (true) {
+            try {
+                Reference.reachabilityFence(new byte[ROOM_BYTES]);
+                return;
+            } catch (OutOfMemoryError full) {
+                LockSupport.parkNanos(PAUSE_NANOS);
+            }
+        }
+    }
+
+    private static void warn(Throwable failure) {
+        try {
+            LOG.warn("A part of the node did not close", failure);
+        } catch (OutOfMemoryError full) {
+            // The other parts matter more than the message.
+        }
+    }
+}
