@@ -45,6 +45,7 @@ public final class TwinlogServer implements AutoCloseable {
     private final List<Twinlog> clients = new ArrayList<>();
     private final Teardown teardown = new Teardown();
     // Made in advance, since the heap may be full when they are needed.
+    private final AutoCloseable whatIsLeft = this::closeServer;
     private final AutoCloseable allClients = this::closeClients;
     private final AutoCloseable clientsThread = () -> Sockets.stop(clientThread);
     private final AutoCloseable news = this::announceEnd;
@@ -99,9 +100,16 @@ public final class TwinlogServer implements AutoCloseable {
                 verdict.halt(failure);
             }
         } finally {
+            teardown.close(whatIsLeft);
             teardown.close(allClients);
             teardown.close(clientsThread);
             teardown.close(news);
+        }
+    }
+
+    private void closeServer() {
+        if (started.isDone()) {
+            started.join().close();
         }
     }
 

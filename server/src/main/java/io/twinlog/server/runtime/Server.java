@@ -234,14 +234,10 @@ public final class Server implements NodeHandle, AutoCloseable {
         return clients;
     }
 
-    /** Stops as a crash would, with no hand-over, and frees everything. */
+    /** Stops as a crash would, with no hand-over, and frees everything. If it throws, it may be called again. */
     @Override
     public void close() {
-        try {
-            stopWorking();
-        } catch (OutOfMemoryError full) {
-            // It is also among the parts, which wait for room.
-        }
+        stopWorking();
         closeAll(parts);
     }
 

@@ -17,8 +17,11 @@ public final class Teardown {
     /** A part that still fails with room in the heap is short of something else. */
     private static final int MOST_TRIES = 20;
 
-    /** Make it in advance, while there is room to load it. */
-    public Teardown() {}
+    /** Make it in advance. The first use of a class needs room too, so it uses here all that it needs in order to wait. */
+    public Teardown() {
+        awaitRoom();
+        pause(0);
+    }
 
     /** Never throws. While the heap is full it waits, since a part that is half closed may not close at all. */
     public void close(AutoCloseable part) {
@@ -32,7 +35,7 @@ public final class Teardown {
                     warn(failure);
                     return;
                 }
-                LockSupport.parkNanos(PAUSE_NANOS);
+                pause(PAUSE_NANOS);
             }
         }
     }
@@ -43,9 +46,13 @@ public final class Teardown {
                 Reference.reachabilityFence(new byte[ROOM_BYTES]);
                 return;
             } catch (OutOfMemoryError full) {
-                LockSupport.parkNanos(PAUSE_NANOS);
+                pause(PAUSE_NANOS);
             }
         }
+    }
+
+    private static void pause(long nanos) {
+        LockSupport.parkNanos(nanos);
     }
 
     private static void warn(Throwable failure) {
