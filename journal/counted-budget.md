@@ -96,6 +96,20 @@ Two minutes with the final shares and allocator, on a real disk, reached 2,011 M
 
 - A large disk write still exists as arguments, private rows, a command, an entry and a publish. Under a crowd of them the lock manager spends much of its time in full
   collections of 60 to 300 ms.
-- Connections, clients, leases and watches have limits on their numbers, and no pool. At all of those limits at once, beside full pools, the sum is more than the heap.
 - On one disk shared by three nodes and other work, the crowd's writes made flushes take over a second, and the lead was handed over three times in 90 s. The same happened
   once or twice a run on a tmpfs, with the machine's load above its number of cores and before the leaks above were closed.
+
+## Making the counts fit
+
+`FullHouseTest` fills every count of one node at once, and then lets the crowd in. Its first run measured the live heap after each kind.
+
+| at its limit | MiB | now |
+| --- | --- | --- |
+| 10,000 connections with TLS | 62 | As before |
+| 10,000 HTTP connections, from 3,000 measured | 80 | They share the 10,000, and keep at least 1,000 |
+| 100,000 clients | 69 | 30,000 clients |
+| 100,000 leases; 32,000 watches | 15; 12 | As before |
+| 500,000 results of disk commits, by arithmetic | Up to 550, since results under 1 KiB were not counted | Counted, up to 24 |
+
+With 900 wide tables the live heap is now 191 MiB before any pool is used. The pools add 112 and a large run about 48, which is all of the 352, with nothing to spare.
+A larger heap would have come out of the memory tables, and a rolling upgrade with full tables would then have refused writes.

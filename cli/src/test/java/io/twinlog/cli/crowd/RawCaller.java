@@ -57,6 +57,11 @@ final class RawCaller {
     /** Takes the schema, and from then on drops whatever comes until the socket is closed. */
     void keepReading() throws IOException {
         await(Reply.SchemaChanged.class);
+        drain();
+    }
+
+    /** From now on it drops whatever comes. */
+    void drain() throws IOException {
         frame = new ByteSource(new byte[0]);
         socket.setSoTimeout(0);
         Thread.startVirtualThread(() -> {

@@ -31,7 +31,11 @@ final class DiskCommits {
     /** Unconfirmed results up to this size are taken even when those of others fill the budget. */
     private static final int SMALL_RESULT_BYTES = 1024;
 
-    private static final int MAX_OUTCOMES = 500_000;
+    private static final long SMALL_RESULTS_BYTES = 8 << 20;
+
+    /** What a node keeps for an outcome beside its result. */
+    private static final int OUTCOME_BYTES = 128;
+
     private static final int LARGE_COMMIT_BYTES = 4 << 20;
 
     private static final class Pending {
@@ -102,7 +106,7 @@ final class DiskCommits {
         long share = writtenBytes + resultBytes > LARGE_COMMIT_BYTES ? budget / 4 : budget;
         return unpublishedBytes + disk.outboxBytes() <= share
                 && unpublished + disk.outbox().size() <= MAX_UNSETTLED
-                && disk.outcomes().size() <= MAX_OUTCOMES
+                && disk.outcomeBytes() + (long) OUTCOME_BYTES * disk.outcomes().size() <= budget + SMALL_RESULTS_BYTES
                 && (resultBytes <= SMALL_RESULT_BYTES || disk.outcomeBytes() <= share)
                 && !context.diskRows().isBacklogged();
     }

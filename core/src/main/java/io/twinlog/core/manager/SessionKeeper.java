@@ -22,7 +22,7 @@ import org.slf4j.Logger;
 /** Binds each client's session to one connection at a time, and drops the sessions of clients that are gone. */
 final class SessionKeeper {
     private static final Logger LOG = NodeLog.of(SessionKeeper.class);
-    private static final int MAX_SESSIONS = 100_000;
+    private static final int MAX_SESSIONS = 30_000;
     private static final int CONFIRM_EXCEPTIONS = 4_096;
     private static final int EXCEPTIONS_WHEN_SHORT = 16;
     private static final long SWEEP_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);

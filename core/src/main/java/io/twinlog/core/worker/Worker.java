@@ -70,6 +70,7 @@ public final class Worker {
     public Session open(Outlet outlet, Authenticator authenticator) {
         Session session = new Session(this, outlet, authenticator);
         sessions.add(session);
+        place.sessions.incrementAndGet();
         return session;
     }
 
@@ -194,6 +195,7 @@ public final class Worker {
 
     void forget(Session session) {
         sessions.remove(session);
+        place.sessions.decrementAndGet();
         unattended.remove(session);
     }
 }

@@ -9,6 +9,7 @@ import io.twinlog.core.port.Threads;
 import io.twinlog.core.transactions.Programs;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Schema;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** What a node's workers share with each other and with the loop. The loop alone changes it. */
 public final class Workplace {
@@ -20,6 +21,7 @@ public final class Workplace {
     final DiskRows diskRows;
     final Counters counters;
     final SchemaFeed schemaFeed;
+    final AtomicInteger sessions = new AtomicInteger();
 
     private volatile View view = new View.Unfit();
     private volatile boolean following;
@@ -39,6 +41,11 @@ public final class Workplace {
 
     public Budget budget() {
         return budget;
+    }
+
+    /** The open sessions of all workers. */
+    public int sessionCount() {
+        return sessions.get();
     }
 
     public Counters counters() {

@@ -9,23 +9,54 @@ import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpStatusClass;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Keeps the number of HTTP connections under a limit. Near it, each new one displaces the one that has been idle
  * longest, so that idle connections cannot shut out callers and health checks. At it, new ones are refused.
+ * They share their part of the heap with the sessions of the binary protocol, which come first.
  */
 final class ConnectionPlaces {
-    private final int limit;
+    private static final int SHARED = 10_000;
+    private static final int LEAST = 1_000;
+
+    private final int most;
+    private final IntSupplier sessions;
     private final Map<Channel, Place> places = new ConcurrentHashMap<>();
 
-    ConnectionPlaces(int limit) {
-        this.limit = limit;
+    ConnectionPlaces(int most, IntSupplier sessions) {
+        this.most = most;
+        this.sessions = sessions;
+    }
+
+    private int limit() {
+        return Math.min(most, Math.max(LEAST, SHARED - sessions.getAsInt()));
+    }
+
+    /** Closes those whose places sessions have taken, the idle ones first. */
+    void trim() {
+        int excess = places.size() - limit();
+        if (excess > 0) {
+            Map<Boolean, List<Place>> byIdleness = places.values().stream()
+                    .filter(place -> place.registered)
+                    .collect(Collectors.partitioningBy(Place::mayBeDisplaced));
+            Stream.of(true, false)
+                    .flatMap(idle -> byIdleness.getOrDefault(idle, List.of()).stream())
+                    .limit(excess)
+                    .forEach(place -> {
+                        var _ = place.channel.close();
+                    });
+        }
     }
 
     /** Only on the thread that accepts. */
     boolean admit(Channel channel) {
+        int limit = limit();
         // The last eighth is for newcomers whose predecessors are still being closed.
         if (places.size() >= limit - limit / 8) {
             places.values().stream()

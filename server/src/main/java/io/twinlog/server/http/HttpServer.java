@@ -52,7 +52,8 @@ public final class HttpServer implements AutoCloseable {
         largeBodies = new LargeBodies(budget.largeRun());
         dispatcher = new Dispatcher(node, largeBodies);
         OpenFileBudget files = OpenFileBudget.ofThisProcess();
-        ConnectionPlaces places = new ConnectionPlaces(files.httpConnections());
+        ConnectionPlaces places = new ConnectionPlaces(files.httpConnections(), node.workplace()::sessionCount);
+        var _ = threads.scheduleWithFixedDelay(places::trim, 1, 1, TimeUnit.SECONDS);
         BrowserGuard guard = new BrowserGuard(address, node.authenticator() != Authenticator.OPEN);
         HttpThread.Shared shared = new HttpThread.Shared(budget.http(), guard, places, dispatcher);
         Holdings holdings = new Holdings(
