@@ -10,6 +10,7 @@
   <modules>
     <module>protocol</module>
     <module>client</module>
+    <module>registry</module>
     <module>raft</module>
     <module>core</module>
     <module>server</module>
@@ -66,6 +67,11 @@
       <dependency>
         <groupId>io.twinlog</groupId>
         <artifactId>twinlog-client</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.twinlog</groupId>
+        <artifactId>twinlog-registry</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

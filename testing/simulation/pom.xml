@@ -20,6 +20,10 @@
       <artifactId>twinlog-workload</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.twinlog</groupId>
+      <artifactId>twinlog-registry</artifactId>
+    </dependency>
+    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>

@@ -9,7 +9,15 @@ import java.util.List;
 
 /** The values of a program's arguments, in order. Each is encoded as it is added. */
 public final class Arguments {
-    private final ByteSink encoded = new ByteSink(256);
+    private final ByteSink encoded;
+
+    public Arguments() {
+        this(256);
+    }
+
+    private Arguments(int capacity) {
+        encoded = new ByteSink(capacity);
+    }
 
     public static Arguments none() {
         return new Arguments();
@@ -66,6 +74,17 @@ public final class Arguments {
     /** For a step that takes its lease from an argument. */
     public Arguments add(Lease lease) {
         return add(lease.value);
+    }
+
+    /** Adds all of these, in their order. */
+    public Arguments addAll(Arguments others) {
+        encoded.writeRaw(others.encoded.array(), 0, others.encoded.size());
+        return this;
+    }
+
+    /** A copy with no spare room, for keeping. */
+    public Arguments copy() {
+        return new Arguments(encoded.size()).addAll(this);
     }
 
     /** Empties this for another call. A call copies its arguments before it returns. */

@@ -102,9 +102,14 @@ public final class StandingLease implements AutoCloseable {
     /** Ends the current lease, and takes no other. */
     @Override
     public void close() {
+        calls.await(this::closeAsync);
+    }
+
+    /** Yields whether the cluster confirmed the end. */
+    public CompletableFuture<Boolean> closeAsync() {
         closed = true;
         calls.driver().execute(() -> calls.core().forget(observer));
-        current().close();
+        return current().endAsync();
     }
 
     private final class Closure implements ClientCore.Observer {

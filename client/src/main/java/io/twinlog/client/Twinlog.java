@@ -229,6 +229,15 @@ public final class Twinlog implements AutoCloseable {
                 .thenApply(result -> new String(result.encoded(), StandardCharsets.UTF_8));
     }
 
+    /** How long each call through this view may take. */
+    public Duration timeout() {
+        return Duration.ofNanos(calls.timeoutNanos());
+    }
+
+    public ClientThreads threads() {
+        return new ClientThreads(calls);
+    }
+
     public boolean isClosed() {
         return calls.core().isClosed();
     }

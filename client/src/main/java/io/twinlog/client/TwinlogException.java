@@ -35,10 +35,16 @@ public class TwinlogException extends RuntimeException {
         };
     }
 
-    static TwinlogException of(ErrorCode code, String message) {
+    /** An error that the client, or a library on top of it, has found by itself. */
+    public static TwinlogException of(ErrorCode code, String message) {
         TwinlogException error = of(new Reply.Failed(0, 0, code, message));
         error.fillInStackTrace();
         return error;
+    }
+
+    /** The error of a call on a client, or on something that belongs to one, after it was closed. */
+    public static TwinlogException closed() {
+        return of(ClientCore.CLOSURE.code(), ClientCore.CLOSURE.message());
     }
 
     /**

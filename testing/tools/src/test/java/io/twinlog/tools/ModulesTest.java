@@ -29,6 +29,7 @@ class ModulesTest {
             Map.entry("protocol", List.of()),
             Map.entry("raft", List.of()),
             Map.entry("client", List.of("protocol")),
+            Map.entry("registry", List.of("client")),
             Map.entry("core", List.of("protocol", "raft")),
             // The server may use the client, as its HTTP gateway does.
             Map.entry("server", List.of("core", "client")),
@@ -39,7 +40,7 @@ class ModulesTest {
             Map.entry("examples/broker", List.of("client")),
             Map.entry("testing/checker", List.of()),
             Map.entry("testing/workload", List.of("client", "testing/checker")),
-            Map.entry("testing/simulation", List.of("core", "testing/workload")),
+            Map.entry("testing/simulation", List.of("core", "registry", "testing/workload")),
             Map.entry("testing/faults", List.of("bench", "testing/workload")),
             Map.entry("testing/peers", List.of("bench")),
             Map.entry("testing/tools", List.of("cli", "testing/faults", "testing/simulation")));

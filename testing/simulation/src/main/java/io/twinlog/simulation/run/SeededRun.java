@@ -9,6 +9,7 @@ import io.twinlog.checker.history.History;
 import io.twinlog.client.Twinlog;
 import io.twinlog.simulation.SimulatedCluster;
 import io.twinlog.simulation.SimulatedNode;
+import io.twinlog.simulation.brokers.Brokers;
 import io.twinlog.simulation.checks.Agreement;
 import io.twinlog.simulation.checks.Epochs;
 import io.twinlog.simulation.checks.NoDeadCall;
@@ -58,8 +59,9 @@ public final class SeededRun {
     private final Bursts bursts;
     private final Workload workload;
     private final SchemaChurn churn;
+    private final @Nullable Brokers brokers;
 
-    private SeededRun(World world) {
+    private SeededRun(long seed, World world) {
         this.world = world;
         dice = world.dice().fork();
         setup = Setup.choose(dice);
@@ -88,11 +90,17 @@ public final class SeededRun {
                 "t_", dice.pick(2, 4, 4, 8, 8, 16), Duration.ofNanos(commit / 4), Set.copyOf(setup.features()));
         workload = new Workload(connectClients(), bursts, history, load, dice.nextLong());
         churn = new SchemaChurn(world, cluster.connect(), bursts, setup.dropsSessions());
+        brokers = hasBrokers(seed) ? new Brokers(cluster, dice.fork(), bursts) : null;
+    }
+
+    /** Waiting for leases to run out makes a run longer, so only one seed in eight has them. */
+    static boolean hasBrokers(long seed) {
+        return seed % 8 == 5;
     }
 
     public static Verdict run(long seed, Trace trace) {
         World world = new World(seed, trace);
-        SeededRun run = new SeededRun(world);
+        SeededRun run = new SeededRun(seed, world);
         Throwable failure = null;
         try (SimulatedCluster _ = run.cluster) {
             run.play();
@@ -153,11 +161,17 @@ public final class SeededRun {
             nemesis.strikeAfter(dice.nextLong(duration));
         }
         upgrades.spreadOver(duration);
+        if (brokers != null) {
+            brokers.start(duration);
+        }
         world.after(dice.nextLong(duration), () -> NoFalseAlarm.verifyInPassing(cluster));
         nemesis.ambush(dice.pick(0, 10, 20, 40) / 100.0);
         cluster.runFor(duration + 2 * setup.silence());
         world.trace().note("* the faults end");
         nemesis.stop();
+        if (brokers != null) {
+            brokers.stop();
+        }
     }
 
     /** Whatever state the faults left, a bare majority with intact disks must get going without the rest. */
@@ -225,6 +239,9 @@ public final class SeededRun {
         cluster.await(finished);
 
         cluster.awaitReady(operator.inService());
+        if (brokers != null) {
+            brokers.check();
+        }
         epochs.check(operator.seatings(), history);
         Report report = Checker.check(history);
         if (!report.passed()) {

@@ -1,0 +1,17 @@
+package io.twinlog.registry;
+
+/**
+ * Hears what becomes of one admitted connection. A registry calls its listeners one at a time, off the client's event
+ * thread. They may block, which delays the news for its other connections.
+ */
+@FunctionalInterface
+public interface Listener {
+    /** Close the connection. This comes at most once, only after an admission that succeeded, and needs no release. */
+    void onLost(Loss why);
+
+    /**
+     * The connection still has its ID, but its rows may have gone with a reset or an expired lease. The registry has
+     * written its own and the {@linkplain Registry.Builder#rows declared ones} again. Write any others now.
+     */
+    default void onRestored() {}
+}

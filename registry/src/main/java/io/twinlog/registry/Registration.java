@@ -1,0 +1,268 @@
+package io.twinlog.registry;
+
+import io.twinlog.client.Arguments;
+import io.twinlog.client.Result;
+import io.twinlog.client.TwinlogException;
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Value;
+import io.twinlog.protocol.Version;
+import java.nio.ByteBuffer;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One connection's hold on a client ID, until its release or loss. Safe on any thread.
+ *
+ * <p>It has one of the registry's calls in flight at a time, so that a release is never overtaken by the write that it is
+ * to undo.
+ */
+public final class Registration {
+    private enum State {
+        ADMITTING,
+        LIVE,
+        /** It is over for its user, but a row may still name it. */
+        LEAVING,
+        GONE
+    }
+
+    private final Registry registry;
+    private final String clientId;
+    private final String connection;
+    private final int slot;
+    private final Listener listener;
+    /** The caller's, if putting its rows back needs them. */
+    private final @Nullable Arguments kept;
+
+    // The rest is guarded by this object. Futures and listeners run elsewhere.
+    private State state = State.ADMITTING;
+    /** Whether a call is in flight or waits its turn. Whoever ends that looks at what is to be done next. */
+    private boolean busy = true;
+
+    /** The one in which its rows were last written. */
+    private Term term;
+
+    private Version admittedAt = Version.ZERO;
+    private boolean handedOver;
+    /** Set if the news came before its user had it. */
+    private @Nullable Loss earlyLoss;
+    /** If so, a notice of its displacement may be older than its row. */
+    private boolean everRestored;
+
+    private @Nullable CompletableFuture<Boolean> released;
+
+    Registration(Registry registry, String clientId, long number, Listener listener, @Nullable Arguments kept) {
+        this.registry = registry;
+        this.clientId = clientId;
+        this.connection = registry.connectionId(number);
+        this.slot = (int) (number % Programs.SLOTS);
+        this.listener = listener;
+        this.kept = kept;
+        this.term = registry.term();
+    }
+
+    public String clientId() {
+        return clientId;
+    }
+
+    /** An ID that no other connection of this cluster has ever had. */
+    public String connection() {
+        return connection;
+    }
+
+    /** False once it was released, or the registry has heard of its loss. */
+    public synchronized boolean isLive() {
+        return state == State.LIVE;
+    }
+
+    /**
+     * Gives the client ID up, unless a later connection has taken it. Call it when the connection has closed. The registry
+     * repeats it until it is done, so nobody need wait. It may be called again, and after a loss.
+     *
+     * @return completes with true when no row names the connection any more, or with false if that is left to the end of the
+     *     broker's lease
+     */
+    public synchronized CompletableFuture<Boolean> release() {
+        if (released == null) {
+            released = state == State.GONE ? CompletableFuture.completedFuture(true) : registry.threads.newFuture();
+            leave();
+        }
+        return released;
+    }
+
+    /**
+     * Runs an operation if this connection has its client ID, and otherwise fails with {@link
+     * TwinlogException.ConditionFailed}. It also fails between a reset, or the expiry of the lease, and {@link
+     * Listener#onRestored}.
+     */
+    public CompletableFuture<Result> runAsync(Operation operation, Arguments arguments) {
+        Term during = term();
+        return during.db.runAsync(
+                operation.program, arguments(during, Value.NULL).addAll(arguments));
+    }
+
+    /** Waits for {@link #runAsync}. */
+    public Result run(Operation operation, Arguments arguments) {
+        return registry.threads.await(() -> runAsync(operation, arguments));
+    }
+
+    synchronized Term term() {
+        return term;
+    }
+
+    /** As {@link Claim} numbers them. */
+    Arguments arguments(Term during, Value admission) {
+        return new Arguments()
+                .add(clientId)
+                .add(connection)
+                .add(during.lease)
+                .add(slot)
+                .add(admission);
+    }
+
+    synchronized void onAdmitted(Version version) {
+        admittedAt = version;
+        state = State.LIVE;
+    }
+
+    /** Its user now has it, and may hear what has happened since the admission. */
+    synchronized void onHandedOver() {
+        handedOver = true;
+        busy = false;
+        if (earlyLoss != null) {
+            lose(earlyLoss);
+        }
+        next();
+    }
+
+    synchronized void onNotAdmitted(boolean mayHaveRows) {
+        busy = false;
+        if (mayHaveRows) {
+            state = State.LEAVING;
+            next();
+        } else {
+            forget(true);
+        }
+    }
+
+    synchronized void lose(Loss why) {
+        if (!handedOver) {
+            earlyLoss = earlyLoss == null ? why : earlyLoss;
+        } else if (state == State.LIVE) {
+            registry.tell(() -> listener.onLost(why));
+            if (why == Loss.DISPLACED && !everRestored) {
+                forget(true);
+            } else {
+                leave();
+            }
+        }
+    }
+
+    /** Starts what is to be done, unless something is under way. */
+    synchronized void next() {
+        if (busy) {
+            return;
+        }
+        if (state == State.LEAVING && registry.isClosed()) {
+            forget(false);
+        } else if (state == State.LEAVING) {
+            busy = true;
+            sendRelease(false);
+        } else if (state == State.LIVE && term != registry.term()) {
+            busy = true;
+            registry.repairs.add(this);
+        }
+    }
+
+    /** The registry has closed, and waits for no call. */
+    synchronized void abandon(Loss why) {
+        lose(why);
+        if (state == State.LEAVING) {
+            forget(false);
+        }
+    }
+
+    private void leave() {
+        if (state == State.LIVE) {
+            state = State.LEAVING;
+            next();
+        }
+    }
+
+    /** Its turn among the repairs has come. Returns whether it has sent a call, whose end it then reports to them. */
+    synchronized boolean repair() {
+        if (state == State.LEAVING) {
+            sendRelease(true);
+        } else if (state == State.LIVE) {
+            sendRestore();
+        }
+        return state != State.GONE;
+    }
+
+    private void sendRelease(boolean isRepair) {
+        registry.db.run(registry.programs.release, Arguments.of(clientId, connection), (result, error) -> {
+            boolean again = error != null && Trouble.passes(error);
+            if (!again) {
+                forget(error == null);
+            }
+            if (isRepair) {
+                endRepair(again);
+            } else if (again) {
+                registry.repairs.add(this);
+            }
+        });
+    }
+
+    private void sendRestore() {
+        everRestored = true;
+        Term during = registry.term();
+        byte[] version = ByteBuffer.allocate(2 * Long.BYTES)
+                .putLong(admittedAt.epoch())
+                .putLong(admittedAt.position())
+                .array();
+        Arguments arguments = arguments(during, Value.of(version));
+        during.db.run(registry.programs.restore, kept == null ? arguments : arguments.addAll(kept), (result, error) -> {
+            boolean again = error != null && Trouble.passes(error);
+            if (!again) {
+                onRestoreSettled(during, error);
+            }
+            endRepair(again);
+        });
+    }
+
+    private void endRepair(boolean again) {
+        if (again) {
+            registry.repairs.onFailed(this);
+        } else {
+            registry.repairs.onSettled();
+        }
+    }
+
+    private synchronized void onRestoreSettled(Term during, @Nullable TwinlogException error) {
+        if (error == null) {
+            term = during;
+            if (state == State.LIVE) {
+                registry.tell(listener::onRestored);
+            }
+        } else if (error.code() == ErrorCode.ABORTED && error.detail().equals(Programs.TAKEN)) {
+            lose(Loss.DISPLACED);
+        } else {
+            lose(Registry.lossBy(error));
+        }
+        busy = false;
+        next();
+    }
+
+    private synchronized void forget(boolean rowsAreGone) {
+        state = State.GONE;
+        registry.forget(this);
+        CompletableFuture<Boolean> waiting = released;
+        if (waiting != null) {
+            registry.threads.execute(() -> waiting.complete(rowsAreGone));
+        }
+    }
+
+    @Override
+    public String toString() {
+        return "Registration[" + clientId + ", " + connection + "]";
+    }
+}

@@ -1,0 +1,20 @@
+package io.twinlog.registry;
+
+import io.twinlog.client.TwinlogException;
+
+/** Sorts a call's errors by what the registry does about them. */
+final class Trouble {
+    private Trouble() {}
+
+    /** The call's lease or epoch is over, and nothing of it is left. It can be made again in the next term. */
+    static boolean endsTerm(TwinlogException error) {
+        return error instanceof TwinlogException.LeaseEnded
+                || error instanceof TwinlogException.WrongEpoch
+                || error instanceof TwinlogException.Erased;
+    }
+
+    /** Whether a call that is safe to repeat may yet succeed. */
+    static boolean passes(TwinlogException error) {
+        return error.retryable() || endsTerm(error) || error instanceof TwinlogException.UnknownOutcome;
+    }
+}
