@@ -6,6 +6,7 @@ import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.Schema;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +19,11 @@ public final class MemoryCopy {
     private final MemoryState state;
     private final boolean first;
     private final ByteSink rows = new ByteSink();
+    private final CRC32C keyHash = new CRC32C();
+    private final int stripe;
+    private final int stripes;
     private byte @Nullable [] next;
+    private long readBytes;
 
     /** Reads the rows at once, at the tail. Indexes are left out, because the joiner derives them from the rows. */
     public MemoryCopy(MemoryState state, byte[] cursor, int partBytes) {
@@ -27,6 +32,8 @@ public final class MemoryCopy {
         ByteSource in = new ByteSource(cursor);
         int fromTable = first ? 0 : in.readVarInt();
         byte[] after = first ? null : in.readBytes();
+        this.stripe = in.hasRemaining() ? in.readByte() : 0;
+        this.stripes = in.hasRemaining() ? in.readByte() : 1;
         Set<TableRef> live = new HashSet<>(TableRef.allOf(state.schema()));
         for (int id : state.tables().ids()) {
             boolean exists = id < Schema.FIRST_TABLE_ID || live.contains(new TableRef(id, false));
@@ -41,9 +48,14 @@ public final class MemoryCopy {
 
     private void readTable(int id, byte @Nullable [] after, int partBytes) {
         state.tables().owned(id).scan(START, null, after, (row, keyLength, valueLength) -> {
-            rows.writeVarLong((long) id << 1).writeBytes(row, 0, keyLength);
-            rows.writeOptionalBytes(row, keyLength, valueLength);
-            if (rows.size() >= partBytes) {
+            keyHash.reset();
+            keyHash.update(row, 0, keyLength);
+            if (keyHash.getValue() % stripes == stripe) {
+                rows.writeVarLong((long) id << 1).writeBytes(row, 0, keyLength);
+                rows.writeOptionalBytes(row, keyLength, valueLength);
+            }
+            readBytes += keyLength + valueLength;
+            if (rows.size() >= partBytes || readBytes >= 2L * partBytes) {
                 next = new ByteSink()
                         .writeVarLong(id)
                         .writeBytes(row, 0, keyLength)
