@@ -16,25 +16,33 @@ final class Attempts<T extends @Nullable Object> {
     /** Kept across attempts, so that a transaction which keeps losing becomes the oldest and wins. */
     private final long age;
 
+    private Attempt attempt;
     private int retries;
 
     Attempts(Calls calls) {
         this.calls = calls;
-        this.terms = calls.terms();
+        this.terms = calls.onAnyNode().terms();
         this.age = calls.client().steadyMicros();
+        this.attempt = new Attempt(calls, terms, age, Attempt.Mode.STALE);
     }
 
     Committed<T> runHere(Function<Transaction, T> function) {
         Promise.requireMayBlock(calls.driver());
-        Optional<Committed<T>> committed;
-        do {
-            committed = Promise.await(attempt(tx -> CompletableFuture.completedFuture(function.apply(tx))));
-        } while (committed.isEmpty());
-        return committed.get();
+        calls.client().openTransactions.incrementAndGet();
+        try {
+            Optional<Committed<T>> committed;
+            do {
+                committed = Promise.await(attempt(tx -> CompletableFuture.completedFuture(function.apply(tx))));
+            } while (committed.isEmpty());
+            return committed.get();
+        } finally {
+            calls.client().openTransactions.decrementAndGet();
+        }
     }
 
     CompletableFuture<Committed<T>> runAsync(Function<Transaction, ? extends CompletionStage<T>> function) {
         CompletableFuture<Committed<T>> outcome = calls.promise();
+        calls.client().openTransactions.incrementAndGet();
         attemptUntilSettled(function, outcome);
         return outcome;
     }
@@ -42,12 +50,15 @@ final class Attempts<T extends @Nullable Object> {
     private void attemptUntilSettled(
             Function<Transaction, ? extends CompletionStage<T>> function, CompletableFuture<Committed<T>> outcome) {
         var unused = attempt(function).whenComplete((committed, error) -> {
+            if (error == null && committed.isEmpty()) {
+                attemptUntilSettled(function, outcome);
+                return;
+            }
+            calls.client().openTransactions.decrementAndGet();
             if (error != null) {
                 outcome.completeExceptionally(TwinlogException.unwrap(error));
-            } else if (committed.isPresent()) {
-                outcome.complete(committed.get());
             } else {
-                attemptUntilSettled(function, outcome);
+                outcome.complete(committed.get());
             }
         });
     }
@@ -55,8 +66,7 @@ final class Attempts<T extends @Nullable Object> {
     /** Ends empty when it is time for the next attempt. */
     private CompletableFuture<Optional<Committed<T>>> attempt(
             Function<Transaction, ? extends CompletionStage<T>> function) {
-        Transaction tx =
-                new Transaction(calls, terms, calls.client().lastTransactionId.incrementAndGet(), age);
+        Transaction tx = new Transaction(calls, attempt);
         CompletableFuture<Transaction> start = calls.promise();
         start.complete(tx);
         return start.thenCompose(function)
@@ -73,26 +83,22 @@ final class Attempts<T extends @Nullable Object> {
         try {
             return tx.commit()
                     .thenApply(result -> Optional.of(new Committed<>(value, result.version())))
-                    .exceptionallyCompose(error -> retryOrFail(sharpen(tx, TwinlogException.unwrap(error))));
+                    .exceptionallyCompose(error -> retryOrFail(sharpen(TwinlogException.unwrap(error))));
         } catch (TwinlogException pastALimit) {
             return rollBack(tx, pastALimit);
         }
     }
 
-    private static Throwable sharpen(Transaction tx, Throwable error) {
-        return error instanceof TwinlogException.Erased erased && tx.resetProvesNotApplied()
+    private Throwable sharpen(Throwable error) {
+        return error instanceof TwinlogException.Erased erased && attempt.resetProvesNotApplied()
                 ? TwinlogException.of(new Reply.Failed(
                         0, erased.epoch(), ErrorCode.CONFLICT, "the transaction lost its locks to a reset"))
                 : error;
     }
 
-    /** The function may have thrown because it saw rows from different moments, if it had lost its locks. */
+    /** The function may have thrown because it saw rows from different moments, or old ones. */
     private CompletableFuture<Optional<Committed<T>>> rollBack(Transaction tx, Throwable thrown) {
-        CompletableFuture<Result> confirmation = tx.rollBack();
-        if (confirmation == null) {
-            return CompletableFuture.failedFuture(thrown);
-        }
-        return confirmation
+        return tx.rollBack()
                 .handle(Ending<Result>::new)
                 .thenCompose(ending -> ending.thrown == null
                         ? CompletableFuture.failedFuture(thrown)
@@ -108,8 +114,10 @@ final class Attempts<T extends @Nullable Object> {
 
     private CompletableFuture<Optional<Committed<T>>> retryOrFail(Throwable error) {
         if (error instanceof TwinlogException failure && worthRetrying(failure.code())) {
-            long pause = retries == 0 ? 0 : calls.timing().backoff(retries - 1);
-            retries++;
+            // A failed check says nothing of how busy the cluster is.
+            long pause =
+                    attempt.fallsBack() || retries++ == 0 ? 0 : calls.timing().backoff(retries - 2);
+            attempt = new Attempt(calls, terms, age, attempt.next());
             if (calls.timing().now() + pause < terms.deadline() && !calls.core().isClosed()) {
                 return calls.after(pause).thenApply(due -> Optional.empty());
             }

@@ -47,6 +47,10 @@ record Calls(
         return new Calls(client, timeoutNanos, epoch, address, wanted);
     }
 
+    Calls onAnyNode() {
+        return node == null ? this : new Calls(client, timeoutNanos, epoch, null, wanted);
+    }
+
     Calls onlyWhile(BooleanSupplier condition) {
         return new Calls(client, timeoutNanos, epoch, node, condition);
     }

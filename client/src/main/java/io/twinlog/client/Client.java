@@ -6,6 +6,7 @@ import io.twinlog.client.core.Settings;
 import io.twinlog.client.core.Timing;
 import io.twinlog.client.port.Driver;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** What all the views of one client share. */
@@ -18,6 +19,9 @@ final class Client {
     final boolean retryRefusals;
     final AtomicLong lastTransactionId = new AtomicLong();
     final Backlog backlog = new Backlog();
+    final AtomicInteger openTransactions = new AtomicInteger();
+    final Pieces pieces = new Pieces();
+    final HotRows hotRows = new HotRows();
 
     private final long startWallMicros;
     private final long startNanos;

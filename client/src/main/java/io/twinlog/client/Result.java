@@ -41,7 +41,11 @@ public final class Result {
 
     /** The row as it was before the step. Empty if there was none, or if the step's branch was not taken. */
     public Optional<Row> row(RowStep step) {
-        return find(step.number, step.isQuiet()) instanceof StepResult.OneRow one && one.row() != null
+        return rowOf(find(step.number, step.isQuiet()));
+    }
+
+    Optional<Row> rowOf(@Nullable StepResult step) {
+        return step instanceof StepResult.OneRow one && one.row() != null
                 ? Optional.of(toRow(one.tableId(), one.row()))
                 : Optional.empty();
     }
@@ -53,7 +57,11 @@ public final class Result {
 
     /** The rows of a scan. None if its branch was not taken. */
     public Page page(RangeStep scan) {
-        if (find(scan.number, scan.isQuiet()) instanceof StepResult.Rows found) {
+        return pageOf(find(scan.number, scan.isQuiet()));
+    }
+
+    Page pageOf(@Nullable StepResult step) {
+        if (step instanceof StepResult.Rows found) {
             List<Row> rows = found.rows().stream()
                     .map(row -> toRow(found.tableId(), row))
                     .toList();

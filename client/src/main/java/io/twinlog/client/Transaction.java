@@ -1,44 +1,31 @@
 package io.twinlog.client;
 
-import io.twinlog.client.core.Call;
-import io.twinlog.client.core.Statement;
-import io.twinlog.protocol.Command;
-import io.twinlog.protocol.Command.Ending;
-import io.twinlog.protocol.Schema;
-import io.twinlog.protocol.Storage;
-import io.twinlog.protocol.program.Footprint;
+import io.twinlog.protocol.StepResult;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One attempt at an interactive transaction, for one thread at a time. A read is a round trip, and holds its lock to
- * the end. A write travels with the next read or with the commit, so that is where its error shows. Any error ends the
- * attempt, even if the function catches it.
+ * One attempt at an interactive transaction, for one thread at a time. A read is a round trip. It usually takes no lock and
+ * is checked at the commit instead, so an attempt may see rows of different moments, and is then run again. A write travels
+ * with a later read or with the commit, so that is where its error shows. Any error ends the attempt, even if the function
+ * catches it.
  */
 public final class Transaction {
-    private static final byte[] NO_ARGUMENTS = {};
-
     private final Calls calls;
-    private final Call.Terms terms;
-    private final long id;
-    private final long age;
-    private final Footprint footprint = new Footprint();
-    private Schema schemaAtLastSend = Schema.EMPTY;
+    private final Attempt attempt;
     private Steps unsent = new Steps();
+
     /** The latest round trip. Each waits for the one before, and fails with it. */
     private @Nullable CompletableFuture<Result> latest;
 
-    private @Nullable Statement closing;
-    private byte[] closingArguments = NO_ARGUMENTS;
+    private @Nullable Piece closing;
     private boolean ended;
 
-    Transaction(Calls calls, Call.Terms terms, long id, long age) {
+    Transaction(Calls calls, Attempt attempt) {
         this.calls = calls;
-        this.terms = terms;
-        this.id = id;
-        this.age = age;
+        this.attempt = attempt;
     }
 
     public Optional<Row> get(String table, Columns key) {
@@ -46,26 +33,28 @@ public final class Transaction {
     }
 
     public CompletableFuture<Optional<Row>> getAsync(String table, Columns key) {
-        return fetch(open().get(table, key));
+        open().get(table, key);
+        return fetchRow();
     }
 
-    /** Takes the lock of a write at once, so that two attempts that will both write the row do not wound each other. */
+    /** A get that, under locks, takes the lock of a write, so that two attempts that will both write the row do not wound each other. */
     public Optional<Row> getForUpdate(String table, Columns key) {
         return calls.await(() -> getForUpdateAsync(table, key));
     }
 
     public CompletableFuture<Optional<Row>> getForUpdateAsync(String table, Columns key) {
-        return fetch(open().getForUpdate(table, key));
+        open().getForUpdate(table, key);
+        return fetchRow();
     }
 
-    /** Locks the range that it reads, so no row can appear in it. */
+    /** The attempt commits only if no row has appeared in the range that it read, or left it. */
     public Page scan(Scan scan) {
         return calls.await(() -> scanAsync(scan));
     }
 
     public CompletableFuture<Page> scanAsync(Scan scan) {
-        RangeStep step = open().scan(scan);
-        return sendUnsent(Ending.CONTINUE).thenApply(result -> result.page(step));
+        open().scan(scan);
+        return fetch().thenApply(result -> result.pageOf(resultOfRead(result)));
     }
 
     public RowStep put(String table, Columns row) {
@@ -101,20 +90,28 @@ public final class Transaction {
         open().lockTable(table, exclusive);
     }
 
+    /** From the next round trip on, this attempt locks what it reads and writes. That is slower, but others wait for it. */
+    public void takeLocks() {
+        open();
+        attempt.takeLocks();
+    }
+
     /** Runs many steps in one round trip. */
     public Result run(Prepared program, Arguments arguments) {
         return calls.await(() -> runAsync(program, arguments));
     }
 
     public CompletableFuture<Result> runAsync(Prepared program, Arguments arguments) {
-        return sendAfterUnsent(Ending.CONTINUE, program.statement, arguments.encode());
+        open();
+        Piece piece = Piece.of(program, arguments);
+        sendWrites(true);
+        return inTurn(() -> attempt.read(piece, 0));
     }
 
     /** Sends a program with the commit, as the transaction's last steps. Nothing may follow it. */
     public void runAtCommit(Prepared program, Arguments arguments) {
         open();
-        closing = program.statement;
-        closingArguments = arguments.encode();
+        closing = Piece.of(program, arguments);
         ended = true;
     }
 
@@ -125,69 +122,52 @@ public final class Transaction {
         return unsent;
     }
 
-    private CompletableFuture<Optional<Row>> fetch(RowStep step) {
-        return sendUnsent(Ending.CONTINUE).thenApply(result -> result.row(step));
+    private CompletableFuture<Optional<Row>> fetchRow() {
+        return fetch().thenApply(result -> result.rowOf(resultOfRead(result)));
     }
 
-    private CompletableFuture<Result> sendAfterUnsent(Ending ending, Statement statement, byte[] arguments) {
-        if (ending == Ending.CONTINUE) {
-            open();
-        }
+    /** The writes before it are quiet. */
+    private static @Nullable StepResult resultOfRead(Result result) {
+        return result.steps().isEmpty() ? null : result.steps().get(0);
+    }
+
+    /** The last unsent step is a read. */
+    private CompletableFuture<Result> fetch() {
+        Piece piece = takeUnsent();
+        return inTurn(() -> attempt.read(piece, piece.steps().size() - 1));
+    }
+
+    private void sendWrites(boolean readFollows) {
         if (unsent.count() > 0) {
-            latest = sendUnsent(Ending.CONTINUE);
+            Piece writes = takeUnsent();
+            var unused = inTurn(() -> attempt.write(writes, readFollows));
         }
-        return send(ending, statement, arguments);
     }
 
-    private CompletableFuture<Result> sendUnsent(Ending ending) {
+    private Piece takeUnsent() {
         // A program past a limit stays unsent, so that the commit fails too and leaves out none of the writes.
-        Statement statement = Prepared.once(unsent.toProgram()).statement;
+        Piece piece = calls.client().pieces.of(unsent.toProgram().steps());
         unsent = new Steps();
-        return send(ending, statement, NO_ARGUMENTS);
+        return piece;
     }
 
-    private CompletableFuture<Result> send(Ending ending, Statement statement, byte[] arguments) {
-        if (statement.mayWrite()) {
-            footprint.add(statement.program());
-        }
-        Command part = new Command.Part(id, age, latest == null, ending, statement.inline(), arguments);
-        boolean hasEffect = ending == Ending.COMMIT && !footprint.isEmpty();
-        Function<@Nullable Result, CompletableFuture<Result>> call = before -> {
-            schemaAtLastSend = calls.core().catalog().newest();
-            return calls.call(part, statement, hasEffect, terms);
-        };
-        latest = latest == null ? call.apply(null) : latest.thenCompose(call);
+    private CompletableFuture<Result> inTurn(Supplier<CompletableFuture<Result>> trip) {
+        latest = latest == null ? trip.get() : latest.thenCompose(before -> trip.get());
         return latest;
     }
 
     CompletableFuture<Result> commit() {
         ended = true;
-        return closing == null ? sendUnsent(Ending.COMMIT) : sendAfterUnsent(Ending.COMMIT, closing, closingArguments);
+        if (closing != null) {
+            sendWrites(false);
+        }
+        Piece last = closing != null ? closing : takeUnsent();
+        return inTurn(() -> attempt.commit(last));
     }
 
-    /** Succeeds only if all that the function has read was true together. Null if it has read nothing. */
-    @Nullable
+    /** Succeeds only if all that the function has read was true together. */
     CompletableFuture<Result> rollBack() {
         ended = true;
-        unsent = new Steps();
-        return latest == null ? null : sendUnsent(Ending.ROLL_BACK);
-    }
-
-    /**
-     * A disk commit leaves a record that outlives a reset, so an erased commit that could only have been one never
-     * happened. The node cannot tell, since it has lost the earlier parts.
-     */
-    boolean resetProvesNotApplied() {
-        return !footprint.mayCommitInMemory(this::wasOnDiskThroughout);
-    }
-
-    /** A table that has been made again may have been in memory when the commit ran. */
-    private boolean wasOnDiskThroughout(String name) {
-        return calls.core()
-                .catalog()
-                .newest()
-                .find(name)
-                .filter(table -> table.definition().storage() == Storage.DISK && table.id() < schemaAtLastSend.nextId())
-                .isPresent();
+        return inTurn(attempt::rollBack);
     }
 }

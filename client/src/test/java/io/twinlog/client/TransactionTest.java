@@ -7,10 +7,14 @@ import io.twinlog.client.ScriptedCluster.Received;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.Command.Ending;
 import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Request;
 import io.twinlog.protocol.Version;
+import io.twinlog.protocol.program.Step;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
+/** Under locks, which is how every attempt runs against a cluster that has nodes of 0.3.0. */
 class TransactionTest extends ScriptedTest {
     private int attempts;
 
@@ -25,6 +29,33 @@ class TransactionTest extends ScriptedTest {
         });
     }
 
+    private List<Step> steps(Received call) {
+        return cluster.otherRequests.stream()
+                .filter(Request.Prepare.class::isInstance)
+                .map(Request.Prepare.class::cast)
+                .filter(prepare -> prepare.id() == part(call).program().preparedId())
+                .findFirst()
+                .orElseThrow()
+                .program()
+                .steps();
+    }
+
+    @Test
+    void anOlderClusterIsSentNoCheckEvenByAnAttemptThatBeganBeforeItsWelcome() {
+        Twinlog db = Twinlog.options(ScriptedCluster.A).connect(cluster);
+        CompletableFuture<Committed<RowStep>> outcome =
+                db.transactAsync(tx -> tx.getAsync("memory", KEY).thenApply(row -> tx.put("memory", KEY)));
+        cluster.nextCall().done(1);
+
+        Received again = cluster.nextCall();
+        assertThat(part(again).first()).isTrue();
+        again.done(1);
+        Received commit = cluster.nextCall();
+        assertThat(steps(commit)).hasSize(1);
+        commit.done(2);
+        assertThat(cluster.outcome(outcome).version()).isEqualTo(new Version(1, 2));
+    }
+
     private static Command.Part part(Received call) {
         return (Command.Part) call.command();
     }
@@ -36,7 +67,7 @@ class TransactionTest extends ScriptedTest {
         Received commit = cluster.nextCall();
         assertThat(part(commit).ending()).isEqualTo(Ending.COMMIT);
         assertThat(part(commit).first()).isFalse();
-        assertThat(part(commit).program().inline().steps()).hasSize(2);
+        assertThat(steps(commit)).hasSize(2);
         commit.done(8);
         assertThat(cluster.outcome(outcome)).isEqualTo(new Committed<>(1, new Version(1, 8)));
     }
@@ -79,7 +110,7 @@ class TransactionTest extends ScriptedTest {
         cluster.nextCall().done(1);
         Received rollBack = cluster.nextCall();
         assertThat(part(rollBack).ending()).isEqualTo(Ending.ROLL_BACK);
-        assertThat(part(rollBack).program().inline().steps()).isEmpty();
+        assertThat(steps(rollBack)).isEmpty();
         assertThat(outcome).isNotDone();
         rollBack.done(1);
         assertThatThrownBy(() -> cluster.outcome(outcome)).hasMessage("attempt 2");

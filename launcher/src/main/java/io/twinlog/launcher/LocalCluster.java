@@ -2,6 +2,8 @@ package io.twinlog.launcher;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.twinlog.client.Options;
+import io.twinlog.client.Twinlog;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -36,16 +38,20 @@ public final class LocalCluster implements AutoCloseable {
 
     private final Path folder;
     private final Map<String, NodeProcess> processes = new ConcurrentHashMap<>();
-    private final HttpClient http = HttpClient.newBuilder()
-            .version(HttpClient.Version.HTTP_1_1)
-            .proxy(HttpClient.Builder.NO_PROXY)
-            .connectTimeout(HTTP_LIMIT)
-            .build();
+    private final Optional<LocalSecurity> security;
+    private final HttpClient http;
     private volatile List<NodeSpec> nodes;
 
     private LocalCluster(Path folder, List<NodeSpec> nodes) throws IOException {
         this.folder = folder.toRealPath();
         this.nodes = List.copyOf(nodes);
+        security = LocalSecurity.find(folder);
+        HttpClient.Builder builder = HttpClient.newBuilder()
+                .version(HttpClient.Version.HTTP_1_1)
+                .proxy(HttpClient.Builder.NO_PROXY)
+                .connectTimeout(HTTP_LIMIT);
+        security.ifPresent(secured -> builder.sslContext(secured.trust()));
+        http = builder.build();
     }
 
     /** Starts a new cluster on free ports, and returns when every node is ready. */
@@ -146,6 +152,13 @@ public final class LocalCluster implements AutoCloseable {
     /** What a client connects to. */
     public List<String> seatAddresses() {
         return nodes.stream().map(NodeSpec::seat).toList();
+    }
+
+    /** With the root's rights, if the cluster has credentials. */
+    public Options client() {
+        Options options = Twinlog.options(seatAddresses());
+        security.ifPresent(secured -> options.tls(secured.trust()).token(secured.token()));
+        return options;
     }
 
     public List<String> httpAddresses() {
@@ -318,10 +331,10 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     private Optional<String> get(NodeSpec node, String path) {
-        HttpRequest request = HttpRequest.newBuilder(URI.create("http://" + node.http() + path))
-                .timeout(HTTP_LIMIT)
-                .build();
-        return http.sendAsync(request, HttpResponse.BodyHandlers.ofString())
+        URI uri = URI.create((security.isPresent() ? "https://" : "http://") + node.http() + path);
+        HttpRequest.Builder request = HttpRequest.newBuilder(uri).timeout(HTTP_LIMIT);
+        security.ifPresent(secured -> request.header("Authorization", "Bearer " + secured.token()));
+        return http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString())
                 .thenApply(response -> Optional.of(response.body()).filter(_ -> response.statusCode() == 200))
                 .exceptionally(_ -> Optional.empty())
                 .join();

@@ -38,6 +38,10 @@ public abstract class Call implements Callback {
         return ARGUMENTS.get().clear();
     }
 
+    public final boolean isTimed() {
+        return timed;
+    }
+
     /** Whose client will send it, if that is known beforehand. */
     public int broker() {
         return 0;

@@ -11,8 +11,8 @@ import io.twinlog.bench.shapes.ShapeOptions;
 import io.twinlog.bench.shapes.ShapeResults;
 import io.twinlog.bench.shapes.ShapeSeries;
 import io.twinlog.bench.wave.WaveOptions;
-import io.twinlog.client.Twinlog;
 import io.twinlog.launcher.LocalCluster;
+import io.twinlog.launcher.LocalSecurity;
 import io.twinlog.launcher.NodeSpec;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -74,6 +74,9 @@ public final class MeasureCommand implements Callable<Integer> {
             description = "Pin each node to this many cores of its own, from core 0 up, with taskset.")
     int coresPerNode;
 
+    @Option(names = "--tls", description = "Give the cluster TLS and credentials, as in production.")
+    boolean tls;
+
     @Option(names = "--keep", description = "Keep the cluster's folder, as after an error.")
     boolean keep;
 
@@ -120,6 +123,9 @@ public final class MeasureCommand implements Callable<Integer> {
         }
         run.validate();
         options.validate();
+        if (tls && options.admissions == WaveOptions.Admissions.HTTP) {
+            throw new IllegalArgumentException("--admissions http does not speak TLS");
+        }
         ToIntFunction<LocalCluster> work = measurement == Measurement.SHAPES ? series() : this::measure;
         if (memory != null) {
             serverFlags.add("--memory=" + memory);
@@ -128,6 +134,9 @@ public final class MeasureCommand implements Callable<Integer> {
             System.out.println("Starting " + nodes + " nodes in " + scratch.folder());
             if (measurement == Measurement.SLOW_DISKS) {
                 jvmFlags.add(FaultyDisks.find().jvmFlag(scratch.folder().resolve(Pressures.DISK_FAULTS_FILE)));
+            }
+            if (tls) {
+                serverFlags.addAll(LocalSecurity.create(scratch.folder()).flags());
             }
             int exitCode = 1;
             try {
@@ -157,10 +166,8 @@ public final class MeasureCommand implements Callable<Integer> {
     private ToIntFunction<LocalCluster> series() {
         ShapeSeries series = new ShapeSeries(shapes, run, options);
         return cluster -> {
-            ShapeResults results = series.run(
-                    () -> Twinlog.options(cluster.seatAddresses()),
-                    () -> Usage.cpuSeconds(cluster.handles()),
-                    System.out::println);
+            ShapeResults results =
+                    series.run(cluster::client, () -> Usage.cpuSeconds(cluster.handles()), System.out::println);
             System.out.println(results.toText());
             print(results.toJson());
             return results.exitCode();

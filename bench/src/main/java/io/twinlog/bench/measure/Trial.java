@@ -8,7 +8,6 @@ import io.twinlog.bench.load.Workload;
 import io.twinlog.bench.wave.Wave;
 import io.twinlog.bench.wave.WaveOptions;
 import io.twinlog.client.Options;
-import io.twinlog.client.Twinlog;
 import io.twinlog.launcher.LocalCluster;
 import io.twinlog.launcher.Waiting;
 import java.time.Duration;
@@ -43,7 +42,7 @@ public final class Trial implements AutoCloseable {
     }
 
     Options client() {
-        return Twinlog.options(cluster.seatAddresses());
+        return cluster.client();
     }
 
     /** Loads and warms up the wave, the first time. */

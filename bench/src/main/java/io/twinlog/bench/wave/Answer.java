@@ -13,6 +13,10 @@ record Answer(Version version, boolean applied, long previous, long previousBrok
     /** An interactive transaction does not hear how many subscriptions its commit deleted. */
     static final long NOT_TOLD = -1;
 
+    Answer at(Version committed) {
+        return new Answer(committed, applied, previous, previousBroker, subscriptions);
+    }
+
     static Answer unchanged(Version version) {
         return new Answer(version, false, Devices.NOBODY, 0, 0);
     }

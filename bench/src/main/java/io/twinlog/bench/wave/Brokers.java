@@ -18,6 +18,7 @@ final class Brokers implements Gateway, AutoCloseable {
     private final WaveOptions options;
     private final Tenancies tenancies;
     private final DevicePrograms programs;
+    private final BlockingDevices blocking;
     private final @Nullable HttpAdmissions http;
     private final List<Broker> brokers;
     private final AtomicInteger leasesLost = new AtomicInteger();
@@ -26,6 +27,7 @@ final class Brokers implements Gateway, AutoCloseable {
         this.options = options;
         this.tenancies = tenancies;
         programs = new DevicePrograms(tables, options);
+        blocking = new BlockingDevices(tables, options);
         http = options.admissions == WaveOptions.Admissions.HTTP ? new HttpAdmissions(tables, options) : null;
         brokers = IntStream.range(0, options.brokers)
                 .mapToObj(number -> new Broker(number, clients.broker(number)))
@@ -52,6 +54,8 @@ final class Brokers implements Gateway, AutoCloseable {
         boolean admit = call.kind == DeviceCall.Kind.ADMIT;
         if (admit && http != null) {
             http.send(call);
+        } else if (options.admissions == WaveOptions.Admissions.BLOCKING && call.isTimed()) {
+            blocking.start(clientOf(call.tenancy), call);
         } else if (admit && options.admissions == WaveOptions.Admissions.INTERACTIVE) {
             programs.admitInteractively(clientOf(call.tenancy), call);
         } else {

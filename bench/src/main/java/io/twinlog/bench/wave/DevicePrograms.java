@@ -203,7 +203,7 @@ final class DevicePrograms {
 
     private record Decision(boolean allowed, Optional<Row> oldClaim) {}
 
-    /** Two round trips: the reads under locks, and then, as the client decides, the writes with the commit. */
+    /** Two round trips: the reads, and then, as the client decides, the writes with the commit. */
     void admitInteractively(Twinlog db, DeviceCall call) {
         var _ = db.transactAsync(transaction -> decide(transaction, call)).whenComplete((committed, error) -> {
             if (error != null) {

@@ -11,6 +11,8 @@ public final class WaveOptions extends LoadOptions {
     public enum Admissions {
         ONE_SHOT,
         INTERACTIVE,
+        /** Releases and subscribes too. */
+        BLOCKING,
         HTTP
     }
 
@@ -104,7 +106,8 @@ public final class WaveOptions extends LoadOptions {
     @Option(
             names = "--admissions",
             paramLabel = "HOW",
-            description = "one_shot (the default), interactive, or http (with --http).")
+            description =
+                    "one_shot (the default), interactive, blocking (releases and subscribes too), or http (with --http).")
     public Admissions admissions = Admissions.ONE_SHOT;
 
     @Option(names = "--http", split = ",", paramLabel = "HOST:PORT", description = "The nodes' HTTP addresses.")

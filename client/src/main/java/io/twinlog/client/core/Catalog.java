@@ -19,6 +19,7 @@ public final class Catalog {
     private final long mostDroppedColumns;
     private long droppedColumns;
     private volatile Schema newest = Schema.EMPTY;
+    private volatile int protocolVersion;
 
     /** @param mostDroppedColumns past this, the tables that were dropped first are forgotten */
     public Catalog(long mostDroppedColumns) {
@@ -47,6 +48,15 @@ public final class Catalog {
             byId.remove(oldest.id());
             droppedColumns -= TABLE_COLUMNS + oldest.slotCount();
         }
+    }
+
+    synchronized void learnProtocol(int version) {
+        protocolVersion = Math.max(protocolVersion, version);
+    }
+
+    /** The highest that any node of the cluster has named, or zero before the first has. */
+    public int protocolVersion() {
+        return protocolVersion;
     }
 
     public Schema newest() {

@@ -135,7 +135,7 @@ public final class ClientCore {
 
     private void onRefused(Call call, Reply.Failed failed) {
         ErrorCode code = failed.code();
-        boolean passing = code == ErrorCode.OVERLOADED || code == ErrorCode.UNAVAILABLE || code == ErrorCode.CONFLICT;
+        boolean passing = code == ErrorCode.OVERLOADED || code == ErrorCode.UNAVAILABLE;
         // A node finds a call out of time this early only if the client had a poor reading of its clock.
         passing |= code == ErrorCode.TIMED_OUT && call.runBy() - timing.recent() > call.margin() + Timing.MS;
         // A failed part has ended its transaction, which must start again from the top.

@@ -20,6 +20,7 @@ final class Nodes {
     private final Driver driver;
     private final Timing timing;
     private final Supplier<String> token;
+    private final Catalog catalog;
     private final Connection.Listener listener;
     private final Map<String, Node> byAddress = new LinkedHashMap<>();
     private final List<Node> preferredReaders = new ArrayList<>();
@@ -31,6 +32,7 @@ final class Nodes {
         this.driver = driver;
         this.timing = timing;
         this.token = settings.token();
+        this.catalog = settings.holdings().catalog();
         this.listener = listener;
         settings.addresses().forEach(address -> byAddress.putIfAbsent(address, new Node(address, true)));
         List<Node> given = new ArrayList<>(byAddress.values());
@@ -135,6 +137,7 @@ final class Nodes {
         connection.node.problem = founded ? null : "it has not yet founded or joined a cluster";
         if (founded) {
             clusterId = welcome.clusterId();
+            catalog.learnProtocol(welcome.version());
         }
         if (founded || clusterId == 0) {
             seats = welcome.seatAddresses();

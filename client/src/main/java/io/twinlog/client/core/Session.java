@@ -167,7 +167,8 @@ final class Session {
         // A shed call leaves no record, and overtakes all that wait. Confirming it would list each of those as an
         // exception.
         Call call = failed.code() == ErrorCode.OVERLOADED ? remove(failed.sequence()) : settle(failed.sequence());
-        if (!failed.code().retryable()) {
+        if (!failed.code().retryable()
+                || (failed.code() == ErrorCode.CONFLICT && call != null && call.command instanceof Command.Run)) {
             noteRan(call);
         } else if (call != null) {
             window.onLost(call, timing.recent());

@@ -44,7 +44,7 @@ public final class Statement {
         return steps;
     }
 
-    boolean reused() {
+    public boolean reused() {
         return reused;
     }
 }

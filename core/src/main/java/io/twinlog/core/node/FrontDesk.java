@@ -6,6 +6,7 @@ import io.twinlog.core.disk.DiskReader;
 import io.twinlog.core.disk.Found;
 import io.twinlog.core.disk.Wanted;
 import io.twinlog.core.engine.Engine;
+import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.core.state.MemoryState;
 import io.twinlog.core.worker.Desk;
 import io.twinlog.core.worker.HandedCall;
@@ -23,6 +24,7 @@ final class FrontDesk implements Desk {
     private final Cluster cluster;
     private final Engine engine;
     private long announcedRoster;
+    private int announcedVersion;
     private AdminHandler admin = (_, _, _) -> {
         throw ErrorCode.BAD_REQUEST.failure("this node takes no operator's requests");
     };
@@ -46,34 +48,40 @@ final class FrontDesk implements Desk {
     }
 
     private void greet(ClientConnection connection, Request.Hello hello) {
-        int version = Math.min(hello.highestVersion(), Wire.HIGHEST_VERSION);
+        int version = Math.min(hello.highestVersion(), highestVersion());
         long clusterId = cluster.clusterId();
         String problem = "";
         if (version < Math.max(hello.lowestVersion(), Wire.LOWEST_VERSION)) {
             problem = "speaks protocol versions %d to %d, and the client %d to %d"
-                    .formatted(
-                            Wire.LOWEST_VERSION, Wire.HIGHEST_VERSION, hello.lowestVersion(), hello.highestVersion());
+                    .formatted(Wire.LOWEST_VERSION, highestVersion(), hello.lowestVersion(), hello.highestVersion());
         } else if (hello.clusterId() != 0 && clusterId != 0 && hello.clusterId() != clusterId) {
             problem = "belongs to cluster %016x, and the client to %016x".formatted(clusterId, hello.clusterId());
         }
         if (problem.isEmpty()) {
             welcome(connection, version);
-            engine.onWelcomed(connection, version);
+            engine.onWelcomed(connection, hello.highestVersion());
         } else {
             connection.send(new Reply.Rejected(ErrorCode.INCOMPATIBLE, "node " + cluster.name() + " " + problem));
             connection.close();
         }
     }
 
+    /** A call may be sent again to any later lock manager, so clients may use only what every seat understands. */
+    private int highestVersion() {
+        return cluster.featureLevel() >= FeatureLevel.RELEASE_0_4 ? Wire.HIGHEST_VERSION : Wire.LOWEST_VERSION;
+    }
+
     private void welcome(ClientConnection connection, int version) {
         connection.send(new Reply.Welcome(version, cluster.clusterId(), cluster.name(), cluster.seatAddresses()));
     }
 
-    /** A client that knew only the old seats would be lost once those are gone. */
+    /** A client that knew only the old seats would be lost once those are gone. It also learns of a finished upgrade. */
     void announceSeats() {
-        if (announcedRoster != cluster.rosterRevision()) {
+        if (announcedRoster != cluster.rosterRevision() || announcedVersion != highestVersion()) {
             announcedRoster = cluster.rosterRevision();
-            engine.links().forEach(link -> welcome(link.connection(), link.protocolVersion()));
+            announcedVersion = highestVersion();
+            engine.links()
+                    .forEach(link -> welcome(link.connection(), Math.min(link.protocolVersion(), announcedVersion)));
         }
     }
 

@@ -39,6 +39,13 @@ final class Compiler {
     /** Steps from this number on cannot be referred to by what is being compiled. */
     private int visibleSteps;
 
+    private int mostSteps;
+
+    // After a check, steps and arguments are numbered from zero again.
+    private int firstArgument;
+    private int highestArgument = -1;
+    private int firstMemo;
+
     private Compiler(Schema schema, KeyedHash memoryHasher, KeyedHash diskHasher) {
         this.schema = schema;
         this.memoryHasher = memoryHasher;
@@ -48,7 +55,9 @@ final class Compiler {
     static Plan compile(Program program, Workspace workspace) {
         Compiler compiler = new Compiler(
                 workspace.schema(), workspace.state.tables().store().hasher(), workspace.diskRows.hasher());
-        Action[] actions = compiler.actions(program.steps());
+        Action[] actions = program.steps().stream()
+                .map(step -> step instanceof Step.Check check ? compiler.checkAction(check) : compiler.action(step))
+                .toArray(Action[]::new);
         int earlyKeys = 0;
         for (Key key : compiler.memoized) {
             earlyKeys |= key.isKnownEarly() ? 1 << key.memo() : 0;
@@ -56,24 +65,36 @@ final class Compiler {
         return new Plan(
                 compiler.schema,
                 actions,
-                compiler.rowTables.size(),
+                compiler.mostSteps,
                 earlyKeys,
                 KeyHints.of(compiler.hints),
                 ProgramWeight.ofSteps(program.steps()));
     }
 
     private Action[] actions(List<Step> steps) {
-        Action[] actions = new Action[steps.size()];
-        for (int i = 0; i < actions.length; i++) {
-            actions[i] = action(steps.get(i));
+        return steps.stream().map(this::action).toArray(Action[]::new);
+    }
+
+    private Action checkAction(Step.Check check) {
+        Failure.checkLimit((long) firstArgument + check.arguments(), Limits.ARGUMENTS, "arguments");
+        if (highestArgument >= check.arguments()) {
+            throw bad(
+                    rowTables.size(),
+                    "the steps before it use argument " + highestArgument + ", which they were not given");
         }
-        return actions;
+        Action action = new CheckAction(firstArgument + check.arguments(), rowTables.size());
+        rowTables.clear();
+        firstArgument += check.arguments() + 1;
+        highestArgument = -1;
+        firstMemo = memoized.size();
+        return action;
     }
 
     private Action action(Step step) {
         int number = rowTables.size();
         rowTables.add(null);
         visibleSteps = number;
+        mostSteps = Math.max(mostSteps, rowTables.size());
         return switch (step) {
             case Step.Row row -> row(number, row);
             case Step.Scan scan -> scan(number, scan);
@@ -89,6 +110,7 @@ final class Compiler {
                 yield (frame, workspace, result) ->
                         Action.runAll(check.holds(frame) ? then : otherwise, frame, workspace, result);
             }
+            case Step.Check _ -> throw bad(number, "a check cannot be in a branch");
             case Step.Abort abort -> {
                 Operand reason = operand(abort.reason());
                 yield (frame, _, _) -> {
@@ -258,7 +280,7 @@ final class Compiler {
         boolean memoize = memoized.size() < Frame.MEMOS;
         Key key = new Key(columns, hasher, onDisk, memoize ? memoized.size() : Frame.NO_MEMO);
         for (Key earlier : memoized) {
-            if (earlier.isSameAs(key)) {
+            if (earlier.isSameAs(key) && (earlier.memo() >= firstMemo || key.isKnownEarly())) {
                 return new Key(columns, hasher, onDisk, earlier.memo());
             }
         }
@@ -285,7 +307,11 @@ final class Compiler {
     private Operand operand(Expression expression) {
         return switch (expression) {
             case Expression.Literal literal -> new Operand.Literal(Values.encode(List.of(literal.value())));
-            case Expression.Argument argument when argument.index() >= 0 -> new Operand.Argument(argument.index());
+            case Expression.Argument(int index)
+            when index >= 0 -> {
+                highestArgument = Math.max(highestArgument, index);
+                yield new Operand.Argument((int) Math.min((long) firstArgument + index, Integer.MAX_VALUE));
+            }
             case Expression.Argument _ -> throw ErrorCode.BAD_REQUEST.failure("an argument's number is negative");
             case Expression.ColumnOf column -> {
                 Table table = rowTables.get(earlier(column.step()));

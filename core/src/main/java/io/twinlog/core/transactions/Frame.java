@@ -5,6 +5,7 @@ import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
+import io.twinlog.protocol.Fingerprint;
 import io.twinlog.protocol.Keys;
 import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.MalformedException;
@@ -38,6 +39,8 @@ public final class Frame implements Operation {
 
     private final @Nullable RowKey[] keys = new RowKey[MEMOS];
     private final @Nullable ByteSink[] keyBytes = new ByteSink[MEMOS];
+
+    private final Fingerprint fingerprint = new Fingerprint();
 
     /** A bit for each memo whose key is built. */
     private int builtKeys;
@@ -128,7 +131,7 @@ public final class Frame implements Operation {
 
     /** Forgets all that a run, or a look ahead, has found. The keys that follow from the arguments alone stay. */
     void rewind(Plan loaded, long newAllowance) {
-        Arrays.fill(rowValues, 0, loaded.steps(), NOT_FOUND);
+        forgetRows(loaded.steps());
         builtKeys &= loaded.earlyKeys();
         memory.truncate(argumentsEnd);
         examinedBytes = 0;
@@ -197,6 +200,18 @@ public final class Frame implements Operation {
         rowValues[step] = valueOffset;
         rowKeys[step] = rowKey.array();
         examinedBytes += rowKey.length();
+    }
+
+    void forgetRows(int steps) {
+        Arrays.fill(rowValues, 0, steps, NOT_FOUND);
+    }
+
+    boolean isFingerprintOf(int argument, ByteSink results) {
+        int given = argument(argument);
+        int actual = memory.size();
+        fingerprint.write(results.array(), results.size(), memory);
+        byte[] array = memory.array();
+        return Arrays.equals(array, given, Values.end(array, given), array, actual, memory.size());
     }
 
     /** For a step whose rows cannot be referred to. */

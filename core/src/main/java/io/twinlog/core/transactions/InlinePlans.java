@@ -1,6 +1,11 @@
 package io.twinlog.core.transactions;
 
+import io.twinlog.protocol.ByteSink;
+import io.twinlog.protocol.Values;
 import io.twinlog.protocol.program.Program;
+import io.twinlog.protocol.wire.EncodedProgram;
+import io.twinlog.protocol.wire.ProgramEncoder;
+import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -15,7 +20,10 @@ final class InlinePlans {
     /** A full cache is emptied only now and then, or a stream of new shapes would keep it useless. */
     private static final int MISSES_BEFORE_CLEARING = 16 * MAX_PLANS;
 
-    private final Map<ShapedCall.Shape, Plan> plans = new ConcurrentHashMap<>();
+    /** @param literalTypes a character for each, since whether a program compiles depends on them */
+    private record Shape(ByteBuffer program, String literalTypes) {}
+
+    private final Map<Shape, Plan> plans = new ConcurrentHashMap<>();
     private final AtomicInteger missesWhileFull = new AtomicInteger();
 
     void clear() {
@@ -26,17 +34,27 @@ final class InlinePlans {
     @Nullable
     Plan find(Program program, long heapBytes, Workspace workspace, Frame frame) {
         boolean small = program.steps().size() <= MAX_STEPS && heapBytes <= MAX_PROGRAM_BYTES;
-        ShapedCall shaped = small ? ShapedCall.of(program, frame.argumentCount()) : null;
-        Plan plan = shaped == null ? null : planFor(shaped.shape(), program, workspace);
-        if (shaped != null && plan != null) {
-            frame.memory.writeRaw(
-                    shaped.literals().array(), 0, shaped.literals().size());
+        ByteSink literals = new ByteSink(256);
+        byte[] shape = small ? ProgramEncoder.encodeShape(program.steps(), frame.argumentCount(), literals) : null;
+        Plan plan = shape == null
+                ? null
+                : planFor(new Shape(ByteBuffer.wrap(shape), typesOf(literals)), program, workspace);
+        if (plan != null) {
+            frame.memory.writeRaw(literals.array(), 0, literals.size());
             frame.readArguments();
         }
         return plan;
     }
 
-    private @Nullable Plan planFor(ShapedCall.Shape shape, Program asSent, Workspace workspace) {
+    private static String typesOf(ByteSink values) {
+        StringBuilder types = new StringBuilder();
+        for (int at = 0; at < values.size(); at = Values.end(values.array(), at)) {
+            types.append((char) values.array()[at]);
+        }
+        return types.toString();
+    }
+
+    private @Nullable Plan planFor(Shape shape, Program asSent, Workspace workspace) {
         Plan known = plans.get(shape);
         if (known != null && known.isFor(workspace.schema())) {
             return known;
@@ -49,7 +67,7 @@ final class InlinePlans {
         }
         // A literal of the wrong type must fail the call even if its step never runs, which an argument would not.
         var _ = Compiler.compile(asSent, workspace);
-        Plan plan = Compiler.compile(shape.program(), workspace);
+        Plan plan = Compiler.compile(EncodedProgram.decode(shape.program()), workspace);
         plans.put(shape, plan);
         return plan;
     }

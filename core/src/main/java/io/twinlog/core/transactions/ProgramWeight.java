@@ -25,7 +25,7 @@ final class ProgramWeight {
                         case Step.Scan scan ->
                             3 * of(scan.prefix()) + of(scan.from()) + of(scan.to()) + of(scan.after());
                         case Step.DeletePrefix delete -> of(delete.prefix());
-                        case Step.LockTable _ -> 0;
+                        case Step.LockTable _, Step.Check _ -> 0;
                         case Step.If branch ->
                             of(branch.condition()) + ofSteps(branch.then()) + ofSteps(branch.otherwise());
                         case Step.Abort abort -> of(abort.reason());

@@ -97,4 +97,13 @@ public sealed interface Step {
 
     /** Fails the transaction, with a string as the reason. */
     record Abort(Expression reason) implements Step {}
+
+    /**
+     * Fails the transaction with a conflict unless the steps since the last check returned what a caller saw earlier. It
+     * drops their results, and what follows is like a new program: its steps and arguments are numbered from zero. It
+     * cannot be in a branch.
+     *
+     * @param arguments how many those steps take. The next one is the {@link io.twinlog.protocol.Fingerprint} of their results.
+     */
+    record Check(int arguments) implements Step {}
 }

@@ -2,6 +2,7 @@ package io.twinlog.protocol.wire;
 
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.Values;
 import io.twinlog.protocol.program.Condition;
 import io.twinlog.protocol.program.Expression;
@@ -9,17 +10,41 @@ import io.twinlog.protocol.program.Program;
 import io.twinlog.protocol.program.Step;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Writes a program as {@link ProgramDecoder} reads it. */
 public final class ProgramEncoder {
     private final ProgramBudget budget = new ProgramBudget();
     private final ByteSink out = new ByteSink(256);
 
-    private ProgramEncoder() {}
+    /** Where literals go if they are to become arguments. */
+    private final @Nullable ByteSink literals;
+
+    private final int givenArguments;
+    private int nextArgument;
+    private boolean hasNoShape;
+
+    private ProgramEncoder(@Nullable ByteSink literals, int givenArguments) {
+        this.literals = literals;
+        this.givenArguments = givenArguments;
+        this.nextArgument = givenArguments;
+    }
+
+    /**
+     * Encodes the steps with each literal made into a further argument, so that calls which differ only in them are alike.
+     * Returns null if that would change their meaning, as when they use an argument that was not given.
+     *
+     * @param literals gets the further arguments
+     */
+    public static byte @Nullable [] encodeShape(List<Step> steps, int givenArguments, ByteSink literals) {
+        ProgramEncoder encoder = new ProgramEncoder(literals, givenArguments);
+        encoder.steps(steps, 1);
+        return encoder.hasNoShape || encoder.nextArgument > Limits.ARGUMENTS ? null : encoder.out.toByteArray();
+    }
 
     /** Throws a {@link io.twinlog.protocol.Failure} if the program is past a limit. */
     public static byte[] encode(Program program) {
-        ProgramEncoder encoder = new ProgramEncoder();
+        ProgramEncoder encoder = new ProgramEncoder(null, 0);
         encoder.steps(program.steps(), 1);
         return encoder.out.toByteArray();
     }
@@ -45,6 +70,10 @@ public final class ProgramEncoder {
             condition(branch.condition(), 1);
             steps(branch.then(), depth + 1);
             steps(branch.otherwise(), depth + 1);
+        } else if (step instanceof Step.Check check) {
+            hasNoShape = true;
+            out.writeByte(Tags.CHECK_STEP);
+            number(check.arguments(), "the count of a check's arguments");
         } else {
             out.writeByte(Tags.ABORT_STEP);
             expression(((Step.Abort) step).reason(), 1);
@@ -90,8 +119,14 @@ public final class ProgramEncoder {
         budget.term(depth);
         if (expression instanceof Expression.Literal literal) {
             Texts.requireWellFormed(literal.value());
-            Values.write(literal.value(), out.writeByte(Tags.LITERAL));
+            if (literals == null) {
+                Values.write(literal.value(), out.writeByte(Tags.LITERAL));
+            } else {
+                Values.write(literal.value(), literals);
+                out.writeByte(Tags.ARGUMENT).writeVarLong(nextArgument++);
+            }
         } else if (expression instanceof Expression.Argument argument) {
+            hasNoShape |= argument.index() >= givenArguments;
             out.writeByte(Tags.ARGUMENT);
             number(argument.index(), "the number of an argument");
         } else if (expression instanceof Expression.ColumnOf column) {

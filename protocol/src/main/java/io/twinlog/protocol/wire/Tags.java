@@ -32,6 +32,7 @@ final class Tags {
     static final int LOCK_TABLE_STEP = 4;
     static final int IF_STEP = 5;
     static final int ABORT_STEP = 6;
+    static final int CHECK_STEP = 7;
 
     static final int LITERAL = 1;
     static final int ARGUMENT = 2;

@@ -137,7 +137,7 @@ final class RandomMessages {
             case 0 -> new Step.Scan(text(), maybe(this::text), map(), map(), map(), map(), count(), flag());
             case 1 -> new Step.DeletePrefix(text(), map(), flag());
             case 2 -> new Step.LockTable(text(), flag());
-            case 3 -> new Step.Abort(expression(2));
+            case 3 -> flag() ? new Step.Abort(expression(2)) : new Step.Check(count());
             case 6 -> new Step.If(condition(3), some(() -> step(depth - 1)), some(() -> step(depth - 1)));
             default ->
                 new Step.Row(

@@ -16,15 +16,17 @@ import io.twinlog.client.Transaction;
 import io.twinlog.client.Twinlog;
 import io.twinlog.workload.Context.Answer;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One interactive transaction. It reads a list and writes back a longer one, so only its locks keep updates from being
+ * One interactive transaction. It reads a list and writes back a longer one, so only its checks or its locks keep updates from being
  * lost. Each attempt appends elements of its own, which must never be seen unless it is the last.
  */
 final class Interactive {
@@ -62,6 +64,9 @@ final class Interactive {
     private CompletableFuture<Boolean> attempt(Transaction tx) {
         Attempt attempt = new Attempt(tx);
         context.soon(() -> {
+            if (context.oneIn(4)) {
+                tx.takeLocks();
+            }
             if (latest != null) {
                 context.history.add(recordOf(new Call(latest.start, attempt.start, Verdict.NOT_APPLIED, Stamp.NONE)));
             }
@@ -73,6 +78,11 @@ final class Interactive {
 
     private Call callOf(Answer<Committed<Boolean>> answer) {
         if (answer.value() != null) {
+            // The checker cannot see this when the rows are the same in both epochs.
+            if (latest != null && !Set.of(answer.value().epoch()).containsAll(latest.epochs)) {
+                context.problem("an attempt that read in epochs " + latest.epochs + " committed at "
+                        + answer.value().version());
+            }
             return Context.committed(answer, answer.value().version());
         }
         return answer.error() instanceof ChangedMyMind
@@ -88,6 +98,7 @@ final class Interactive {
     private final class Attempt {
         final long start = context.now();
         final List<Operation> operations = new ArrayList<>();
+        final Set<Long> epochs = new HashSet<>();
         final CompletableFuture<Boolean> returned = new CompletableFuture<>();
         private final Transaction tx;
 
@@ -125,7 +136,10 @@ final class Interactive {
                     if (context.oneIn(20)) {
                         tx.lockTable(search.scan(tables).table(), context.oneIn(2));
                     }
-                    ask(() -> tx.scanAsync(search.scan(tables)), page -> operations.add(search.found(page)));
+                    ask(() -> tx.scanAsync(search.scan(tables)), page -> {
+                        epochs.add(page.version().epoch());
+                        operations.add(search.found(page));
+                    });
                 }
             }
         }

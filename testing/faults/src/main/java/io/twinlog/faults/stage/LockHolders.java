@@ -109,6 +109,7 @@ public final class LockHolders implements AutoCloseable {
 
         /** Only the attempt that held the old locks writes. */
         private boolean attempt(Transaction tx) {
+            tx.takeLocks();
             if (locked.isDone()) {
                 return false;
             }

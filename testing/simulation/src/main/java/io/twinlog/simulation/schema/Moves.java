@@ -208,6 +208,7 @@ final class Moves {
     void abandon() {
         Item never = anyItem();
         var _ = db.transactAsync(tx -> {
+            tx.takeLocks();
             tx.put(table, columns(never));
             return firstRead(tx, never.key()).thenCompose(_ -> new CompletableFuture<Boolean>());
         });

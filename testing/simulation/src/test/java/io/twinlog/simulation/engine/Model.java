@@ -66,6 +66,7 @@ final class Model {
                 case Step.Scan scan -> scan(number, scan);
                 case Step.DeletePrefix delete -> deletePrefix(number, delete);
                 case Step.LockTable _ -> {}
+                case Step.Check _ -> throw new IllegalArgumentException("no random program has a check");
                 case Step.Abort _ -> throw ErrorCode.ABORTED.failure("");
                 case Step.If branch -> {
                     boolean holds = holds(branch.condition());

@@ -13,8 +13,16 @@ final class OpenTransaction {
     private final CompletableFuture<Committed<Boolean>> outcome;
     private CompletableFuture<Boolean> function = new CompletableFuture<>();
 
+    /** It holds locks from the start. */
     OpenTransaction(Twinlog db) {
+        this(db, true);
+    }
+
+    OpenTransaction(Twinlog db, boolean locks) {
         outcome = db.transactAsync(tx -> {
+            if (locks) {
+                tx.takeLocks();
+            }
             attempts.add(tx);
             function = new CompletableFuture<>();
             return function;

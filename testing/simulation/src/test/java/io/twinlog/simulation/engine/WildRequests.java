@@ -197,6 +197,15 @@ final class WildRequests {
         Program program = new Program(call.program().steps().stream()
                 .map(step -> step instanceof Step.Row row && oneIn(8) ? leased(row) : step)
                 .toList());
+        if (oneIn(8)) {
+            List<Step> steps = new ArrayList<>(program.steps());
+            steps.add(random.nextInt(steps.size() + 1), new Step.Check(count(0) & Integer.MAX_VALUE));
+            program = new Program(steps);
+            call = new RandomPrograms.Call(
+                    program,
+                    Stream.concat(Stream.of(Value.of(new byte[0])), call.arguments().stream())
+                            .toList());
+        }
         return new RandomPrograms.Call(oneIn(4) ? altered(program) : program, call.arguments());
     }
 

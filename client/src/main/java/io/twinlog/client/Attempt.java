@@ -1,0 +1,295 @@
+package io.twinlog.client;
+
+import io.twinlog.client.core.Call;
+import io.twinlog.client.core.Statement;
+import io.twinlog.protocol.Command;
+import io.twinlog.protocol.Command.Ending;
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Reply;
+import io.twinlog.protocol.Table;
+import io.twinlog.protocol.program.Step;
+import io.twinlog.protocol.wire.Wire;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The round trips of one run of a transaction's function, one at a time. For as long as it can, it keeps nothing on the lock
+ * manager: it reads from any node and holds its writes back. The first trip that does go to the lock manager, usually the
+ * commit, repeats all of that in order, and fails unless each read returns what the function saw.
+ */
+final class Attempt {
+    /** Each falls back to the next. */
+    enum Mode {
+        STALE,
+        CURRENT,
+        LOCKED
+    }
+
+    // Past these it takes locks, so that what has to be repeated stays small.
+    private static final int MOST_STEPS = 256;
+    private static final int MOST_BYTES = 256 << 10;
+
+    private static final byte[] NO_RESULTS = {};
+
+    private final Calls calls;
+    private final Client client;
+    private final long askedEpoch;
+    private final long age;
+    private final Mode mode;
+    private final List<Pieces.Seen> unchecked = new ArrayList<>();
+    private final List<Step> heldWrites = new ArrayList<>();
+
+    /** From the first read on, they name its epoch. */
+    private Call.Terms terms;
+
+    private int steps;
+    private long bytes;
+    private boolean hasRead;
+    private boolean hasReadThatCanFail;
+    private volatile boolean wantsLocks;
+    private @Nullable LockedTrips locked;
+    private Mode next;
+
+    Attempt(Calls calls, Call.Terms terms, long age, Mode mode) {
+        this.calls = calls;
+        this.client = calls.client();
+        this.terms = terms;
+        this.askedEpoch = terms.epoch();
+        this.age = age;
+        this.mode = mode;
+        this.next = mode;
+        this.wantsLocks = mode == Mode.LOCKED || (client.catalog.protocolVersion() != 0 && !clusterChecks());
+    }
+
+    private boolean clusterChecks() {
+        return client.catalog.protocolVersion() >= Wire.CHECKS_VERSION;
+    }
+
+    /** How to run the function again, if this attempt has failed. */
+    Mode next() {
+        return next;
+    }
+
+    boolean fallsBack() {
+        return next != mode;
+    }
+
+    void takeLocks() {
+        wantsLocks = true;
+    }
+
+    boolean resetProvesNotApplied() {
+        return locked != null && locked.resetProvesNotApplied();
+    }
+
+    /** @param readFollows whether the function would learn of the writes' errors before its end */
+    CompletableFuture<Result> write(Piece writes, boolean readFollows) {
+        if (!isFree(writes) || !clusterChecks() || (readFollows && !canWait(writes.steps()))) {
+            return underLocks(Ending.CONTINUE, writes);
+        }
+        note(writes, NO_RESULTS);
+        return nothingToSend();
+    }
+
+    /** @param writeCount how many of the piece's steps are quiet writes that come before its read */
+    CompletableFuture<Result> read(Piece piece, int writeCount) {
+        List<Step> writes = piece.steps().subList(0, writeCount);
+        List<Step> reads = piece.steps().subList(writeCount, piece.steps().size());
+        if (!isFree(piece)
+                || !canWait(writes)
+                || Overlap.mayChange(writes, reads)
+                || Overlap.mayChange(heldWrites, reads)) {
+            return underLocks(Ending.CONTINUE, piece);
+        }
+        Piece read = writeCount == 0 ? piece : client.pieces.of(reads);
+        if (read.statement().mayWrite() || client.hotRows.contains(read, client.timing)) {
+            return underLocks(Ending.CONTINUE, piece);
+        }
+        // A caller with nothing else to do has probably just written, and can afford to let the node catch up.
+        boolean stale = mode == Mode.STALE && (hasRead || client.openTransactions.get() > 1);
+        CompletableFuture<Result> answer = calls.promise();
+        Command command = new Command.Read(read.statement().inline(), read.arguments(), stale);
+        calls.submit(command, read.statement(), false, terms, (result, error) -> {
+            if (result != null) {
+                onRead(writes, read, result);
+                answer.complete(result);
+            } else if (isOutOfTimeOrRoom(Objects.requireNonNull(error))) {
+                answer.completeExceptionally(error);
+            } else {
+                // The node may be behind, so only the lock manager's error counts.
+                var unused = underLocks(Ending.CONTINUE, piece).whenComplete((second, failure) -> {
+                    var settled = failure == null ? answer.complete(second) : answer.completeExceptionally(failure);
+                });
+            }
+        });
+        return answer;
+    }
+
+    private boolean isOutOfTimeOrRoom(TwinlogException error) {
+        return client.timing.now() >= terms.deadline()
+                || error.code() == ErrorCode.TIMED_OUT
+                || error.code() == ErrorCode.OVERLOADED;
+    }
+
+    private void onRead(List<Step> writes, Piece read, Result result) {
+        if (!writes.isEmpty()) {
+            note(client.pieces.of(writes), NO_RESULTS);
+        }
+        note(read, result.encoded());
+        hasReadThatCanFail |= !canWait(read.steps());
+        if (!hasRead) {
+            hasRead = true;
+            terms = new Call.Terms(terms.deadline(), terms.timeout(), result.epoch(), null, terms.wanted());
+        }
+    }
+
+    private void note(Piece piece, byte[] results) {
+        unchecked.add(new Pieces.Seen(piece, results));
+        steps += piece.steps().size();
+        bytes += piece.bytes() + results.length;
+        if (piece.statement().mayWrite()) {
+            heldWrites.addAll(piece.steps());
+        }
+    }
+
+    private boolean isFree(Piece piece) {
+        boolean free = !wantsLocks && steps + piece.steps().size() <= MOST_STEPS && bytes + piece.bytes() <= MOST_BYTES;
+        for (Step step : piece.steps()) {
+            free &= !(step instanceof Step.LockTable || step instanceof Step.Check);
+        }
+        return free;
+    }
+
+    /** Whether none of the steps has a condition, whose failure a function expects to hear of at its next read. */
+    private boolean canWait(List<Step> some) {
+        for (Step step : some) {
+            if (step instanceof Step.Abort || (step instanceof Step.Row row && hasCondition(row))) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private boolean hasCondition(Step.Row row) {
+        return row.expect() != null
+                || row.operation() == Step.RowOperation.INSERT
+                || (row.writes()
+                        && client.catalog
+                                .newest()
+                                .find(row.table())
+                                .map(Attempt::hasUniqueIndex)
+                                .orElse(true));
+    }
+
+    private static boolean hasUniqueIndex(Table table) {
+        return table.indexes().stream().anyMatch(index -> index.definition().unique());
+    }
+
+    CompletableFuture<Result> commit(Piece last) {
+        boolean oneShot = isFree(last) || (!wantsLocks && last.steps().isEmpty());
+        return oneShot ? afterChecks(last, this::runOneShot) : underLocks(Ending.COMMIT, last);
+    }
+
+    /** Succeeds only if all that the function has read was true together. */
+    CompletableFuture<Result> rollBack() {
+        if (locked != null) {
+            return locked.send(Ending.ROLL_BACK, Piece.EMPTY);
+        }
+        unchecked.removeIf(seen -> seen.piece().statement().mayWrite());
+        return unchecked.isEmpty() ? nothingToSend() : afterChecks(Piece.EMPTY, this::runOneShot);
+    }
+
+    private CompletableFuture<Result> nothingToSend() {
+        CompletableFuture<Result> done = calls.promise();
+        done.complete(new Result(new Reply.Done(0, 0, 0, NO_RESULTS), client.catalog));
+        return done;
+    }
+
+    private CompletableFuture<Result> runOneShot(Piece piece) {
+        Statement statement = piece.statement();
+        return calls.call(
+                new Command.Run(statement.inline(), piece.arguments()), statement, statement.mayWrite(), terms);
+    }
+
+    private CompletableFuture<Result> underLocks(Ending ending, Piece piece) {
+        wantsLocks = true;
+        if (locked != null) {
+            return locked.send(ending, piece);
+        }
+        LockedTrips trips = new LockedTrips(calls, terms, age);
+        locked = trips;
+        next = Mode.LOCKED;
+        if (unchecked.isEmpty() || (piece.steps().size() <= MOST_STEPS && piece.bytes() <= MOST_BYTES)) {
+            return afterChecks(piece, chain -> trips.send(ending, chain));
+        }
+        return afterChecks(Piece.EMPTY, chain -> trips.send(Ending.CONTINUE, chain))
+                .thenCompose(checked -> trips.send(ending, piece));
+    }
+
+    /** Sends the piece, after all that the lock manager has yet to see. */
+    private CompletableFuture<Result> afterChecks(Piece piece, Function<Piece, CompletableFuture<Result>> sender) {
+        if (unchecked.isEmpty()) {
+            return sender.apply(piece);
+        } else if (!clusterChecks()) {
+            return runAgain(Mode.LOCKED, 0, "the cluster is not yet upgraded");
+        }
+        try {
+            return sender.apply(client.pieces.chain(unchecked, piece))
+                    .exceptionallyCompose(error -> judge(TwinlogException.unwrap(error), piece));
+        } catch (TwinlogException pastALimit) {
+            return judge(pastALimit, piece);
+        }
+    }
+
+    /** An error stands only if it came after the checks, or says nothing about the data. */
+    private CompletableFuture<Result> judge(Throwable thrown, Piece last) {
+        if (!(thrown instanceof TwinlogException error)) {
+            return CompletableFuture.failedFuture(thrown);
+        } else if (error.code() == ErrorCode.CONFLICT) {
+            noteHotRows(last);
+            next = afterConflict();
+        } else if (error.code() == ErrorCode.WRONG_EPOCH && askedEpoch == 0) {
+            return runAgain(afterConflict(), error.epoch(), "a reset followed its reads");
+        } else if (mayPrecedeChecks(error)) {
+            return runAgain(Mode.LOCKED, error.epoch(), error.getMessage());
+        }
+        return CompletableFuture.failedFuture(error);
+    }
+
+    private Mode afterConflict() {
+        return next == Mode.STALE ? Mode.CURRENT : Mode.LOCKED;
+    }
+
+    private boolean mayPrecedeChecks(TwinlogException error) {
+        return switch (error.code()) {
+            case CONDITION_FAILED, ABORTED -> hasReadThatCanFail;
+            case BAD_REQUEST, NO_SUCH_TABLE, NO_SUCH_COLUMN, NO_SUCH_INDEX, WRONG_TYPE, TOO_LARGE, FORBIDDEN -> true;
+            case INDEX_NOT_READY -> true;
+            default -> false;
+        };
+    }
+
+    /** A stale read may fail its check for its age alone. */
+    private void noteHotRows(Piece last) {
+        if (mode == Mode.STALE) {
+            return;
+        }
+        heldWrites.addAll(last.steps());
+        for (Pieces.Seen seen : unchecked) {
+            if (!seen.piece().statement().mayWrite()
+                    && Overlap.mayChange(heldWrites, seen.piece().steps())) {
+                client.hotRows.add(seen.piece(), client.timing);
+            }
+        }
+    }
+
+    private CompletableFuture<Result> runAgain(Mode how, long epoch, @Nullable String why) {
+        next = how;
+        return CompletableFuture.failedFuture(TwinlogException.of(
+                new Reply.Failed(0, epoch, ErrorCode.CONFLICT, "the transaction must run again: " + why)));
+    }
+}

@@ -1,0 +1,39 @@
+package io.twinlog.client;
+
+import io.twinlog.client.core.Timing;
+import io.twinlog.protocol.program.Step;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The reads that a client's transactions have lately fought over, which are better made under locks from the start. Safe
+ * on any thread. It keeps only hashes, so it may be wrong either way, and that costs only time.
+ */
+final class HotRows {
+    private static final int SLOTS = 256;
+    private static final long REMEMBERED_NANOS = 1000 * Timing.MS;
+
+    private record Mark(int hash, long untilNanos) {}
+
+    private final AtomicReferenceArray<@Nullable Mark> marks = new AtomicReferenceArray<>(SLOTS);
+
+    void add(Piece read, Timing timing) {
+        int hash = hash(read);
+        marks.set(Math.floorMod(hash, SLOTS), new Mark(hash, timing.now() + REMEMBERED_NANOS));
+    }
+
+    boolean contains(Piece read, Timing timing) {
+        int hash = hash(read);
+        Mark mark = marks.get(Math.floorMod(hash, SLOTS));
+        return mark != null && mark.hash == hash && timing.now() < mark.untilNanos;
+    }
+
+    private static int hash(Piece read) {
+        boolean onTable = !read.steps().isEmpty() && read.steps().get(0) instanceof Step.OnTable;
+        long hash = onTable ? ((Step.OnTable) read.steps().get(0)).table().hashCode() : 0;
+        for (byte next : read.arguments()) {
+            hash = (hash + next) * 0x9E3779B97F4A7C15L;
+        }
+        return (int) (hash >>> Integer.SIZE);
+    }
+}

@@ -1,0 +1,28 @@
+package io.twinlog.core.transactions;
+
+import io.twinlog.protocol.ByteSink;
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Failure;
+
+/**
+ * A step that compares the results so far with what the caller saw when it ran the same steps earlier. That covers rows,
+ * absent keys, ranges and index reads alike, and the steps have latched or locked whatever it rests on.
+ *
+ * @param argument the number of the fingerprint among all the program's arguments
+ * @param steps how many steps came since the last check
+ */
+record CheckAction(int argument, int steps) implements Action {
+    private static final Failure CHANGED =
+            ErrorCode.CONFLICT.failure("something that the transaction read has changed");
+
+    @Override
+    public void run(Frame frame, Workspace workspace, ByteSink result) {
+        // A run with a miss is thrown away, and is better used to find the next ones.
+        if (workspace.missed().isEmpty() && !frame.isFingerprintOf(argument, result)) {
+            throw CHANGED;
+        }
+        workspace.spendBytes(result.size());
+        result.truncate(0);
+        frame.forgetRows(steps);
+    }
+}

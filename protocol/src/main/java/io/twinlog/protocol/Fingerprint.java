@@ -1,0 +1,36 @@
+package io.twinlog.protocol;
+
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stands for a program's results, so that they can be checked without being sent back. It is the results themselves if they
+ * are shorter than a SHA-256 hash, and otherwise that hash. So nobody can find two results with the same fingerprint.
+ * One thread at a time may use an instance.
+ */
+public final class Fingerprint {
+    private static final int HASH_BYTES = 32;
+
+    private @Nullable MessageDigest hasher;
+
+    /** Appends the fingerprint of the first {@code length} bytes, as a value. */
+    public void write(byte[] results, int length, ByteSink out) {
+        out.writeByte(Values.BYTES);
+        if (length < HASH_BYTES) {
+            out.writeBytes(results, 0, length);
+        } else {
+            out.writeBytes(hash(results, length));
+        }
+    }
+
+    private byte[] hash(byte[] results, int length) {
+        try {
+            hasher = hasher != null ? hasher : MessageDigest.getInstance("SHA-256");
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException("every Java has SHA-256", e);
+        }
+        hasher.update(results, 0, length);
+        return hasher.digest();
+    }
+}
