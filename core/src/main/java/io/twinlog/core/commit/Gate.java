@@ -3,6 +3,7 @@ package io.twinlog.core.commit;
 import io.twinlog.core.port.Clock;
 import io.twinlog.core.port.Threads;
 import java.util.concurrent.atomic.AtomicIntegerArray;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the loop and the workers from using the tables at the same time. Workers are inside while they run a batch. The
@@ -28,6 +29,9 @@ public final class Gate {
     private volatile boolean shut;
     private Runnable onShut = () -> {};
     private long timesShut;
+    /** While the tables are lent: waits until they are back. */
+    private volatile @Nullable Runnable recall;
+
     private final Shut handle = new Shut();
 
     /**
@@ -83,7 +87,7 @@ public final class Gate {
 
     /** On any thread. To a worker inside, it means that the loop is waiting. */
     public boolean isShut() {
-        return shut;
+        return shut && recall == null;
     }
 
     /** On the loop. The action is run each time that the last worker has left. */
@@ -93,6 +97,11 @@ public final class Gate {
 
     /** On the loop. Returns once no worker is inside. */
     public Shut shut() {
+        Runnable borrowers = recall;
+        if (borrowers != null) {
+            borrowers.run();
+            recall = null;
+        }
         if (shut) {
             return handle;
         }
@@ -107,6 +116,19 @@ public final class Gate {
         }
         onShut.run();
         return handle;
+    }
+
+    /**
+     * On the loop: lends the memory tables to other threads, which ends the loop's own leave. The gate then stays closed to
+     * workers, and does not count as shut. The next {@link #shut} runs the action, which must wait for the borrowers.
+     */
+    public void lend(Shut leave, Runnable awaitBorrowers) {
+        recall = awaitBorrowers;
+    }
+
+    /** On the loop. While this is so, shutting the gate may take milliseconds. */
+    public boolean isLent() {
+        return recall != null;
     }
 
     /** Once the workers' threads have ended, one perhaps inside. */
@@ -125,7 +147,7 @@ public final class Gate {
 
     /** On the loop. */
     public void open() {
-        if (!shut) {
+        if (!isShut()) {
             return;
         }
         shut = false;

@@ -4,11 +4,13 @@ import io.twinlog.core.cluster.MemoryMachine.CopyPart;
 import io.twinlog.core.commit.Gate;
 import io.twinlog.core.manager.EngineContext;
 import io.twinlog.core.memory.MemoryStore;
+import io.twinlog.core.state.Backlog;
 import io.twinlog.core.state.MemoryCopy;
 import io.twinlog.core.state.MemoryState;
 import io.twinlog.core.state.MemoryTables;
+import io.twinlog.core.state.OldRows;
 import io.twinlog.core.watches.Watches;
-import io.twinlog.protocol.ByteSink;
+import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.Version;
 import java.util.ArrayDeque;
@@ -17,23 +19,40 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** Builds the memory state from committed entries and copies, and tells watches and clients what has changed. */
-final class Applier implements AutoCloseable {
-    private static final int BEHIND_ENTRIES = 3;
+final class Applier implements Backlog.Listener, AutoCloseable {
 
     private final Consumer<Schema> onSchema;
     private final Watches watches;
-    private final ByteSink undo = new ByteSink();
+    private final Consumer<byte[]> onMark;
     /** The tables of earlier epochs, which are given back a little in each pass. */
     private final Deque<MemoryTables> retired = new ArrayDeque<>();
 
     private EngineContext context;
+    private Backlog backlog;
     private long appliedIndex;
     private boolean copying;
 
-    Applier(EngineContext context, Consumer<Schema> onSchema, Watches watches) {
+    Applier(EngineContext context, Consumer<Schema> onSchema, Consumer<byte[]> onMark, Watches watches) {
         this.context = context;
         this.onSchema = onSchema;
+        this.onMark = onMark;
         this.watches = watches;
+        this.backlog = newBacklog();
+    }
+
+    private Backlog newBacklog() {
+        return new Backlog(
+                memory(),
+                context.gate(),
+                context.threads(),
+                context.clock(),
+                context.settings().batchBytes(),
+                this);
+    }
+
+    /** It is a new one after each {@link #clear}. */
+    Backlog backlog() {
+        return backlog;
     }
 
     /** It is a new one after each {@link #clear}. */
@@ -45,6 +64,7 @@ final class Applier implements AutoCloseable {
         return context.memory();
     }
 
+    /** Of the last entry that was taken. It may still be in the {@link #backlog}, unless it registered a lock manager. */
     long appliedIndex() {
         return appliedIndex;
     }
@@ -76,22 +96,33 @@ final class Applier implements AutoCloseable {
             leading.manager().onCommitted(index, this::onCommitted);
             return;
         }
-        undo.clear();
-        if (memory().apply(context.gate().shut(), entry, undo) && !copying) {
-            onCommitted(index, entry, undo.array(), undo.size());
+        backlog.add(index, entry);
+        if (!copying) {
+            announceSchema();
         }
     }
 
     private void onCommitted(long index, byte[] entry, byte[] oldRows, int oldRowsLength) {
-        announceSchema();
-        watches.onApplied(
-                index, entry, oldRows, oldRowsLength, memory().committed().position());
+        onApplied(
+                index,
+                entry,
+                OldRows.of(new ByteSource(oldRows, 0, oldRowsLength)),
+                memory().committed().position());
     }
 
-    /** One thread is cheapest for as long as it keeps up. */
-    private boolean isWorthSharing(int bytes) {
-        return bytes >= context.settings().batchBytes() / 4
-                && (copying || context.logs().committedMemoryIndex() - appliedIndex >= BEHIND_ENTRIES);
+    @Override
+    public void onApplied(long index, byte[] entry, OldRows oldRows, long lastPosition) {
+        if (!copying) {
+            announceSchema();
+            watches.onApplied(index, entry, oldRows, lastPosition);
+        }
+    }
+
+    @Override
+    public void onMark(byte[] mark) {
+        if (!copying) {
+            onMark.accept(mark);
+        }
     }
 
     private void announceSchema() {
@@ -100,8 +131,8 @@ final class Applier implements AutoCloseable {
 
     void clear(long epoch, long hashSeed) {
         retired.add(memory().tables());
-        context = context.with(new MemoryState(
-                context.gate(), context.threads(), this::isWorthSharing, epoch, hashSeed, context.diskRows()));
+        context = context.with(new MemoryState(context.gate(), epoch, hashSeed, context.diskRows()));
+        backlog = newBacklog();
         appliedIndex = 0;
         copying = false;
 
@@ -118,23 +149,29 @@ final class Applier implements AutoCloseable {
         if (role instanceof Role.Leading leading) {
             leading.manager().atTail(reader);
         } else {
+            backlog.finishAll();
             context.gate().shut();
             reader.get().run();
         }
     }
 
     void installCopy(CopyPart part) {
-        MemoryCopy.install(context.gate().shut(), memory(), part.content());
+        copying = true;
+        MemoryCopy.install(context.gate(), memory(), backlog, part.content());
         appliedIndex = part.index();
-        copying = part.next() != null;
-        if (!copying) {
+        if (part.next() == null) {
+            backlog.finishAll();
+            copying = false;
             watches.restartAt(new Version(memory().epoch(), memory().position()));
             announceSchema();
         }
     }
 
-    /** Does a little of the tables' upkeep. Returns whether there is more. */
+    /** Does a little of the tables' upkeep. Returns whether there is more that can be done at once. */
     boolean maintain() {
+        if (context.gate().isLent()) {
+            return false;
+        }
         if (!retired.isEmpty() && !storeOf(retired.getFirst()).releaseSome()) {
             storeOf(retired.removeFirst()).close();
         }

@@ -62,7 +62,9 @@ public final class Engine implements MemoryMachine, Desk, AutoCloseable {
     private final Links links = new Links();
     private Schema plannedSchema = Schema.EMPTY;
 
-    public Engine(EngineSettings settings, Ports ports, Threads threads, Logs logs, DiskState disk) {
+    /** @param onMark is given each mark of another node, while the tables stand exactly there */
+    public Engine(
+            EngineSettings settings, Ports ports, Threads threads, Logs logs, DiskState disk, Consumer<byte[]> onMark) {
         this.logs = logs;
         this.clock = ports.clock();
         this.disk = disk;
@@ -77,10 +79,10 @@ public final class Engine implements MemoryMachine, Desk, AutoCloseable {
         fetcher = new Fetcher(clock, diskSource, diskRows);
         Counters counters = new Counters();
         workplace = new Workplace(clock, threads, gate, budget, diskRows, counters);
-        MemoryState memory = new MemoryState(gate, threads, _ -> false, 0, 0, diskRows);
+        MemoryState memory = new MemoryState(gate, 0, 0, diskRows);
         EngineContext context = new EngineContext(
                 settings, clock, threads, gate, logs, memory, disk, diskRows, diskRows.newReader(), fetcher, counters);
-        applier = new Applier(context, this::announce, watches);
+        applier = new Applier(context, this::announce, onMark, watches);
         watchStarts = new WatchStarts(applier, watches, this::whenCurrent);
         roles = new Roles(logs, disk, applier, links);
         shares = new MemoryShares(settings, logs, applier, diskRows, watches);
@@ -165,6 +167,7 @@ public final class Engine implements MemoryMachine, Desk, AutoCloseable {
     /** Does what has become possible. Returns the nanoseconds until a timer wants the next pass. */
     public long poll() {
         long now = clock.nowNanos();
+        applier.backlog().poll(now, isLogAwaited());
         shares.poll(now);
         roles.poll();
         long wait = Math.min(fetcher.poll(now), watchStarts.poll(now));
@@ -204,7 +207,13 @@ public final class Engine implements MemoryMachine, Desk, AutoCloseable {
         } else if (roles.last() instanceof Role.Leading leading) {
             return leading.manager().waitNanos(clock.nowNanos());
         }
-        return barrier.canRelease(memory().position()) ? 0 : Long.MAX_VALUE;
+        return barrier.canRelease(memory().position())
+                ? 0
+                : applier.backlog().waitNanos(clock.nowNanos(), isLogAwaited());
+    }
+
+    private boolean isLogAwaited() {
+        return watches.count() > 0 || barrier.awaitsLog();
     }
 
     /** Opens the gate. Whatever decides what the workers may do has changed only while the gate was shut. */
@@ -214,6 +223,7 @@ public final class Engine implements MemoryMachine, Desk, AutoCloseable {
         if (!gate.isShut()) {
             return;
         }
+        applier.backlog().finishWritten();
         View view = roles.last() instanceof Role.Leading leading
                 ? leading.manager().view()
                 : applier.isWhole() ? new View.Following(memory()) : new View.Unfit();
@@ -321,6 +331,7 @@ public final class Engine implements MemoryMachine, Desk, AutoCloseable {
 
     /** The tables, with the gate shut until the end of this pass. */
     public MemoryState stillMemory() {
+        applier.backlog().finishAll();
         gate.shut();
         return memory();
     }

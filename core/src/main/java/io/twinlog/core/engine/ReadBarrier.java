@@ -65,6 +65,10 @@ final class ReadBarrier {
         return Long.MAX_VALUE;
     }
 
+    boolean awaitsLog() {
+        return !confirmed.isEmpty();
+    }
+
     boolean canRelease(long appliedPosition) {
         return !confirmed.isEmpty() && confirmed.getFirst().position <= appliedPosition;
     }

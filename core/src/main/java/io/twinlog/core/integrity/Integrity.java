@@ -38,7 +38,6 @@ public final class Integrity {
     private final List<Note.Verdict> verdicts = new ArrayList<>();
     private @Nullable Marker marker;
     private @Nullable Verification verification;
-    private boolean copying;
     private long dueAt = Long.MIN_VALUE;
     private long reportAt = Long.MIN_VALUE;
 
@@ -89,13 +88,9 @@ public final class Integrity {
         wake();
     }
 
-    /** To be called after each entry of the memory log. */
-    public void onApplied() {
+    /** To be called while the memory tables are whole, and stand exactly at the mark. */
+    public void onMark(byte[] encoded) {
         MemoryState state = memory.get();
-        byte[] encoded = state.takeMark();
-        if (encoded == null || copying) {
-            return;
-        }
         switch (Mark.decode(encoded)) {
             case Mark.Routine mark -> {
                 checksums.takeAtMark(
@@ -112,14 +107,9 @@ public final class Integrity {
     }
 
     public void onMemoryCleared() {
-        copying = false;
         checksums.forgetMemory();
         judge.forget(Storage.MEMORY);
         endSurveys(Note.Stage.SPOILED);
-    }
-
-    public void onCopyPart(boolean last) {
-        copying = !last;
     }
 
     /** Returns false if the message is not for this class. */

@@ -16,11 +16,14 @@ final class Editor {
     private final TableSet set;
     private final HeldLatches latches;
     private final Cursor cursor;
+    private final int leastDepth;
     private final Reshaper reshaper;
     private final EmptyLeaves emptyLeaves;
     private final Consumer<EmptyLeaves.Note> tidyNoted;
 
-    Editor(TableSet set, Allocator allocator, HeldLatches latches, Cursor cursor) {
+    /** @param leastDepth it merges no hash segments into a shallower one */
+    Editor(TableSet set, Allocator allocator, HeldLatches latches, Cursor cursor, int leastDepth) {
+        this.leastDepth = leastDepth;
         this.set = set;
         this.allocator = allocator;
         this.latches = latches;
@@ -119,6 +122,10 @@ final class Editor {
         emptyLeaves.retry(latches, tidyNoted);
     }
 
+    void forgetMerges() {
+        emptyLeaves.clear();
+    }
+
     private void insert(MemoryTable table, int hash, long row) {
         long latch = cursor.latch;
         long place = cursor.place;
@@ -189,7 +196,7 @@ final class Editor {
         }
         Latch.endChange(bucket);
         if (Bucket.isEmpty(bucket)) {
-            table.hashIndex().shrank(hash, allocator, latches);
+            table.hashIndex().shrank(hash, leastDepth, allocator, latches);
         }
     }
 

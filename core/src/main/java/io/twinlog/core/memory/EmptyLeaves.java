@@ -42,6 +42,10 @@ final class EmptyLeaves {
         }
     }
 
+    void clear() {
+        notes.clear();
+    }
+
     /** Latches each leaf that nobody has changed since it was noted, hands it over, and lets the latches go. */
     void retry(HeldLatches latches, Consumer<Note> merger) {
         for (int left = notes.size(); left > 0; left--) {

@@ -50,6 +50,11 @@ final class HashIndex {
         return bucketIn(entryOf(hash), hash);
     }
 
+    /** How many of the top bits all the hashes of this one's segment share. */
+    int depthOf(int hash) {
+        return depthIn(entryOf(hash));
+    }
+
     /** The first hash of the next bucket, or {@link #HASH_LIMIT}. */
     int hashAfterBucketOf(int hash) {
         return (hash | (span(depthIn(entryOf(hash)) + Segment.BUCKET_BITS) - 1)) + 1;
@@ -67,9 +72,9 @@ final class HashIndex {
     }
 
     /** After a delete that emptied the hash's bucket. */
-    void shrank(int hash, Allocator allocator, HeldLatches latches) {
+    void shrank(int hash, int leastDepth, Allocator allocator, HeldLatches latches) {
         boolean merged = true;
-        while (merged && isWorthMerging(hash)) {
+        while (merged && depthOf(hash) > leastDepth && isWorthMerging(hash)) {
             merged = tryMerge(hash, allocator, latches);
         }
     }
@@ -145,7 +150,7 @@ final class HashIndex {
         int depth = depthIn(entry);
         int index = Segment.bucketIndex(depth, hash);
         long segment = TaggedAddress.block(entry);
-        if (depth == 0 || !Bucket.isEmpty(Segment.bucket(segment, index ^ 1))) {
+        if (!Bucket.isEmpty(Segment.bucket(segment, index ^ 1))) {
             return false;
         }
         long buddyEntry = entryOf(hash ^ span(depth));

@@ -2,6 +2,7 @@ package io.twinlog.core.memory;
 
 import io.twinlog.protocol.ByteSink;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class MemoryTable {
     public static final int ABSENT = -1;
+    /** Keys fall into parts by so many bits of their hashes: see {@link TableAccess.Mode#APPLYING}. */
+    public static final int PART_BITS = 4;
 
     final TableSet set;
     /** The number that the table's blocks carry. */
@@ -31,6 +34,7 @@ public final class MemoryTable {
     /** Only the sole owner replaces it. */
     SecondaryIndex[] secondaries = {};
 
+    private final AtomicInteger longestValue = new AtomicInteger();
     private final TableAccess sole;
     private final KeyedHash hasher;
     private final @Nullable GroupLength groupLength;
@@ -72,6 +76,17 @@ public final class MemoryTable {
     /** What a {@link RowKey} may carry for this table. From any thread. */
     public int hash(byte[] key, int offset, int length) {
         return groupLength == null ? 0 : hasher.tag(key, offset, groupLength.of(key, offset, length));
+    }
+
+    /** The part of a key with this {@link #hash}. From any thread. */
+    public int partOf(int hash, byte[] key, int offset, int length) {
+        return (index == null ? hasher.tag(key, offset, length) : hash) >>> (TaggedAddress.TAG_BITS - PART_BITS);
+    }
+
+    /** Notes a value that is or will be put, and returns the length of the longest so far. From any thread. */
+    public int noteValueLength(int length) {
+        int longest = longestValue.get();
+        return length <= longest ? longest : longestValue.accumulateAndGet(length, Math::max);
     }
 
     /** Appends the key's value to {@code out} and returns its length, or returns {@link #ABSENT}. */

@@ -32,7 +32,12 @@ public final class TableAccess implements AutoCloseable {
         /** For threads that read and write at the same time. A store can have 24. */
         LATCHING,
         /** For threads that read while nobody writes. It takes no latches. */
-        READING
+        READING,
+        /**
+         * For threads that write at the same time while nobody reads, each only to the keys of its own {@link MemoryTable#partOf parts}.
+         * It is a latching access, with {@link #forOwnKey another} that takes no latches where a part has a place to itself.
+         */
+        APPLYING
     }
 
     final HeldLatches latches;
@@ -43,6 +48,7 @@ public final class TableAccess implements AutoCloseable {
     private final MemoryStore store;
     private final TableSet set;
     private final Mode mode;
+    private final TableAccess unlatched;
     private final Prefetcher prefetcher;
     private final EntryPrefetcher entryPrefetcher = new EntryPrefetcher(this);
     /** One for each level of nesting, since a visitor may start another scan. */
@@ -52,16 +58,52 @@ public final class TableAccess implements AutoCloseable {
     private boolean closed;
 
     TableAccess(MemoryStore store, TableSet set, Mode mode) {
+        this(
+                store,
+                set,
+                mode,
+                mode == Mode.LATCHING || mode == Mode.APPLYING ? set.addHolder() : new HeldLatches(0, 0),
+                null);
+    }
+
+    /** @param borrowed the allocator of the same thread's other access, if there is one */
+    private TableAccess(MemoryStore store, TableSet set, Mode mode, HeldLatches latches, @Nullable Allocator borrowed) {
         this.store = store;
         this.set = set;
         this.mode = mode;
+        this.latches = latches;
+        Allocator allocator = borrowed != null ? borrowed : set.allocatorOf(latches);
+        int leastDepth = mode == Mode.APPLYING ? MemoryTable.PART_BITS : 0;
         LeafHints hints = new LeafHints(set);
-        latches = mode == Mode.LATCHING ? set.addHolder() : new HeldLatches(0, 0);
         cursor = new Cursor(latches, hints);
-        editor = new Editor(set, set.allocatorOf(latches), latches, cursor);
+        editor = new Editor(set, allocator, latches, cursor, leastDepth);
         Cursor entryCursor = new Cursor(latches, hints);
-        keeper = new IndexKeeper(cursor, editor, entryCursor, new Editor(set, editor.allocator, latches, entryCursor));
+        keeper = new IndexKeeper(
+                cursor, editor, entryCursor, new Editor(set, allocator, latches, entryCursor, leastDepth));
         prefetcher = new Prefetcher(hints);
+        unlatched = mode == Mode.APPLYING && borrowed == null
+                ? new TableAccess(store, set, mode, new HeldLatches(0, 0), allocator)
+                : this;
+    }
+
+    /**
+     * The access with which to write a key of this thread's own parts. A hash segment that lies within one part is nobody
+     * else's, and appliers never merge segments across parts. Ordered tables and indexes are shared.
+     */
+    public TableAccess forOwnKey(MemoryTable table, RowKey key) {
+        HashIndex index = table.index;
+        return mode == Mode.APPLYING
+                        && index != null
+                        && table.secondaries.length == 0
+                        && index.depthOf(table.hashOf(key)) >= MemoryTable.PART_BITS
+                ? unlatched
+                : this;
+    }
+
+    /** Ends an applier's turn. Its parts may be another's in the next, so it drops whatever it meant to tidy in them. */
+    public void leaveParts() {
+        releaseLatches();
+        editor.forgetMerges();
     }
 
     /** Appends the key's value to {@code out} and returns its length, {@link MemoryTable#ABSENT} or {@link #BUSY}. */
@@ -81,6 +123,7 @@ public final class TableAccess implements AutoCloseable {
         checkWritable(table);
         checkSlice("key", key.array(), key.offset(), key.length(), Block.MAX_KEY_LENGTH);
         checkSlice("value", value, offset, length, Block.MAX_VALUE_LENGTH);
+        table.noteValueLength(length);
         int hash = table.hashOf(key);
         if (!open(table, hash, key, Cursor.WRITE)) {
             return BUSY;
@@ -230,7 +273,7 @@ public final class TableAccess implements AutoCloseable {
     }
 
     public void releaseLatches() {
-        if (mode == Mode.LATCHING && !closed && !set.isClosed()) {
+        if (latches.mine != 0 && !closed && !set.isClosed()) {
             latches.releaseAll();
             editor.retryMerges();
             keeper.retryMerges();
@@ -241,8 +284,9 @@ public final class TableAccess implements AutoCloseable {
     /** Releases the latches, and gives the access's free blocks back to the store. It counts as a call like any other. */
     @Override
     public void close() {
-        if (mode == Mode.LATCHING && !closed && !set.isClosed()) {
-            releaseLatches();
+        if (latches.mine != 0 && !closed && !set.isClosed()) {
+            // Others may be reading without latches by now, so it tidies nothing more.
+            latches.releaseAll();
             editor.allocator.giveBackAll();
             set.reportBytes(editor.allocator.tallies, true);
             set.removeHolder(latches);

@@ -32,13 +32,17 @@ public final class Node implements AutoCloseable {
 
         DiskChecksum diskChecksum = new DiskChecksum(disk);
         cluster = new Cluster(settings.cluster(), ports, diskChecksum, new ToEngine());
-        engine = new Engine(settings.engine(), ports, threads, cluster, disk);
+        engine = new Engine(settings.engine(), ports, threads, cluster, disk, this::onMark);
         integrity = new Integrity(
                 cluster, ports, !settings.cluster().replica(), diskChecksum, engine::memory, engine::mark);
         desk = new FrontDesk(cluster, engine);
         workers = Stream.generate(() -> engine.addWorker(desk))
                 .limit(threads.workers())
                 .toList();
+    }
+
+    private void onMark(byte[] mark) {
+        integrity.onMark(mark);
     }
 
     public PeerNetwork.Listener peers() {
@@ -107,7 +111,6 @@ public final class Node implements AutoCloseable {
         @Override
         public void apply(long index, byte[] entry) {
             engine.apply(index, entry);
-            integrity.onApplied();
         }
 
         @Override
@@ -118,7 +121,6 @@ public final class Node implements AutoCloseable {
         @Override
         public void installCopy(CopyPart part) {
             engine.installCopy(part);
-            integrity.onCopyPart(part.next() == null);
         }
 
         @Override

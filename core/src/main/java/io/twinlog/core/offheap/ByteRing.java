@@ -1,5 +1,7 @@
 package io.twinlog.core.offheap;
 
+import io.twinlog.protocol.ByteSource;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,7 +14,6 @@ public final class ByteRing implements AutoCloseable {
     private static final int MOST_RECORDS = 1 << 18;
 
     private static final int FIRST_SLOTS = 16;
-    private static final byte[] NOTHING = {};
 
     private final long mostBytes;
     private final int chunkBytes;
@@ -52,12 +53,15 @@ public final class ByteRing implements AutoCloseable {
 
     /** Adds a record and evicts the oldest to make room. One that is larger than the ring evicts all, itself too. */
     public void append(long index, byte[] bytes) {
-        append(index, NOTHING, bytes, bytes.length);
+        append(index, List.of(new ByteSource(bytes)));
     }
 
-    /** The same for a record in two parts. */
-    public void append(long index, byte[] header, byte[] body, int bodyLength) {
-        long length = (long) header.length + bodyLength;
+    /** The same for a record in several pieces, which it does not use up. */
+    public void append(long index, List<ByteSource> pieces) {
+        long length = 0;
+        for (ByteSource piece : pieces) {
+            length += piece.remaining();
+        }
         if (index <= Math.max(lastIndex(), evictedUpTo)) {
             throw new IllegalArgumentException("index " + index + " is not above the last");
         }
@@ -74,9 +78,10 @@ public final class ByteRing implements AutoCloseable {
         indexes[slot(count)] = index;
         starts[slot(count)] = end;
         count++;
-        transfer(header, header.length, end, true);
-        transfer(body, bodyLength, end + header.length, true);
-        end += length;
+        for (ByteSource piece : pieces) {
+            transfer(piece.array(), piece.position(), piece.remaining(), end, true);
+            end += piece.remaining();
+        }
     }
 
     /** A copy of the record, or null if it was evicted or never there. */
@@ -87,7 +92,7 @@ public final class ByteRing implements AutoCloseable {
         }
         long start = starts[slot(low)];
         byte[] bytes = new byte[(int) ((low + 1 == count ? end : starts[slot(low + 1)]) - start)];
-        transfer(bytes, bytes.length, start, false);
+        transfer(bytes, 0, bytes.length, start, false);
         return bytes;
     }
 
@@ -144,16 +149,16 @@ public final class ByteRing implements AutoCloseable {
         return low;
     }
 
-    private void transfer(byte[] bytes, int total, long start, boolean intoRing) {
+    private void transfer(byte[] bytes, int from, int total, long start, boolean intoRing) {
         for (int done = 0; done < total; ) {
             long at = start + done - firstChunkAt;
             int offset = (int) (at % chunkBytes);
             long address = chunks.addressOf((int) (at / chunkBytes)) + offset;
             int length = Math.min(total - done, chunkBytes - offset);
             if (intoRing) {
-                Memory.write(address, bytes, done, length);
+                Memory.write(address, bytes, from + done, length);
             } else {
-                Memory.read(address, bytes, done, length);
+                Memory.read(address, bytes, from + done, length);
             }
             done += length;
         }

@@ -14,9 +14,20 @@ public interface Threads {
 
     void onWorker(int worker, Runnable task);
 
-    /** Runs a share of the loop's work beside it, on a thread that is not the loop's. There is one for each worker. */
-    default void help(int helper, Runnable task) {
-        onWorker(helper, task);
+    /** Work that can be done a little at a time, so that a simulation can interleave it. */
+    interface Job {
+        /** Returns whether there is more. */
+        boolean run(int mostSteps);
+    }
+
+    /** How many threads beside the loop's can {@link #help} it. They are at most as many as the workers. */
+    default int helpers() {
+        return 0;
+    }
+
+    /** Runs a job to its end, on a thread that is not the loop's. */
+    default void help(int helper, Job job) {
+        onWorker(helper, () -> job.run(Integer.MAX_VALUE));
     }
 
     /** Has the loop polled soon. */
@@ -34,7 +45,7 @@ public interface Threads {
     }
 
     /**
-     * Called again and again by the loop while workers finish their batches.
+     * Called again and again by the loop while workers finish their batches, or helpers their jobs.
      *
      * @param times how often it has been called in this wait
      */

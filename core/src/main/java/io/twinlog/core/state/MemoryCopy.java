@@ -80,13 +80,13 @@ public final class MemoryCopy {
         return out.writeRaw(rows.array(), 0, rows.size()).toByteArray();
     }
 
-    public static void install(Gate.Shut shut, MemoryState state, byte[] content) {
+    public static void install(Gate gate, MemoryState state, Backlog backlog, byte[] content) {
         ByteSource in = new ByteSource(content);
         if (in.readBoolean()) {
             state.register(in.readVarLong(), in.readString());
-            state.startAt(shut, Cut.read(in));
+            state.startAt(gate.shut(), Cut.read(in));
             state.outcomes().read(in);
         }
-        state.write(shut, new Writes(in), new ByteSink());
+        backlog.addRows(new Writes(in));
     }
 }

@@ -1,14 +1,12 @@
 package io.twinlog.core.state;
 
 import io.twinlog.core.commit.Gate;
-import io.twinlog.core.port.Threads;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.Schema;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +19,7 @@ public final class MemoryState {
     private final long epoch;
     private final MemoryTables tables;
     private final RowImages images;
+    private final ImageWriter writer;
     private final PublishedRows diskRows;
     private final Outcomes outcomes = new Outcomes();
     private long registration;
@@ -29,20 +28,13 @@ public final class MemoryState {
     private long position;
     private long publishedDiskIndex;
     private Schema schema = Schema.EMPTY;
-    private byte @Nullable [] mark;
 
-    /** @param isWorthSharing says whether workers should help to apply row images that span so many bytes */
-    public MemoryState(
-            Gate gate,
-            Threads threads,
-            IntPredicate isWorthSharing,
-            long epoch,
-            long hashSeed,
-            PublishedRows diskRows) {
+    public MemoryState(Gate gate, long epoch, long hashSeed, PublishedRows diskRows) {
         this.gate = gate;
         this.epoch = epoch;
         this.tables = new MemoryTables(gate, hashSeed);
-        this.images = new RowImages(gate.shut(), tables, threads, isWorthSharing);
+        this.images = new RowImages(tables);
+        this.writer = new ImageWriter(tables, tables.store(gate.shut()).access());
         this.diskRows = diskRows;
         diskRows.restartAt(gate.shut(), 0);
     }
@@ -87,54 +79,22 @@ public final class MemoryState {
         return schema;
     }
 
-    /** Applies a committed entry and leaves its old rows in the sink. Returns false if its registration is over. */
-    public boolean apply(Gate.Shut shut, byte[] entry, ByteSink undo) {
-        MemoryEntry record = new MemoryEntry(entry);
-        if (record.registration() != registration) {
-            return record.registration() > registration && record.next() && register(shut, record);
-        }
-        if (record.position() != position) {
-            throw new IllegalStateException("an entry follows position " + record.position() + ", not " + position);
-        }
-        while (record.next()) {
-            if (record.kind() == MemoryEntry.Kind.PUBLISH) {
-                if (record.schemaChange() != null) {
-                    images.write(shut, undo);
-                }
-                publish(shut, record.diskIndex(), record.schemaChange(), record.writes());
-            }
-            if (record.hasWrites()) {
-                images.add(shut, record.writes(), undo);
-            }
-            if (record.kind() == MemoryEntry.Kind.MARK) {
-                mark = record.payload();
-            }
-            outcomes.apply(record);
-        }
-        images.write(shut, undo);
-
-        position = record.position();
+    /** On a follower: the tables hold every row up to this position, and every publish before it has been made. */
+    void commitAt(long applied) {
+        position = applied;
         commitThrough(tail());
-        return true;
     }
 
-    /** The mark that ended the entry just {@link #apply applied}, if any. It is given only once. */
-    public byte @Nullable [] takeMark() {
-        byte[] taken = mark;
-        mark = null;
-        return taken;
-    }
-
-    private boolean register(Gate.Shut shut, MemoryEntry record) {
+    /** Takes the first record of a later registration's entry. */
+    void register(Gate.Shut shut, MemoryEntry record) {
         SchemaChange start = record.schemaChange();
         if (record.kind() != MemoryEntry.Kind.REGISTER || start == null) {
-            return false;
+            return;
         }
         if (registration == 0) {
             startAt(shut, new Cut(0, record.diskIndex(), start.applyTo(Schema.EMPTY)));
         }
         register(record.registration(), new String(record.payload(), StandardCharsets.UTF_8));
-        return true;
     }
 
     void register(long number, String node) {
@@ -174,8 +134,14 @@ public final class MemoryState {
 
     /** Writes the memory rows among these. */
     public void write(Gate.Shut shut, Writes writes, ByteSink undo) {
-        images.add(shut, writes, undo);
-        images.write(shut, undo);
+        int source = images.addSource(writes.array());
+        images.add(writes);
+        writer.begin(images, 0, 1);
+        writer.write(Integer.MAX_VALUE);
+        ByteSource oldRows = writer.takeOldRows(source);
+        undo.writeRaw(oldRows.array(), oldRows.position(), oldRows.remaining());
+        writer.end();
+        images.clear();
     }
 
     /** An entry whose rows the lock manager has already written is now committed. */

@@ -2,8 +2,11 @@ package io.twinlog.core.watches;
 
 import io.twinlog.core.cluster.Logs;
 import io.twinlog.core.offheap.ByteRing;
+import io.twinlog.core.state.OldRows;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The latest applied entries of the memory log, with the rows that they replaced. Records are numbered from one. */
@@ -26,12 +29,13 @@ final class History implements AutoCloseable {
         return next;
     }
 
-    void add(long logIndex, long lastPosition, byte[] undo, int undoLength) {
-        byte[] header = new ByteSink(2 * Long.BYTES)
-                .writeLong(logIndex)
-                .writeLong(lastPosition)
-                .array();
-        ring.append(next++, header, undo, undoLength);
+    void add(long logIndex, long lastPosition, OldRows oldRows) {
+        ByteSink header =
+                new ByteSink(64 + oldRows.parts().length).writeLong(logIndex).writeLong(lastPosition);
+        oldRows.writeHeader(header);
+        List<ByteSource> pieces = new ArrayList<>(oldRows.shares());
+        pieces.addFirst(new ByteSource(header.array(), 0, header.size()));
+        ring.append(next++, pieces);
     }
 
     /** Null if the record, or its entry, is no longer kept. */
@@ -43,7 +47,9 @@ final class History implements AutoCloseable {
         }
         ByteSource in = new ByteSource(record);
         byte[] entry = logs.memoryEntry(in.readLong());
-        return entry == null ? null : new Applied(entry, in.readLong(), in);
+        return entry == null
+                ? null
+                : new Applied(entry, in.readLong(), OldRows.read(in).inOrder());
     }
 
     /** The first record kept that reaches past this position, or {@link #next} if there is none. */

@@ -3,7 +3,7 @@ package io.twinlog.core.watches;
 import io.twinlog.core.callers.ClientConnection;
 import io.twinlog.core.cluster.Logs;
 import io.twinlog.core.state.MemoryEntry;
-import io.twinlog.protocol.ByteSource;
+import io.twinlog.core.state.OldRows;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
@@ -136,17 +136,17 @@ public final class Watches implements AutoCloseable {
     }
 
     /** Takes a committed entry, and the rows that it replaced. */
-    public void onApplied(long logIndex, byte[] entry, byte[] undo, int undoLength, long lastPosition) {
+    public void onApplied(long logIndex, byte[] entry, OldRows oldRows, long lastPosition) {
         if (lastPosition == applied.position()) {
             return;
         }
         long before = applied.position();
         applied = new Version(applied.epoch(), lastPosition);
-        history.add(logIndex, lastPosition, undo, undoLength);
+        history.add(logIndex, lastPosition, oldRows);
         if (live.all().isEmpty()) {
             return;
         }
-        for (Audience.News news : live.read(entry, new ByteSource(undo, 0, undoLength))) {
+        for (Audience.News news : live.read(entry, oldRows.inOrder())) {
             Watch watch = news.watch();
             if (watch.connection.congested()) {
                 live.remove(watch);

@@ -23,6 +23,11 @@ public final class TestThreads implements Threads, Clock, AutoCloseable {
     }
 
     @Override
+    public int helpers() {
+        return workers.size();
+    }
+
+    @Override
     public void onLoop(Runnable task) {}
 
     @Override

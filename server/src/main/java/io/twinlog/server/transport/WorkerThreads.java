@@ -147,8 +147,13 @@ public final class WorkerThreads implements Threads, AutoCloseable {
     }
 
     @Override
-    public void help(int helper, Runnable task) {
-        own.get(helper).thread.execute(task);
+    public int helpers() {
+        return own.size();
+    }
+
+    @Override
+    public void help(int helper, Job job) {
+        own.get(helper).thread.execute(() -> job.run(Integer.MAX_VALUE));
     }
 
     @Override

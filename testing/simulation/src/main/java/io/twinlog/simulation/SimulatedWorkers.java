@@ -10,7 +10,7 @@ import java.util.List;
 
 /**
  * A node's workers, on the one thread of the simulation. They take steps of a call or two in random order, and are
- * sometimes left in the middle of a batch, holding latches, while the loop runs and messages arrive.
+ * sometimes left in the middle of a batch, holding latches, while the loop runs and messages arrive. The jobs of helpers advance in the same way, a few rows at a time.
  */
 final class SimulatedWorkers implements Threads {
     private static final int MOST_WORKERS = 4;
@@ -18,12 +18,14 @@ final class SimulatedWorkers implements Threads {
     /** A little more than one batch. */
     private static final int STEPS_PER_PASS = 80;
 
+    private static final int MOST_STEPS_OF_JOB = 200;
     private static final double CHANCE_OF_PAUSE = 0.05;
 
     private final Task task;
     private final Dice dice;
     private final int count;
     private List<Worker> workers = List.of();
+    private final List<Job> jobs = new ArrayList<>();
     private boolean movedOutOfTurn;
 
     SimulatedWorkers(Task task, Dice dice) {
@@ -60,8 +62,11 @@ final class SimulatedWorkers implements Threads {
                 sleep = Math.min(sleep, wait);
             }
         }
+        for (int turns = jobs.isEmpty() ? 0 : dice.nextInt(2 * jobs.size() + 1); turns > 0; turns--) {
+            advanceAnyJob();
+        }
         sleep = Math.min(sleep, node.poll());
-        boolean more = !busy.isEmpty() || movedOutOfTurn;
+        boolean more = !busy.isEmpty() || !jobs.isEmpty() || movedOutOfTurn;
         movedOutOfTurn = false;
         return more ? 0 : sleep;
     }
@@ -82,7 +87,27 @@ final class SimulatedWorkers implements Threads {
     }
 
     @Override
+    public int helpers() {
+        return count - 1;
+    }
+
+    @Override
+    public void help(int helper, Job job) {
+        jobs.add(job);
+    }
+
+    private void advanceAnyJob() {
+        if (!jobs.isEmpty()) {
+            int chosen = dice.nextInt(jobs.size());
+            if (!jobs.get(chosen).run((int) dice.spread(1, MOST_STEPS_OF_JOB))) {
+                jobs.remove(chosen);
+            }
+        }
+    }
+
+    @Override
     public void awaitWorkers(int times) {
+        advanceAnyJob();
         movedOutOfTurn = true;
         var _ = any().poll(1);
     }
