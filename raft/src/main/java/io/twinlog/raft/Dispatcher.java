@@ -2,20 +2,13 @@ package io.twinlog.raft;
 
 import io.twinlog.raft.Message.Relayed;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Spares a leader's link. Under load it sends new entries through relays, and has a follower that is behind fed by
- * another follower, its tutor. Whatever it leaves unsent, each {@link Feed} sends directly.
- */
+/** Sends a leader's entries to all of its followers, in the way that the host's {@link Flow} asks for. */
 final class Dispatcher {
-    /** A relay sends an entry many times over before the last follower has it, so entries hold only this much time. */
-    private static final long RELAYED_ENTRY_NANOS = 250_000;
-
-    private static final int LEAST_RELAYED_ENTRY_BYTES = 16 << 10;
+    private static final long NEVER = Long.MAX_VALUE;
 
     private final Member self;
     private final long term;
@@ -23,10 +16,12 @@ final class Dispatcher {
     private final Host host;
     private final Tuning tuning;
     private final Collection<Feed> feeds;
-    private final QueueWatch queue;
-    private final DeliveryChoice choice;
+    private final Routes routes;
     private long dispatchedIndex;
-    private Flow flow = Flow.UNLIMITED;
+    private long seenCommit;
+
+    /** Since when entries have waited without any being committed. */
+    private long stalledSince = NEVER;
 
     /** @param feeds a view that follows the leader's own */
     Dispatcher(Member self, DurableState state, Host host, Tuning tuning, Collection<Feed> feeds) {
@@ -36,63 +31,77 @@ final class Dispatcher {
         this.host = host;
         this.tuning = tuning;
         this.feeds = feeds;
-        this.queue = new QueueWatch(log, tuning, host.nowNanos());
-        this.choice = new DeliveryChoice(tuning, host.nowNanos());
+        this.routes = new Routes(self, host, feeds);
         this.dispatchedIndex = log.lastIndex();
     }
 
-    Flow flow() {
-        return flow;
-    }
+    /**
+     * Sends all that is due, and returns when more will be.
+     *
+     * @param successor the follower that is being handed the lead, if any
+     */
+    long dispatch(@Nullable Member successor, long now) {
+        Flow flow = host.flow();
+        if (seenCommit != log.commitIndex()) {
+            seenCommit = log.commitIndex();
+            stalledSince = NEVER;
+            routes.onCommitted(seenCommit);
+        }
+        stalledSince = seenCommit < log.lastIndex() ? Math.min(stalledSince, now) : NEVER;
+        long patience = Math.max(tuning.relayPatienceNanos(), 3 * flow.commitNanos());
+        int relayedBytes = Math.min(flow.relayedBytes(), tuning.relayedBytes());
 
-    void dispatch(LinkPolicy policy, long now) {
-        if (queue.observe(now)) {
-            choice.onQueue(queue.bytesPerNano(), feeds.size(), now);
-        }
-        dispatchedIndex = Math.max(dispatchedIndex, log.baseIndex());
-        if (dispatchedIndex < log.lastIndex()) {
-            queue.onSent(now);
-        } else {
-            choice.count(0, feeds.size(), choice.delivery() != Delivery.DIRECT && spansRacks(), policy, now);
-        }
+        dispatchedIndex = flow.rotating() ? Math.max(dispatchedIndex, log.baseIndex()) : log.lastIndex();
         while (dispatchedIndex < log.lastIndex()) {
-            int mostBytes = Math.min(flow.entryBytes(), tuning.relayedBytes());
-            List<Entry> entries = log.entriesAfter(dispatchedIndex, log.lastIndex(), mostBytes);
-            long bytes = Entry.sizeInBytes(entries);
-            choice.count(bytes, feeds.size(), spansRacks(), policy, now);
-            if (choice.delivery() != Delivery.DIRECT) {
-                spread(entries, bytes, now);
-            }
+            List<Entry> entries = log.entriesAfter(dispatchedIndex, log.lastIndex(), relayedBytes);
+            spread(entries, patience, now);
             dispatchedIndex = entries.getLast().index();
         }
+        long next = NEVER;
         for (Feed feed : feeds) {
-            feed.tutor = choice.delivery() != Delivery.DIRECT && feed.wantsTutor(now) ? tutorOf(feed, now) : null;
-        }
-        updateFlow();
-    }
-
-    private void updateFlow() {
-        int entryBytes = choice.delivery() != Delivery.DIRECT
-                ? Math.max(LEAST_RELAYED_ENTRY_BYTES, (int) (queue.bytesPerNano() * RELAYED_ENTRY_NANOS))
-                : Integer.MAX_VALUE;
-        if (flow.delivery() != choice.delivery()
-                || flow.entryBytes() != entryBytes
-                || flow.uncommittedBytes() != queue.limitBytes()) {
-            flow = new Flow(choice.delivery(), entryBytes, queue.limitBytes());
-        }
-    }
-
-    private boolean spansRacks() {
-        String own = host.rackOf(self);
-        for (Feed feed : feeds) {
-            if (!host.rackOf(feed.member).equals(own)) {
-                return true;
+            long sendAt = feed.isBehind() && !feed.member.equals(successor) ? sendAt(feed, flow) : now;
+            if (sendAt > now) {
+                next = Math.min(next, sendAt);
+            } else if (flow.rotating()) {
+                feed.sendEntries(relayedBytes, (last, bytes) -> routes.tutorOf(feed, last, bytes, patience, now));
+            } else {
+                feed.sendEntries(tuning.appendBytes(), Feed.Tutors.NONE);
             }
+            next = Math.min(next, feed.repair(patience, stalledSince, now));
         }
-        return false;
+        return next;
     }
 
-    private void spread(List<Entry> entries, long bytes, long now) {
+    /**
+     * Waking a follower costs more than the bytes do, so those that the majority does not need get fewer and larger
+     * appends. If a commit is late they get all at once, and whichever is then ahead takes the place of the one that lags.
+     */
+    private long sendAt(Feed feed, Flow flow) {
+        if (flow.batchNanos() == 0 || !log.configurationSettled() || isNeeded(feed)) {
+            return Long.MIN_VALUE;
+        }
+        return Math.min(
+                feed.lastSentAt() + flow.batchNanos(),
+                stalledSince == NEVER ? NEVER : stalledSince + 2 * flow.commitNanos());
+    }
+
+    /** Whether it is among the quickest majority, or would stand first in an election, which it cannot win from behind. */
+    private boolean isNeeded(Feed feed) {
+        List<Member> voters = log.configuration().voters();
+        if (feed.member.equals(voters.get((voters.indexOf(self) + 1) % voters.size()))) {
+            return true;
+        }
+        int ahead = 0;
+        boolean earlier = true;
+        for (Feed other : feeds) {
+            earlier &= other != feed;
+            long lead = other.acknowledged() - feed.acknowledged();
+            ahead += (lead > 0 || (lead == 0 && earlier)) && voters.contains(other.member) ? 1 : 0;
+        }
+        return ahead < voters.size() / 2 && voters.contains(feed.member);
+    }
+
+    private void spread(List<Entry> entries, long patience, long now) {
         Position previous = log.positionAt(dispatchedIndex);
         List<Feed> targets = new ArrayList<>(feeds.size());
         for (Feed feed : feeds) {
@@ -101,18 +110,11 @@ final class Dispatcher {
             }
         }
         // A relay would take so long over a huge entry that the others would ask the leader for it too.
-        if (targets.size() < 2 || bytes > 2L * tuning.relayedBytes()) {
+        if (targets.size() < 2 || Entry.sizeInBytes(entries) > 2L * tuning.relayedBytes()) {
             targets.forEach(feed -> feed.send(previous, entries));
             return;
         }
-        long longestWait = 2 * medianWait(targets, now) + tuning.relayPatienceNanos();
-        for (Routes.Stop stop : Routes.plan(
-                targets,
-                feed -> feed.waitNanos(now) <= longestWait && !isTutor(feed),
-                choice.delivery(),
-                self,
-                host,
-                now)) {
+        for (Routes.Stop stop : routes.plan(targets, entries, patience, now)) {
             if (stop.onward().isEmpty()) {
                 stop.feed().send(previous, entries);
             } else {
@@ -127,49 +129,9 @@ final class Dispatcher {
     private static void noteSent(Routes.Stop stop, List<Feed> relays, Position previous, List<Entry> entries) {
         stop.feed().noteSent(previous, entries, relays);
         if (!stop.onward().isEmpty()) {
-            stop.feed().lastRelayedIndex = entries.getLast().index();
             List<Feed> further = new ArrayList<>(relays);
             further.add(stop.feed());
             stop.onward().forEach(next -> noteSent(next, further, previous, entries));
         }
-    }
-
-    private static long medianWait(List<Feed> targets, long now) {
-        long[] waits = new long[targets.size()];
-        Arrays.setAll(waits, i -> targets.get(i).waitNanos(now));
-        Arrays.sort(waits);
-        return waits[(waits.length - 1) / 2];
-    }
-
-    private boolean isTutor(Feed candidate) {
-        for (Feed feed : feeds) {
-            if (feed.tutor == candidate) {
-                return true;
-            }
-        }
-        return false;
-    }
-
-    /** The present tutor while it keeps up, and otherwise a free one, in the pupil's rack if there is one. */
-    private @Nullable Feed tutorOf(Feed pupil, long now) {
-        if (pupil.tutor != null && mayTutor(pupil.tutor, pupil, now)) {
-            return pupil.tutor;
-        }
-        Feed chosen = null;
-        for (Feed feed : feeds) {
-            if (mayTutor(feed, pupil, now)
-                    && !isTutor(feed)
-                    && (chosen == null || host.rackOf(feed.member).equals(host.rackOf(pupil.member)))) {
-                chosen = feed;
-            }
-        }
-        return chosen;
-    }
-
-    private boolean mayTutor(Feed tutor, Feed pupil, long now) {
-        return tutor.takesNextAfter(dispatchedIndex)
-                && tutor.waitNanos(now) < tuning.heartbeatNanos()
-                && !pupil.lateRelays.contains(tutor.member, now)
-                && feeds.contains(tutor);
     }
 }

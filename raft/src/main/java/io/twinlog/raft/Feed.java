@@ -9,15 +9,34 @@ import io.twinlog.raft.Message.Missing;
 import io.twinlog.raft.Message.Rejected;
 import io.twinlog.raft.Message.Relayed;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** A leader's pipeline to one follower. It sends ahead of the acknowledgements, and rewinds when one is refused. What a relay fails to bring is sent again directly. */
+/**
+ * A leader's pipeline to one follower. It sends ahead of the acknowledgements, and rewinds when one is refused. What a
+ * relay fails to bring is sent again directly.
+ */
 final class Feed {
+    /** Finds a <em>tutor</em>: a follower that sends committed entries to this one, in the leader's place. */
+    interface Tutors {
+        Tutors NONE = (_, _) -> null;
+
+        @Nullable
+        Feed choose(long lastIndex, long bytes);
+    }
+
+    /** A relay that this follower has waited for in vain is avoided for a while. */
+    private record Ban(long until, long nanos) {}
+
     /** Long enough for the transport to replace a connection that has stopped, twice. */
     private static final int SILENCES_FOR_ANY_APPEND = 6;
     /** The slowest link that is waited for: 100 KB a second. */
     private static final long NANOS_PER_BYTE = 10_000;
+
+    /** With this much in flight, a slow link may be the only reason why nothing is acknowledged. */
+    private static final int MUCH_BYTES = 64 << 10;
 
     private static final long NEVER = Long.MAX_VALUE;
 
@@ -30,7 +49,7 @@ final class Feed {
         /** The followers that it goes through; none once the leader has sent it itself. */
         List<Feed> relays = List.of();
 
-        /** Kept while they may have to be sent again. A tutor's are not. */
+        /** Kept while they may have to be sent again. */
         List<Entry> entries = List.of();
 
         InFlight(Position previous, List<Entry> sent, long sentAt) {
@@ -42,16 +61,9 @@ final class Feed {
     }
 
     final Member member;
-    final LateRelays lateRelays;
 
-    /** The follower that is asked to send committed entries to this one, in the leader's place. */
-    @Nullable
-    Feed tutor;
-
-    /** The last entry that this follower was asked to pass on. */
-    long lastRelayedIndex;
-
-    long recentlyAcknowledgedBytes;
+    /** Its share so far of the work of passing entries on; see {@link Routes}. */
+    long charge;
 
     private final Member leader;
     private final long term;
@@ -60,6 +72,7 @@ final class Feed {
     private final Host host;
     private final Tuning tuning;
     private final ArrayDeque<InFlight> inFlight = new ArrayDeque<>();
+    private final Map<Member, Ban> bans = new HashMap<>();
     private long inFlightBytes;
     private long sentIndex;
     /** The last entry sent in this attempt. A heartbeat names it, so that a lost append is noticed. */
@@ -75,16 +88,18 @@ final class Feed {
     /** Until this is acknowledged, what the leader sends may overtake entries that go through other followers. */
     private long relayedThrough;
 
-    private long probeAt = NEVER;
-    private long advancedAt;
-    private long untutoredUntil = Long.MIN_VALUE;
+    /** When it last acknowledged something that a relay had brought. */
+    private long relayedAt = Long.MIN_VALUE;
+
+    private long askedAt = Long.MIN_VALUE;
+    private long lastSentAt = Long.MIN_VALUE;
+    private @Nullable Missing complaint;
     private boolean copying;
     private boolean reading;
     private boolean closed;
 
     Feed(Member leader, Member member, DurableState state, Host host, Tuning tuning) {
         this.leader = leader;
-        this.lateRelays = new LateRelays(tuning);
         this.member = member;
         this.term = state.term();
         this.log = state.log;
@@ -102,6 +117,10 @@ final class Feed {
 
     long heardAt() {
         return heardAt;
+    }
+
+    long lastSentAt() {
+        return lastSentAt;
     }
 
     Progress progress() {
@@ -125,13 +144,18 @@ final class Feed {
         return !copying && !reading && inFlightBytes < tuning.inFlightBytes();
     }
 
-    /** Whether it takes entries, but more slowly than they come. */
+    /** Whether it takes entries, and has not been sent them all. */
     boolean isBehind() {
         return !copying && sentIndex < log.lastIndex();
     }
 
-    boolean wantsTutor(long now) {
-        return isBehind() && acknowledged > 0 && now >= untutoredUntil && now - heardAt < 2 * tuning.heartbeatNanos();
+    boolean keepsUp(long patience, long now) {
+        return takesNextAfter(log.lastIndex()) && waitNanos(now) <= patience;
+    }
+
+    boolean avoids(Feed relay, long now) {
+        Ban ban = bans.isEmpty() ? null : bans.get(relay.member);
+        return ban != null && now < ban.until;
     }
 
     /** For how long the oldest entry in flight has gone unacknowledged. */
@@ -142,10 +166,9 @@ final class Feed {
     void onAccepted(Accepted reply, long now) {
         acknowledged = Math.max(acknowledged, reply.durable());
         while (!inFlight.isEmpty() && inFlight.getFirst().last.index() <= acknowledged) {
-            long bytes = inFlight.removeFirst().bytes;
-            inFlightBytes -= bytes;
-            recentlyAcknowledgedBytes += bytes;
-            advancedAt = now;
+            InFlight arrived = inFlight.removeFirst();
+            inFlightBytes -= arrived.bytes;
+            relayedAt = arrived.relays.isEmpty() ? relayedAt : now;
             heartbeatsWaited = 0;
         }
         if (copying ? reply.matched() >= oldest().index() : reply.matched() > sentIndex) {
@@ -170,60 +193,86 @@ final class Feed {
         }
     }
 
-    void onMissing(Missing reply, long now) {
-        InFlight missing = inFlight.stream()
-                .filter(sent -> sent.last.index() > reply.matched())
-                .findFirst()
-                .orElse(null);
-        if (missing == null) {
-            return;
+    void onMissing(Missing reply) {
+        complaint = reply;
+    }
+
+    /**
+     * Asks the follower what it misses once a relay is overdue, and acts on its answer. Only the follower can tell a gap
+     * from its own slowness. Returns when that is next due.
+     *
+     * @param stalledSince since when the group has waited for a commit
+     */
+    long repair(long patience, long stalledSince, long now) {
+        Missing reply = complaint;
+        complaint = null;
+        InFlight missing = firstAfter(reply == null ? acknowledged : reply.matched());
+        if (missing == null || (reply == null && acknowledged >= relayedThrough)) {
+            return NEVER;
         }
-        if (reply.matched() < acknowledged) {
+        // While the others commit there is no hurry, and its own link is the likely cause. A resend would load that.
+        long since = Math.max(missing.sentAt, relayedAt);
+        boolean needed = missing.last.index() > log.commitIndex();
+        long dueAt = patience + (needed ? since : Math.clamp(stalledSince, since, since + tuning.heartbeatNanos()));
+        if (now < dueAt) {
+            return dueAt;
+        }
+        if (reply != null) {
+            resend(missing, reply.matched(), now - since, now);
+            askedAt = now;
+        } else if (heardAt < askedAt) {
+            // It has yet to answer, and each heartbeat asks the same.
+            return NEVER;
+        } else if (now >= askedAt + tuning.relayPatienceNanos()) {
+            askedAt = now;
+            send(lastSent, List.of());
+        }
+        return askedAt + tuning.relayPatienceNanos();
+    }
+
+    private @Nullable InFlight firstAfter(long index) {
+        for (InFlight sent : inFlight) {
+            if (sent.last.index() > index) {
+                return sent;
+            }
+        }
+        return null;
+    }
+
+    private void resend(InFlight missing, long matched, long waitedNanos, long now) {
+        if (matched < acknowledged) {
             // The reply was overtaken, or the follower has restarted and no longer knows how far its log matches.
             host.send(member, new Append(term, attempt, missing.previous, List.of(), log.commitIndex()));
         } else if (missing.relays.isEmpty()) {
             // This travels behind it, so it is rejected only if that was lost.
             host.send(member, new Append(term, attempt, missing.last, List.of(), log.commitIndex()));
-        } else if (!missing.entries.isEmpty()) {
-            bypassRelay(missing, reply.matched(), now);
-        } else if (now - Math.max(advancedAt, missing.sentAt) > tuning.heartbeatNanos() / 2) {
-            lateRelays.add(missing.relays.getFirst().member, now);
-            untutoredUntil = now + tuning.silenceNanos();
-            restartAfter(reply.matched());
-        }
-    }
-
-    private void bypassRelay(InFlight missing, long matched, long now) {
-        Feed late = missing.relays.stream()
-                .filter(relay -> relay.acknowledged < missing.last.index())
-                .findFirst()
-                .orElse(missing.relays.getLast());
-        lateRelays.add(late.member, now);
-        if (now - missing.sentAt > tuning.heartbeatNanos() && inFlightBytes > tuning.appendBytes()) {
+        } else if (waitedNanos > tuning.silenceNanos() && inFlightBytes > tuning.appendBytes()) {
             // It has been away, and is likely to lack everything since.
             restartAfter(matched);
-            return;
-        }
-        for (InFlight sent : inFlight) {
-            if (sent.last.index() > matched && !sent.entries.isEmpty() && sent.relays.contains(late)) {
-                host.send(member, new Relayed(term, leader, sent.previous, sent.entries, log.commitIndex(), List.of()));
-                sent.relays = List.of();
-                sent.entries = List.of();
+        } else {
+            Feed late = missing.relays.stream()
+                    .filter(relay -> relay.acknowledged < missing.last.index())
+                    .findFirst()
+                    .orElse(missing.relays.getLast());
+            ban(late, waitedNanos, now);
+            for (InFlight sent : inFlight) {
+                if (sent.last.index() > matched && sent.relays.contains(late)) {
+                    host.send(member, new Relayed(term, leader, sent.previous, sent.entries, sentCommit, List.of()));
+                    sent.relays = List.of();
+                    sent.entries = List.of();
+                }
             }
         }
     }
 
-    /**
-     * A follower cannot tell that the last entries are missing, since nothing follows them. So it is told of them if it is
-     * slow to acknowledge. Returns when that is next due.
-     */
-    long probe(long now) {
-        if (acknowledged >= relayedThrough) {
-            probeAt = NEVER;
-        } else if (now >= probeAt) {
-            send(lastSent, List.of());
+    /** For a few times the wait that it caused, and twice as long each time that it fails again soon after. */
+    private void ban(Feed relay, long waitedNanos, long now) {
+        bans.values().removeIf(ban -> now > ban.until + tuning.silenceNanos());
+        if (!avoids(relay, now)) {
+            Ban last = bans.get(relay.member);
+            long nanos = Math.min(last == null ? 4 * waitedNanos : 2 * last.nanos, 16 * tuning.silenceNanos());
+            bans.put(relay.member, new Ban(now + nanos, nanos));
         }
-        return probeAt;
     }
 
     void onCopying() {
@@ -241,20 +290,25 @@ final class Feed {
         } else {
             send(lastSent, List.of());
             heartbeatsWaited += inFlight.isEmpty() ? 0 : 1;
-            if (inFlightBytes > tuning.appendBytes() && mayStillArrive(inFlight.getFirst())) {
+            if (!inFlight.isEmpty() && mayStillArrive(inFlight.getFirst())) {
                 host.sendAhead(member, Append.signOfLife(term, attempt));
+                // On a slow link it would otherwise not know how far behind it is.
+                host.sendAhead(member, new Commit(term, log.commitIndex()));
             }
         }
     }
 
     /** A leader whose entries do not pass at all must fall silent, or it would lead for ever and commit nothing. */
     private boolean mayStillArrive(InFlight oldest) {
-        return heartbeatsWaited * tuning.heartbeatNanos()
-                <= SILENCES_FOR_ANY_APPEND * tuning.silenceNanos() + oldest.bytes * NANOS_PER_BYTE;
+        long grace = inFlightBytes > Math.min(tuning.appendBytes(), MUCH_BYTES)
+                ? SILENCES_FOR_ANY_APPEND * tuning.silenceNanos()
+                : 0;
+        return heartbeatsWaited * tuning.heartbeatNanos() <= grace + oldest.bytes * NANOS_PER_BYTE;
     }
 
+    /** One that is about to be sent more entries gets it with those. */
     boolean lacksCommit() {
-        return !copying && sentCommit < Math.min(log.commitIndex(), sentIndex);
+        return !copying && !(isBehind() && hasRoom()) && sentCommit < Math.min(log.commitIndex(), sentIndex);
     }
 
     void sendCommit() {
@@ -262,49 +316,45 @@ final class Feed {
         host.send(member, new Commit(term, sentCommit));
     }
 
-    void sendEntries() {
+    void sendEntries(int appendBytes, Tutors offered) {
+        Tutors tutors = acknowledged > 0 ? offered : Tutors.NONE;
         while (sentIndex < log.lastIndex() && hasRoom()) {
             // Even a follower that seems too far behind is tried at the oldest entry: it may hold more than we know.
             if (sentIndex < log.baseIndex() && sentIndex < oldest().index()) {
                 sentIndex = oldest().index();
                 // Only the leader's own append is rejected, which is how we learn that it needs a copy.
-                tutor = null;
+                tutors = Tutors.NONE;
                 relayedThrough = 0;
             }
             if (sentIndex < log.baseIndex()) {
-                readArchive();
+                readArchive(appendBytes, tutors);
             } else {
-                catchUp(log.positionAt(sentIndex), log.entriesAfter(sentIndex, log.lastIndex(), appendBytes()));
+                catchUp(log.positionAt(sentIndex), log.entriesAfter(sentIndex, log.lastIndex(), appendBytes), tutors);
             }
         }
     }
 
-    private void readArchive() {
+    private void readArchive(int appendBytes, Tutors tutors) {
         reading = true;
         int readFor = attempt;
-        storage.readArchive(sentIndex, appendBytes(), archived -> {
+        storage.readArchive(sentIndex, appendBytes, archived -> {
             reading = false;
             if (!closed && readFor == attempt && !archived.entries().isEmpty()) {
-                catchUp(archived.previous(), archived.entries());
+                catchUp(archived.previous(), archived.entries(), tutors);
             }
         });
     }
 
-    private int appendBytes() {
-        return tutor == null ? tuning.appendBytes() : tuning.relayedBytes();
-    }
-
-    private void catchUp(Position previous, List<Entry> entries) {
+    private void catchUp(Position previous, List<Entry> entries, Tutors tutors) {
         long last = previous.index() + entries.size();
-        if (tutor == null
-                || entries.isEmpty()
-                || last > Math.min(tutor.acknowledged, log.commitIndex())
-                || Entry.sizeInBytes(entries) > 2L * tuning.relayedBytes()) {
+        long bytes = Entry.sizeInBytes(entries);
+        Feed tutor =
+                last <= log.commitIndex() && bytes <= 2L * tuning.relayedBytes() ? tutors.choose(last, bytes) : null;
+        if (tutor == null) {
             send(previous, entries);
         } else {
             host.send(tutor.member, new Forward(term, member, previous.index(), last, log.commitIndex()));
             noteSent(previous, entries, List.of(tutor));
-            inFlight.getLast().entries = List.of();
         }
     }
 
@@ -321,12 +371,12 @@ final class Feed {
     void noteSent(Position previous, List<Entry> entries, List<Feed> relays) {
         lastSent = previous;
         sentCommit = log.commitIndex();
-        probeAt = NEVER;
         if (entries.isEmpty()) {
             return;
         }
         InFlight sent = new InFlight(previous, entries, host.nowNanos());
         lastSent = sent.last;
+        lastSentAt = sent.sentAt;
         sentIndex = lastSent.index();
         inFlight.addLast(sent);
         inFlightBytes += sent.bytes;
@@ -334,7 +384,6 @@ final class Feed {
             sent.relays = relays;
             sent.entries = entries;
             relayedThrough = sentIndex;
-            probeAt = sent.sentAt + tuning.relayPatienceNanos();
         }
     }
 

@@ -1,11 +1,14 @@
 package io.twinlog.raft;
 
 /**
- * What a leader's link asks of whoever proposes.
+ * How a leader sends its entries. The host decides, and none of it bears on safety.
  *
- * @param entryBytes the size at which an entry is best proposed
- * @param uncommittedBytes how much keeps the link busy. More would only queue in the log, where it can no longer be dropped.
+ * @param rotating whether each append goes to one follower, which passes it on to the rest. They take turns, so every
+ *     member sends about one copy. Otherwise the leader sends to each follower itself.
+ * @param relayedBytes the size of an append that goes through another follower
+ * @param commitNanos how long an entry usually takes to commit
+ * @param batchNanos the pause between direct appends to a follower that the majority does not need
  */
-public record Flow(Delivery delivery, int entryBytes, long uncommittedBytes) {
-    public static final Flow UNLIMITED = new Flow(Delivery.DIRECT, Integer.MAX_VALUE, Integer.MAX_VALUE);
+public record Flow(boolean rotating, int relayedBytes, long commitNanos, long batchNanos) {
+    public static final Flow DIRECT = new Flow(false, Integer.MAX_VALUE, 0, 0);
 }

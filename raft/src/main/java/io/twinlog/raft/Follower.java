@@ -7,6 +7,7 @@ import io.twinlog.raft.Message.Missing;
 import io.twinlog.raft.Message.Rejected;
 import io.twinlog.raft.Message.Relayed;
 import java.util.List;
+import java.util.TreeMap;
 
 /** Takes the entries of one leader in one term, and acknowledges them once they are durable. */
 final class Follower {
@@ -14,10 +15,19 @@ final class Follower {
 
     final Member leader;
     final Relay relay;
-    private final Gaps gaps;
     private final DurableState state;
     private final RaftLog log;
     private final Host host;
+    private final Tuning tuning;
+
+    /** Relayed appends that came before their predecessors, by the index of the entry before them. */
+    private final TreeMap<Long, Relayed> early = new TreeMap<>();
+
+    private long earlyBytes;
+
+    /** The leader has asked whether everything up to here has arrived. */
+    private long askedIndex;
+
     /** Up to here our log is known to equal this leader's. */
     private long matched;
 
@@ -32,7 +42,7 @@ final class Follower {
     Follower(Member leader, DurableState state, Host host, Tuning tuning) {
         this.leader = leader;
         this.relay = new Relay(leader, state, host, tuning);
-        this.gaps = new Gaps(tuning);
+        this.tuning = tuning;
         this.state = state;
         this.log = state.log;
         this.host = host;
@@ -63,17 +73,19 @@ final class Follower {
         onCommit(append.commit());
     }
 
-    void onRelayed(Relayed relayed, boolean fromLeader, long now) {
-        if (relayed.previous().index() > matched) {
-            gaps.hold(relayed);
-            replyDue |= relayed.entries().isEmpty();
-        } else {
-            long before = matched;
+    void onRelayed(Relayed relayed) {
+        long after = relayed.previous().index();
+        if (after <= matched) {
             takeIfMatching(relayed);
-            if (matched > before && !fromLeader) {
-                gaps.onFilledByRelay(now);
-            }
             takeHeld();
+        } else if (relayed.entries().isEmpty()) {
+            askedIndex = Math.max(askedIndex, after);
+            replyDue = true;
+        } else if (earlyBytes < tuning.inFlightBytes()) {
+            // The leader sends no further ahead than this, so only repeats are ever dropped.
+            Relayed replaced = early.put(after, relayed);
+            earlyBytes += Entry.sizeInBytes(relayed.entries());
+            earlyBytes -= replaced == null ? 0 : Entry.sizeInBytes(replaced.entries());
         }
         onCommit(relayed.commit());
     }
@@ -86,7 +98,9 @@ final class Follower {
     }
 
     private void takeHeld() {
-        for (Relayed held = gaps.takeFollowing(matched); held != null; held = gaps.takeFollowing(matched)) {
+        while (!early.isEmpty() && early.firstKey() <= matched) {
+            Relayed held = early.pollFirstEntry().getValue();
+            earlyBytes -= Entry.sizeInBytes(held.entries());
             takeIfMatching(held);
         }
     }
@@ -149,12 +163,7 @@ final class Follower {
         takeHeld();
     }
 
-    /** When {@link #flush} is next due. */
-    long nextDeadline() {
-        return conflictIndex == NO_CONFLICT ? gaps.nextDeadline() : Long.MAX_VALUE;
-    }
-
-    void flush(long now) {
+    void flush() {
         if (conflictIndex != NO_CONFLICT) {
             return;
         }
@@ -165,8 +174,9 @@ final class Follower {
             acknowledged = Math.max(acknowledged, durable);
             host.send(leader, new Accepted(state.term(), matched, acknowledged));
         }
-        if (gaps.isOverdue(matched, now)) {
+        if (askedIndex > matched) {
             host.send(leader, new Missing(state.term(), matched));
         }
+        askedIndex = 0;
     }
 }

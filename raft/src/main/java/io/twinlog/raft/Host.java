@@ -1,7 +1,6 @@
 package io.twinlog.raft;
 
 import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
 
 /** The world outside one member. None of these may call back into {@link Raft}. */
 public interface Host {
@@ -17,9 +16,9 @@ public interface Host {
         send(to, message);
     }
 
-    /** Null for a group whose traffic is too small to matter. Its leader sends directly, and never slows down. */
-    default @Nullable LinkPolicy linkPolicy() {
-        return null;
+    /** Asked whenever this member leads and is about to send. */
+    default Flow flow() {
+        return Flow.DIRECT;
     }
 
     /** Members with the same answer are close to each other. */

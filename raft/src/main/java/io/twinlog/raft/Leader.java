@@ -23,11 +23,10 @@ final class Leader {
     private final Tuning tuning;
     private final Map<Member, Feed> feeds = new LinkedHashMap<>();
     private final Dispatcher dispatcher;
-    private final SparePace sparePace;
     private final long firstIndex;
     private long heartbeatAt;
     private long commitNoticeAt = NEVER;
-    private long probeAt = NEVER;
+    private long dispatchAt = NEVER;
     private @Nullable Member successor;
     private boolean successorTold;
     private long handOverUntil;
@@ -40,7 +39,6 @@ final class Leader {
         this.host = host;
         this.tuning = tuning;
         this.dispatcher = new Dispatcher(self, state, host, tuning, feeds.values());
-        this.sparePace = new SparePace(log, tuning, host.nowNanos());
         log.configuration().members().forEach(this::feed);
         log.configurationAt(log.commitIndex()).members().forEach(this::feed);
         heartbeatAt = host.nowNanos() + tuning.heartbeatNanos();
@@ -82,10 +80,6 @@ final class Leader {
         }
     }
 
-    Flow flow() {
-        return dispatcher.flow();
-    }
-
     List<Progress> progress() {
         return feeds.values().stream().map(Feed::progress).toList();
     }
@@ -117,7 +111,7 @@ final class Leader {
         feed.heard(now);
         switch (reply) {
             case Accepted accepted -> feed.onAccepted(accepted, now);
-            case Missing missing -> feed.onMissing(missing, now);
+            case Missing missing -> feed.onMissing(missing);
             case Rejected rejected -> feed.onRejected(rejected);
             case Copying copying -> {
                 // We may be unable to commit without it, and it takes no copy that is older than its own commit.
@@ -168,25 +162,19 @@ final class Leader {
         return log.configurationSettled() && !log.configuration().contains(self);
     }
 
-    void advanceCommit(long now) {
+    void advanceCommit() {
         long agreed = log.commitIndex() < log.lastIndex() ? log.configuration().quorumValue(this::acknowledgedBy) : 0;
-        log.commitUpTo(sparePace.allow(agreed >= firstIndex ? agreed : 0, now));
+        log.commitUpTo(agreed >= firstIndex ? agreed : 0);
         if (established() && log.configurationCommitted() && log.configuration().isJoint()) {
             append(null, Configuration.of(log.configuration().voters()));
         }
     }
 
     void flush(long now) {
-        LinkPolicy policy = host.linkPolicy();
-        if (policy != null) {
-            dispatcher.dispatch(policy, now);
-        }
-        probeAt = NEVER;
+        dispatchAt = dispatcher.dispatch(successor, now);
         boolean commitUnsent = false;
         boolean noticeDue = now >= commitNoticeAt;
         for (Feed feed : feeds.values()) {
-            feed.sendEntries();
-            probeAt = Math.min(probeAt, feed.probe(now));
             if (noticeDue && feed.lacksCommit()) {
                 feed.sendCommit();
             }
@@ -197,15 +185,12 @@ final class Leader {
             // Whole periods of the clock, so that the groups of one node share their wake-ups.
             heartbeatAt = now - Math.floorMod(now, tuning.heartbeatNanos()) + tuning.heartbeatNanos();
             feeds.values().forEach(Feed::heartbeat);
-            if (policy != null) {
-                sparePace.review(feeds.values(), now);
-            }
         }
         continueHandOver(now);
     }
 
     long nextDeadline() {
-        return Math.min(Math.min(heartbeatAt, commitNoticeAt), Math.min(probeAt, sparePace.nextDeadline()));
+        return Math.min(Math.min(heartbeatAt, commitNoticeAt), dispatchAt);
     }
 
     void close() {

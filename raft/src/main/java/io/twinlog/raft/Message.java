@@ -38,7 +38,7 @@ public sealed interface Message {
 
     /**
      * An append that may come from another follower, or overtake one that does. So it is never rejected: the receiver
-     * holds it until it has the entries before, and says if they are {@link Missing}.
+     * holds it until it has the entries before. With no entries, it asks whether those are {@link Missing}.
      *
      * @param onward those that the receiver passes it to
      */
@@ -60,7 +60,7 @@ public sealed interface Message {
     /** The sender lacks the entry at {@code previousIndex}, and suggests going on after {@code hint}. */
     record Rejected(long term, int attempt, long previousIndex, long hint) implements Reply {}
 
-    /** The sender has waited too long for a relay to bring the entry after {@code matched}. */
+    /** The sender was asked, and no relay has brought it the entry after {@code matched}. */
     record Missing(long term, long matched) implements Reply {}
 
     /** The heartbeat for a follower that cannot be served from the log, unless it holds {@code windowStart}. */

@@ -108,11 +108,6 @@ public final class Raft {
         return following != null && election.loyal(host.nowNanos()) ? following.leader : null;
     }
 
-    /** What the link asks of those who propose. */
-    public Flow flow() {
-        return leading == null ? Flow.UNLIMITED : leading.flow();
-    }
-
     /** The followers and learners of this leader; none if it does not lead. */
     public List<Progress> progress() {
         return leading == null ? List.of() : leading.progress();
@@ -304,7 +299,7 @@ public final class Raft {
         }
         state.write();
         if (following != null && !copying) {
-            following.flush(now);
+            following.flush();
         }
     }
 
@@ -314,9 +309,6 @@ public final class Raft {
             return Long.MAX_VALUE;
         }
         long deadline = leading != null ? leading.nextDeadline() : election.standAt();
-        if (following != null && !copying) {
-            deadline = Math.min(deadline, following.nextDeadline());
-        }
         // Being woken regularly is how a member tells its own pauses from others' silence.
         return Math.min(deadline, lastActiveAt + tuning.heartbeatNanos() * 3 / 2);
     }
@@ -386,13 +378,12 @@ public final class Raft {
 
     /** What comes through a relay may be old, so it is no sign that the leader lives. */
     private void onRelayed(Member from, Relayed relayed, long now) {
-        boolean fromLeader = from.equals(relayed.leader());
-        Follower follower = fromLeader ? follow(from, now) : followerOf(relayed.leader());
+        Follower follower = from.equals(relayed.leader()) ? follow(from, now) : followerOf(relayed.leader());
         follower.relay.passOn(relayed);
         if (copying) {
             host.send(relayed.leader(), new Copying(term(), Math.max(log.commitIndex(), copiedUpTo)));
         } else {
-            follower.onRelayed(relayed, fromLeader, now);
+            follower.onRelayed(relayed);
         }
     }
 
@@ -422,7 +413,7 @@ public final class Raft {
         do {
             lastIndex = log.lastIndex();
             state.write();
-            leader.advanceCommit(now);
+            leader.advanceCommit();
         } while (log.lastIndex() != lastIndex);
         boolean lostQuorum = leader.lostQuorum(now);
         leader.flush(now);

@@ -1,6 +1,9 @@
 package io.twinlog.raft;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -8,8 +11,8 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Plans the way of one append to the followers that are level with the leader. The append enters each rack once. A
- * follower that has lately waited for its relay is sent to directly.
+ * Chooses the followers that pass entries on. Each is charged the bytes that it is given, and those that had to wait for
+ * them, and the one with the least charges goes next. So they share the work evenly, but a slow one gets less.
  */
 final class Routes {
     /** A follower, and those that it passes the append to. */
@@ -25,23 +28,27 @@ final class Routes {
         }
     }
 
-    private final List<Feed> targets;
-    private final Predicate<Feed> mayRelay;
-    private final Delivery delivery;
-    private final long now;
-    private final List<Stop> firstStops = new ArrayList<>();
+    private record Turn(Feed relay, long lastIndex, long bytes) {}
 
-    private Routes(List<Feed> targets, Predicate<Feed> mayRelay, Delivery delivery, long now) {
-        this.targets = targets;
-        this.mayRelay = mayRelay;
-        this.delivery = delivery;
-        this.now = now;
+    private final Member leader;
+    private final Host host;
+    private final Collection<Feed> feeds;
+    private final ArrayDeque<Turn> uncommitted = new ArrayDeque<>();
+
+    /** A follower that has had no turns for a while starts from here, or it would have all of the next. */
+    private long leastCharge;
+
+    Routes(Member leader, Host host, Collection<Feed> feeds) {
+        this.leader = leader;
+        this.host = host;
+        this.feeds = feeds;
     }
 
-    /** Returns the followers that the leader itself sends to. */
-    static List<Stop> plan(
-            List<Feed> targets, Predicate<Feed> mayRelay, Delivery delivery, Member leader, Host host, long now) {
-        Routes routes = new Routes(targets, mayRelay, delivery, now);
+    /** Plans the way of one append, which enters each rack once. Returns the followers that the leader itself sends to. */
+    List<Stop> plan(List<Feed> targets, List<Entry> entries, long patience, long now) {
+        long bytes = Entry.sizeInBytes(entries);
+        long longestWait = medianWait(targets, now) + patience;
+        Predicate<Feed> fit = relay -> relay.waitNanos(now) <= longestWait && servesMost(relay, targets, now);
         String ownRack = host.rackOf(leader);
         List<Stop> near = new ArrayList<>();
         Map<String, List<Stop>> otherRacks = new LinkedHashMap<>();
@@ -50,90 +57,80 @@ final class Routes {
             (rack.equals(ownRack) ? near : otherRacks.computeIfAbsent(rack, _ -> new ArrayList<>()))
                     .add(new Stop(feed));
         }
-        List<Stop> far = new ArrayList<>();
-        otherRacks.values().forEach(rack -> far.addAll(routes.joined(rack)));
-        if (delivery == Delivery.ROTATING) {
-            routes.rotate(near, far);
-        } else {
-            routes.pair(near, far);
-        }
-        return routes.firstStops;
+        List<Stop> entrances = new ArrayList<>();
+        otherRacks.values().forEach(rack -> entrances.addAll(join(rack, List.of(), fit, bytes, now)));
+        List<Stop> first = join(near, join(entrances, List.of(), fit, bytes, now), fit, bytes, now);
+        uncommitted.add(new Turn(first.getFirst().feed, entries.getLast().index(), bytes));
+        return first;
     }
 
-    private void rotate(List<Stop> near, List<Stop> far) {
-        List<Stop> entrances = joined(far);
-        Stop head = takeRelay(near);
-        if (head == null) {
-            firstStops.addAll(near);
-            firstStops.addAll(entrances);
-        } else {
-            firstStops.add(head);
-            attach(near, head, firstStops);
-            attach(entrances, head, firstStops);
+    /** Appends that are committed together were all waiting for the first. */
+    void onCommitted(long commitIndex) {
+        Turn first = uncommitted.peekFirst();
+        while (first != null && !uncommitted.isEmpty() && uncommitted.getFirst().lastIndex <= commitIndex) {
+            Turn turn = uncommitted.removeFirst();
+            first.relay.charge += turn == first ? 0 : turn.bytes;
         }
     }
 
-    private void pair(List<Stop> near, List<Stop> far) {
-        int surplus = near.size() + far.size() - delivery.copies(targets.size());
-        // A far follower never passes to a near one, which would bring the bytes back across.
-        for (List<Stop> stops : List.of(near, far)) {
-            List<Stop> heads = new ArrayList<>();
-            while (heads.size() < surplus && stops.size() > heads.size() + 1) {
-                Stop head = takeRelay(stops);
-                if (head == null) {
-                    break;
-                }
-                heads.add(head);
+    /** The follower that sends committed entries, up to an index, to one that is behind. Those of its rack come first. */
+    @Nullable
+    Feed tutorOf(Feed pupil, long lastIndex, long bytes, long patience, long now) {
+        List<Feed> able = new ArrayList<>();
+        for (Feed feed : feeds) {
+            if (feed.acknowledged() >= lastIndex && feed.keepsUp(patience, now) && !pupil.avoids(feed, now)) {
+                able.add(feed);
             }
-            heads.forEach(head -> attach(List.of(stops.removeLast()), head, firstStops));
-            surplus -= heads.size();
-            firstStops.addAll(heads);
-            firstStops.addAll(stops);
         }
+        Feed near = takeTurn(able, feed -> host.rackOf(feed.member).equals(host.rackOf(pupil.member)), bytes);
+        return near != null ? near : takeTurn(able, _ -> true, bytes);
     }
 
-    /** Has one of the stops pass on to the others. Returns that one, and any that it cannot serve. */
-    private List<Stop> joined(List<Stop> stops) {
-        Stop head = stops.size() < 2 ? null : takeRelay(stops);
-        if (head == null) {
-            return stops;
+    /** Has one of the stops pass on to the others and to those beyond. Returns that one first, then any that it cannot serve. */
+    private List<Stop> join(List<Stop> stops, List<Stop> beyond, Predicate<Feed> fit, long bytes, long now) {
+        List<Stop> all = new ArrayList<>(stops);
+        all.addAll(beyond);
+        Feed relay =
+                all.size() < 2 ? null : takeTurn(stops.stream().map(Stop::feed).toList(), fit, bytes);
+        if (relay == null) {
+            return all;
         }
+        Stop head = all.stream().filter(stop -> stop.feed == relay).findFirst().orElseThrow();
         List<Stop> heads = new ArrayList<>(List.of(head));
-        attach(stops, head, heads);
+        for (Stop stop : all) {
+            if (stop.feed != relay) {
+                (stop.feed.avoids(relay, now) ? heads : head.onward).add(stop);
+            }
+        }
         return heads;
     }
 
-    private void attach(List<Stop> stops, Stop relay, List<Stop> otherwise) {
-        for (Stop stop : stops) {
-            (stop.feed.lateRelays.contains(relay.feed.member, now) ? otherwise : relay.onward).add(stop);
-        }
-    }
-
-    /** Removes the best relay: the one that the fewest have waited for, and then, in rotation, the one whose turn it is. */
-    private @Nullable Stop takeRelay(List<Stop> stops) {
-        int best = -1;
-        int fewestComplaints = Integer.MAX_VALUE;
-        for (int i = 0; i < stops.size(); i++) {
-            Feed feed = stops.get(i).feed;
-            if (mayRelay.test(feed)) {
-                int complaints = complaintsOf(feed);
-                if (complaints < fewestComplaints
-                        || (complaints == fewestComplaints
-                                && delivery == Delivery.ROTATING
-                                && feed.lastRelayedIndex < stops.get(best).feed.lastRelayedIndex)) {
-                    best = i;
-                    fewestComplaints = complaints;
-                }
+    private @Nullable Feed takeTurn(List<Feed> candidates, Predicate<Feed> fit, long bytes) {
+        Feed chosen = null;
+        for (Feed feed : candidates) {
+            if ((chosen == null || feed.charge < chosen.charge) && fit.test(feed)) {
+                chosen = feed;
             }
         }
-        return best < 0 ? null : stops.remove(best);
+        if (chosen != null) {
+            leastCharge = Math.max(leastCharge, chosen.charge);
+            chosen.charge = leastCharge + bytes;
+        }
+        return chosen;
     }
 
-    private int complaintsOf(Feed relay) {
-        int complaints = 0;
+    private static boolean servesMost(Feed relay, List<Feed> targets, long now) {
+        int avoiding = 0;
         for (Feed feed : targets) {
-            complaints += feed.lateRelays.contains(relay.member, now) ? 1 : 0;
+            avoiding += feed.avoids(relay, now) ? 1 : 0;
         }
-        return complaints;
+        return 2 * avoiding < targets.size();
+    }
+
+    private static long medianWait(List<Feed> targets, long now) {
+        long[] waits = new long[targets.size()];
+        Arrays.setAll(waits, i -> targets.get(i).waitNanos(now));
+        Arrays.sort(waits);
+        return waits[(waits.length - 1) / 2];
     }
 }

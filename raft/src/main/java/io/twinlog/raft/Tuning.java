@@ -16,12 +16,12 @@ public record Tuning(
         long commitNoticeNanos,
         int appendBytes,
         int inFlightBytes) {
-    /** The least time for which a follower waits for a relay before it asks the leader. */
+    /** The least time for which a leader waits for a relay. */
     long relayPatienceNanos() {
         return silenceNanos / 100;
     }
 
-    /** The size of an append that goes through another follower. */
+    /** The largest append that goes through another follower. */
     int relayedBytes() {
         return appendBytes / 4;
     }

@@ -6,11 +6,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nine members, and one entry a millisecond. On the simulated clock a hop takes 0.2 ms, and a write 1 ms. */
 class DeliveryTest {
     private static final int ENTRY_BYTES = 10_000;
     private static final Tuning TUNING = new Tuning(100 * MS, 400 * MS, 10 * MS, MS, 128 << 10, 2 << 20);
+    private static final Flow ROTATING = new Flow(true, 16 << 10, 8 * MS / 5, 0);
+    private static final Flow BATCHED = new Flow(false, Integer.MAX_VALUE, 7 * MS / 5, 8 * MS);
 
     private final byte[] payload = new byte[ENTRY_BYTES - 64];
     private TestGroup group = new TestGroup(1, 9, 0, TUNING);
@@ -18,7 +22,7 @@ class DeliveryTest {
 
     @Test
     void inRotationEveryMemberSendsAboutOneCopy() {
-        start(LinkPolicy.always(Delivery.ROTATING));
+        start(ROTATING);
         load(400);
         expectAllLevel();
         assertThat(copies(400, link -> link.from().equals(leader.id))).isEqualTo(1);
@@ -28,42 +32,51 @@ class DeliveryTest {
     }
 
     @Test
-    void inPairsTheLeaderSendsHalfAndCommitsWithoutAnExtraHop() {
-        start(LinkPolicy.always(Delivery.PAIRED));
-        load(100);
-        assertThat(copies(100, link -> link.from().equals(leader.id))).isEqualTo(4);
-        propose();
-        group.run(MS + 2 * MS / 5);
-        assertThat(uncommitted()).isZero();
-    }
-
-    @Test
     void anEntryEntersEachRackOnce() {
-        for (Delivery delivery : List.of(Delivery.PAIRED, Delivery.ROTATING)) {
-            for (int racks = 2; racks <= 9; racks++) {
-                group = new TestGroup(1, 9, 0, TUNING);
-                group.racks = racks;
-                start(LinkPolicy.always(delivery));
-                load(50);
-                expectAllLevel();
-                assertThat(copies(50, link -> !leader.rackOf(link.from()).equals(leader.rackOf(link.to()))))
-                        .isEqualTo(racks - 1);
-            }
+        for (int racks = 2; racks <= 9; racks++) {
+            group = new TestGroup(1, 9, 0, TUNING);
+            group.racks = racks;
+            start(ROTATING);
+            load(50);
+            expectAllLevel();
+            assertThat(copies(50, link -> !leader.rackOf(link.from()).equals(leader.rackOf(link.to()))))
+                    .isEqualTo(racks - 1);
         }
     }
 
     @Test
-    void theLoadChoosesTheDelivery() {
-        start(LinkPolicy.byLoad(35_000_000));
-        for (int gapMillis : new int[] {10, 2, 1, 2, 10}) {
-            for (long end = group.now + 1500 * MS; group.now < end; group.run(gapMillis * MS)) {
-                propose();
-            }
-            assertThat(leader.raft.flow().delivery())
-                    .isEqualTo(
-                            gapMillis == 10 ? Delivery.DIRECT : gapMillis == 2 ? Delivery.PAIRED : Delivery.ROTATING);
-        }
+    void followersThatTheMajorityDoesNotNeedGetFewerAppendsAtNoCostToCommits() {
+        start(BATCHED);
+        group.sent.clear();
+        assertThat(load(800)).isOne();
+        group.run(8 * MS);
         expectAllLevel();
+        assertThat(group.sent.stream().filter(Message.Append.class::isInstance).count())
+                .as("of 6,400 appends")
+                .isBetween(4L * 800, 11L * 800 / 2);
+    }
+
+    @Test
+    void anotherTakesThePlaceOfANeededFollowerThatDies() {
+        for (int victim = 0; victim < 8; victim++) {
+            group = new TestGroup(1, 9, 0, TUNING);
+            start(BATCHED);
+            load(21);
+            followers().get(victim).crash();
+            assertThat(load(20)).isLessThan(5);
+            assertThat(load(100)).isOne();
+        }
+    }
+
+    @Test
+    void theFirstInLineToLeadIsNeverLeftBehind() {
+        start(BATCHED);
+        TestMember next = group.members.get((int) (leader.id.id() + 1) % 9);
+        next.diskStalled = true;
+        for (int i = 0; i < 50; i++) {
+            load(1);
+            assertThat(next.raft.log().lastIndex()).isEqualTo(leader.raft.log().lastIndex());
+        }
     }
 
     @Test
@@ -72,7 +85,7 @@ class DeliveryTest {
             for (int victim = 0; victim < 8; victim++) {
                 group = new TestGroup(1, 9, 0, TUNING);
                 group.racks = racks;
-                start(LinkPolicy.always(Delivery.ROTATING));
+                start(ROTATING);
                 load(20);
                 followers().get(victim).crash();
                 assertThat(load(500)).isLessThan(10);
@@ -84,7 +97,7 @@ class DeliveryTest {
 
     @Test
     void theLastEntryCommitsAlthoughItsRelayHasDied() {
-        start(LinkPolicy.always(Delivery.ROTATING));
+        start(ROTATING);
         followers().getFirst().crash();
         propose();
         group.run(3 * MS);
@@ -95,7 +108,7 @@ class DeliveryTest {
 
     @Test
     void aFollowerThatOnlyTheLeaderReachesKeepsUp() {
-        start(LinkPolicy.always(Delivery.ROTATING));
+        start(ROTATING);
         TestMember apart = followers().getLast();
         followers().forEach(other -> {
             group.cut(apart, other);
@@ -108,8 +121,8 @@ class DeliveryTest {
     }
 
     @Test
-    void aFollowerThatWasAwayCatchesUpFromAnother() {
-        start(LinkPolicy.always(Delivery.ROTATING));
+    void aFollowerThatWasAwayCatchesUpFromAllTheOthers() {
+        start(ROTATING);
         group.isolate(followers().getLast());
         load(1000);
         group.members.forEach(member -> member.step(() -> member.compact(false)));
@@ -117,116 +130,37 @@ class DeliveryTest {
         load(1000);
         expectAllLevel();
         assertThat(copies(2000, link -> link.from().equals(leader.id))).isLessThan(1.05);
-    }
-
-    @Test
-    void theLeaderSlowsDownForItsOnlySpare() {
-        assertThat(commitsBesideSlowFollowers(4, 8_000)).isBetween(2800L, 3300L);
-        assertThat(followers().getFirst().raft.log().lastIndex()).isGreaterThan(group.committed.size() - 400);
-    }
-
-    @Test
-    void itDoesNotWhileAnotherSpareKeepsUpOrForOneThatIsFarSlower() {
-        assertThat(commitsBesideSlowFollowers(3, 8_000)).isEqualTo(4000);
-        assertThat(commitsBesideSlowFollowers(4, 3_000)).isEqualTo(4000);
-    }
-
-    @Test
-    void norForOneThatHasOnlyPaused() {
-        for (int before = 1000; before < 1400; before += 50) {
-            group = new TestGroup(1, 3, 0, TUNING);
-            start(LinkPolicy.always(Delivery.DIRECT));
-            group.intakes.put(followers().getFirst().id, 12_000L);
-            load(before);
-            group.isolate(followers().getFirst());
-            long most = load(250);
-            group.heal();
-            assertThat(Math.max(most, load(1000))).isLessThan(3);
+        TestMember pupil = followers().getLast();
+        for (TestMember tutor : followers().subList(0, 7)) {
+            assertThat(copies(2000, new TestGroup.Link(tutor.id, pupil.id)::equals))
+                    .isBetween(0.1, 0.2);
         }
     }
 
-    @Test
-    void aFullLinkKeepsItsQueueShortAndStaysFull() {
-        start(LinkPolicy.always(Delivery.DIRECT));
-        followers().forEach(member -> group.intakes.put(member.id, 50_000L));
-        long before = 0;
-        for (int millis = 0; millis < 2000; millis++) {
-            before = millis == 1000 ? group.committed.size() : before;
-            for (int i = 0;
-                    i < 6 && uncommitted() * ENTRY_BYTES < leader.raft.flow().uncommittedBytes();
-                    i++) {
-                propose();
-            }
-            group.run(MS);
-            assertThat(uncommitted()).isLessThan(millis < 1000 ? 500 : 125);
-        }
-        assertThat(group.committed.size() - before).isGreaterThan(4900);
-    }
-
-    @Test
-    void theQueueIsShortAgainAfterAPause() {
-        for (int pauseAt = 1000; pauseAt < 1050; pauseAt += 10) {
+    @ParameterizedTest
+    @ValueSource(longs = {9500, 8000, 4000, 500})
+    void aMinorityThatTakesEntriesSlowlyDelaysNoCommit(long bytesPerMilli) {
+        for (Flow flow : List.of(Flow.DIRECT, BATCHED, ROTATING)) {
             group = new TestGroup(1, 9, 0, TUNING);
-            start(LinkPolicy.always(Delivery.DIRECT));
-            followers().forEach(member -> group.intakes.put(member.id, 50_000L));
-            long before = 0;
-            for (int millis = 0; millis < 3000; millis++) {
-                before = millis == 2000 ? group.committed.size() : before;
-                if (millis == pauseAt) {
-                    followers().forEach(member -> group.pauseIntake(member, 150 * MS));
-                }
-                for (int i = 0;
-                        i < 6
-                                && uncommitted() * ENTRY_BYTES
-                                        < leader.raft.flow().uncommittedBytes();
-                        i++) {
-                    propose();
-                }
-                group.run(MS);
-                if (millis >= 2000) {
-                    assertThat(uncommitted()).isLessThan(125);
-                }
-            }
-            assertThat(group.committed.size() - before).isGreaterThan(4900);
+            start(flow);
+            followers().subList(0, 4).forEach(member -> group.intakes.put(member.id, bytesPerMilli));
+            load(500);
+            assertThat(load(3000)).as("%s", flow).isLessThan(5);
+            assertThat(copies(3500, link -> link.from().equals(leader.id))).isLessThan(flow.rotating() ? 1.3 : 8.01);
         }
     }
 
-    @Test
-    void aSpellOfDelayOnALinkWithRoomCostsNoThroughput() {
-        start(LinkPolicy.always(Delivery.DIRECT));
-        int refused = 0;
-        for (int millis = 0; millis < 2000; millis++) {
-            group.hopNanos = millis < 1000 ? MS : 7 * MS;
-            for (int i = 0; i < 6; i++) {
-                if (uncommitted() * ENTRY_BYTES < leader.raft.flow().uncommittedBytes()) {
-                    propose();
-                } else {
-                    refused++;
-                }
-            }
-            group.run(MS);
-        }
-        assertThat(refused).isZero();
+    @ParameterizedTest
+    @ValueSource(longs = {8000, 4000, 500})
+    void aMinorityThatPassesEntriesOnSlowlyIsGivenFewer(long bytesPerMilli) {
+        start(ROTATING);
+        followers().subList(0, 3).forEach(member -> group.outputs.put(member.id, bytesPerMilli));
+        assertThat(load(4000)).isLessThan(15);
+        assertThat(copies(4000, link -> link.from().equals(leader.id))).isLessThan(1.5);
     }
 
-    /** In four seconds, after two to settle. */
-    private long commitsBesideSlowFollowers(int slow, long bytesPerMilli) {
-        group = new TestGroup(1, 9, 0, TUNING);
-        start(LinkPolicy.always(Delivery.DIRECT));
-        followers().subList(0, slow).forEach(member -> group.intakes.put(member.id, bytesPerMilli));
-        long before = 0;
-        for (int millis = 0; millis < 6000; millis++) {
-            before = millis == 2000 ? group.committed.size() : before;
-            if (uncommitted() < 20) {
-                propose();
-            }
-            group.run(MS);
-        }
-        return group.committed.size() - before;
-    }
-
-    private void start(LinkPolicy policy) {
-        group.policy = policy;
+    private void start(Flow flow) {
+        group.flow = flow;
         group.run(2000 * MS);
         leader = group.leader().orElseThrow();
         group.entryBytes.clear();

@@ -8,11 +8,9 @@ import org.junit.jupiter.api.Test;
 
 /** Random faults, with safety checked at every step and progress once they end. {@code -Dseeds=N} runs more. */
 class RandomFaultsTest {
-    private static final List<LinkPolicy> POLICIES = List.of(
-            LinkPolicy.always(Delivery.DIRECT),
-            LinkPolicy.always(Delivery.PAIRED),
-            LinkPolicy.always(Delivery.ROTATING),
-            LinkPolicy.byLoad(10_000));
+    private static final Flow ROTATING = new Flow(true, 100, 2 * MS, 0);
+    private static final List<Flow> FLOWS =
+            List.of(Flow.DIRECT, new Flow(false, Integer.MAX_VALUE, 2 * MS, 4 * MS), ROTATING, ROTATING);
 
     @Test
     void staysSafeAndRecovers() {
@@ -25,9 +23,11 @@ class RandomFaultsTest {
             TestGroup group = new TestGroup(seed, 1 + seed % 5, 2);
             try {
                 group.mischief = seed % 3 * 0.05;
-                group.policy = POLICIES.get(group.random.nextInt(POLICIES.size()));
                 group.racks = 1 + group.random.nextInt(3);
                 for (int step = 0; step < 1500; step++) {
+                    if (step % 100 == 0) {
+                        group.flow = FLOWS.get(group.random.nextInt(FLOWS.size()));
+                    }
                     disturb(group);
                     group.run(group.random.nextLong(seed % 2 == 0 ? 4 * MS : 60 * MS));
                 }

@@ -13,7 +13,6 @@ import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** A group on a simulated network and clock, which checks Raft's safety properties after every step. */
 final class TestGroup {
@@ -33,14 +32,16 @@ final class TestGroup {
     /** By member, the bytes a millisecond that its link takes in. The others have no limit. */
     final Map<Member, Long> intakes = new HashMap<>();
 
+    /** The same for what it sends. */
+    final Map<Member, Long> outputs = new HashMap<>();
+
     long now;
     int copies;
     int archiveReads;
     /** How often a message is lost, repeated or long delayed, and a write is slow. */
     double mischief;
 
-    @Nullable
-    LinkPolicy policy;
+    Flow flow = Flow.DIRECT;
 
     int racks = 1;
     long hopNanos = MS / 5;
@@ -50,6 +51,7 @@ final class TestGroup {
     private final Set<Link> cuts = new HashSet<>();
     private final Map<Long, Member> leaders = new HashMap<>();
     private final Map<Member, Long> intakeFreeAt = new HashMap<>();
+    private final Map<Member, Long> outputFreeAt = new HashMap<>();
     private long order;
 
     TestGroup(long seed, int voters, int others) {
@@ -111,11 +113,6 @@ final class TestGroup {
         cuts.clear();
     }
 
-    /** What is sent from now on to a member with a limited intake waits this much longer. */
-    void pauseIntake(TestMember member, long nanos) {
-        intakeFreeAt.put(member.id, Math.max(now, intakeFreeAt.getOrDefault(member.id, 0L)) + nanos);
-    }
-
     long diskDelay() {
         return mischievous() ? random.nextLong(300 * MS) : MS;
     }
@@ -128,7 +125,7 @@ final class TestGroup {
             return;
         }
         TestMember receiver = members.get((int) to.id());
-        long queued = queue(to, bytes);
+        long queued = queue(from, bytes, outputs, outputFreeAt) + queue(to, bytes, intakes, intakeFreeAt);
         do {
             long delay = queued + (mischievous() ? random.nextLong(1000 * MS) : hopNanos);
             after(delay, () -> receiver.step(() -> receiver.raft.receive(from, message)));
@@ -143,13 +140,13 @@ final class TestGroup {
         };
     }
 
-    private long queue(Member to, long bytes) {
-        Long intake = intakes.get(to);
-        if (intake == null) {
+    private long queue(Member member, long bytes, Map<Member, Long> rates, Map<Member, Long> freeAt) {
+        Long rate = rates.get(member);
+        if (rate == null) {
             return 0;
         }
-        intakeFreeAt.put(to, Math.max(now, intakeFreeAt.getOrDefault(to, 0L)) + bytes * MS / intake);
-        return intakeFreeAt.get(to) - now;
+        freeAt.put(member, Math.max(now, freeAt.getOrDefault(member, 0L)) + bytes * MS / rate);
+        return freeAt.get(member) - now;
     }
 
     void check(TestMember member) {

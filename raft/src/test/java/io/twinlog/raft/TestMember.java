@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
 
 /** One member of a {@link TestGroup}, with a disk that loses its outstanding write in a crash. */
 final class TestMember implements Host, LogStorage {
@@ -162,8 +161,8 @@ final class TestMember implements Host, LogStorage {
     }
 
     @Override
-    public @Nullable LinkPolicy linkPolicy() {
-        return group.policy;
+    public Flow flow() {
+        return group.flow;
     }
 
     @Override

@@ -1,8 +1,6 @@
 package io.twinlog.core.cluster;
 
 import io.twinlog.core.port.FeatureLevel;
-import io.twinlog.raft.Delivery;
-import io.twinlog.raft.LinkPolicy;
 import java.time.Duration;
 import java.util.List;
 
@@ -74,11 +72,14 @@ public record ClusterSettings(
 
     /**
      * @param rack where this node stands; empty if that is not known
-     * @param policy how it sends the memory log while it leads
+     * @param directBytesPerSecond how much of the memory log it may send itself, before the followers pass it on instead
      */
-    public record Links(String rack, LinkPolicy policy) {
+    public record Links(String rack, long directBytesPerSecond) {
+        /** It never uses relays, whatever it finds. */
+        public static final long UNLIMITED = Long.MAX_VALUE;
+
         /** Relays cost a hop, so a leader sends directly what fits a gigabit link, unless it finds its own to be narrower. */
-        public static final Links DEFAULT = new Links("", LinkPolicy.byLoad(125_000_000));
+        public static final Links DEFAULT = new Links("", 125_000_000);
 
         public Links {
             if (!rack.matches("[A-Za-z0-9._-]{0,64}")) {
@@ -87,24 +88,22 @@ public record ClusterSettings(
         }
 
         public Links inRack(String name) {
-            return new Links(name, policy);
+            return new Links(name, directBytesPerSecond);
         }
 
-        /** @param name auto, direct, paired or rotating */
+        /** @param name auto, direct or rotating. Release 0.3 also had paired, which now means rotating. */
         public Links withDelivery(String name) {
-            return new Links(
-                    rack,
+            return withAllowance(
                     switch (name) {
-                        case "auto" -> DEFAULT.policy;
-                        case "direct" -> LinkPolicy.always(Delivery.DIRECT);
-                        case "paired" -> LinkPolicy.always(Delivery.PAIRED);
-                        case "rotating" -> LinkPolicy.always(Delivery.ROTATING);
-                        default -> throw new IllegalArgumentException("give auto, direct, paired or rotating");
+                        case "auto" -> DEFAULT.directBytesPerSecond;
+                        case "direct" -> UNLIMITED;
+                        case "rotating", "paired" -> 0;
+                        default -> throw new IllegalArgumentException("give auto, direct or rotating");
                     });
         }
 
         public Links withAllowance(long bytesPerSecond) {
-            return new Links(rack, LinkPolicy.byLoad(bytesPerSecond));
+            return new Links(rack, bytesPerSecond);
         }
     }
 

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Where the seats stand, and how the memory log travels between them.
  *
- * @param delivery direct, paired or rotating; null unless this node leads the memory log
+ * @param delivery direct or rotating; null unless this node leads the memory log
  * @param racks by seat, for those that have named one
  * @param mayLoseRack whether both groups keep their majority if any one rack goes down; false unless every voter has named its rack
  */

@@ -29,11 +29,8 @@ public interface Logs {
     /** Appends to the memory log and returns the entry's index. Only under {@link #leadership}. Never calls back. */
     long proposeMemory(byte[] entry);
 
-    /** The size at which the link would have a memory entry proposed. */
-    int bestEntryBytes();
-
-    /** How much of the memory log may be uncommitted without queuing for the link. */
-    long usefulUncommittedBytes();
+    /** When and how much to propose to the memory log. Only under {@link #leadership}. */
+    LogFlow flow();
 
     /** The last entry of the memory log that is known to be committed and is here, whether or not it has been applied. */
     long committedMemoryIndex();

@@ -20,7 +20,8 @@ public interface MemoryMachine {
      * change source half way. The answer comes at once on a follower, and on a leader once what was read is
      * committed, or never if it is not.
      *
-     * @param cursor empty for the first part, which also holds all state other than rows
+     * @param cursor empty for the first part, which also holds all state other than rows. Any other may be
+     *     followed by two bytes, n and k, to ask only for the nth of k shares of the rows. All nodes divide them alike.
      */
     void readCopy(byte[] cursor, Consumer<CopyPart> done);
 

@@ -34,8 +34,9 @@ public final class Tail {
     private final AtomicLong handedBytes = new AtomicLong();
 
     private volatile long wakeAtBytes;
-    private volatile long proposedBytes;
-    private volatile long linkBytes = Long.MAX_VALUE;
+
+    /** How much more the workers may hand over. */
+    private volatile long roomBytes;
 
     /** By worker, the batches that wait for the groups of others. Only the loop uses them. */
     private final List<Deque<Batch>> incomplete;
@@ -45,6 +46,7 @@ public final class Tail {
     public Tail(Threads threads, long startPosition, long mostUncommittedBytes) {
         this.threads = threads;
         this.mostUncommittedBytes = mostUncommittedBytes;
+        this.roomBytes = mostUncommittedBytes;
         this.incomplete = Stream.<Deque<Batch>>generate(ArrayDeque::new)
                 .limit(threads.workers())
                 .toList();
@@ -75,14 +77,7 @@ public final class Tail {
 
     /** Whether so much waits for the followers that more would only queue. Calls then wait where they can be dropped. */
     public boolean isFull() {
-        return proposedBytes + handedBytes.get() > Math.min(mostUncommittedBytes, linkBytes);
-    }
-
-    /** On the loop: how much of the log the link can use. About as much again is kept to undo and to answer it. */
-    public void limitLogBytes(long bytes) {
-        if (linkBytes != 2 * bytes) {
-            linkBytes = 2 * bytes;
-        }
+        return handedBytes.get() > roomBytes;
     }
 
     /** For a worker that keeps meeting latches. While it has precedence, the others begin no group. */
@@ -113,10 +108,16 @@ public final class Tail {
         return position.get(POSITION);
     }
 
-    /** On the loop: the bytes that it has gathered or written, and that are not yet committed. */
-    public void noteUncommitted(long bytes) {
-        if (proposedBytes != bytes + incompleteBytes) {
-            proposedBytes = bytes + incompleteBytes;
+    /**
+     * On the loop.
+     *
+     * @param heldBytes what it has gathered or written and is not yet committed, with all that is kept to undo and answer it
+     * @param logRoomBytes how much more of the log the links can use
+     */
+    public void noteUncommitted(long heldBytes, long logRoomBytes) {
+        long room = Math.min(mostUncommittedBytes - heldBytes, logRoomBytes) - incompleteBytes;
+        if (roomBytes != room) {
+            roomBytes = room;
         }
     }
 

@@ -1,5 +1,6 @@
 package io.twinlog.core.manager;
 
+import io.twinlog.core.cluster.LogFlow;
 import io.twinlog.core.commit.Gate;
 import io.twinlog.core.commit.Tail;
 import io.twinlog.core.locks.LockTable;
@@ -22,20 +23,6 @@ import java.util.function.Consumer;
  * and confirms the lock manager in a round that began after the request arrived.
  */
 final class Sequencer {
-    /**
-     * With this many entries on their way, a small one stays open until one of them commits. It costs a fraction of a
-     * round trip, and it bounds the messages that every node must wake for.
-     */
-    private static final int SMALL_ENTRIES_IN_FLIGHT = 2;
-
-    /**
-     * After an entry the next stays open this long for each answer that it held, up to a limit. A lone caller's round trip
-     * is longer than its pause, and a crowd's calls share fewer messages.
-     */
-    private static final long PAUSE_PER_ANSWER_NANOS = 40_000;
-
-    private static final long LONGEST_PAUSE_NANOS = 250_000;
-
     private static final int MOST_SPARE_SINKS = 8;
 
     /** An entry that was proposed, with the rows that it replaced and the state after it. */
@@ -46,6 +33,7 @@ final class Sequencer {
     }
 
     private final EngineContext context;
+    private final LogFlow flow;
     private final MemoryState memory;
     private final long registration;
     private final ByteSink entry = new ByteSink(4096);
@@ -61,10 +49,9 @@ final class Sequencer {
     private int emptySize;
     private long proposedBytes;
 
-    private long pausedUntilNanos = Long.MIN_VALUE;
-
     Sequencer(EngineContext context, long registration, LockTable locks) {
         this.context = context;
+        this.flow = context.logs().flow();
         this.memory = context.memory();
         this.registration = registration;
         this.tail = new Tail(
@@ -96,7 +83,9 @@ final class Sequencer {
     }
 
     private void noteUncommitted() {
-        tail.noteUncommitted(proposedBytes + entry.size() - emptySize + undo.size() + open.resultBytes());
+        int openBytes = entry.size() - emptySize;
+        tail.noteUncommitted(
+                proposedBytes + openBytes + undo.size() + open.resultBytes(), flow.roomBytes() - openBytes);
     }
 
     /** Every worker has left the gate, and so has handed over all that it ran. */
@@ -150,7 +139,7 @@ final class Sequencer {
     }
 
     private int batchBytes() {
-        return Math.min(context.settings().batchBytes(), context.logs().bestEntryBytes());
+        return Math.min(context.settings().batchBytes(), flow.entryBytes());
     }
 
     void proposeIfLarge() {
@@ -161,7 +150,6 @@ final class Sequencer {
 
     /** Gathers what the workers have handed over, and proposes what is due. */
     void poll(long nowNanos) {
-        tail.limitLogBytes(context.logs().usefulUncommittedBytes());
         int batchBytes = batchBytes();
         for (gather(batchBytes); isWanted() && entry.size() >= batchBytes; gather(batchBytes)) {
             propose();
@@ -178,24 +166,20 @@ final class Sequencer {
 
     /** The nanoseconds until the open entry should be proposed; zero for now. */
     private long pauseNanos(long nowNanos) {
-        if (!isWanted() || proposed.size() >= SMALL_ENTRIES_IN_FLIGHT) {
-            return Long.MAX_VALUE;
-        }
-        return nowNanos < pausedUntilNanos ? pausedUntilNanos - nowNanos : 0;
+        long dueAt = isWanted() ? flow.nextSmallEntryAt() : Long.MAX_VALUE;
+        return dueAt == Long.MAX_VALUE ? dueAt : Math.max(dueAt, nowNanos) - nowNanos;
     }
 
     /** Before the loop sleeps. While a timer or a commit will wake it anyway, workers do so only for a large entry. */
     long waitNanos(long nowNanos) {
         noteUncommitted();
-        boolean listens = !isWanted() && proposed.size() < SMALL_ENTRIES_IN_FLIGHT;
+        boolean listens = !isWanted() && flow.nextSmallEntryAt() != Long.MAX_VALUE;
         long largeAt = 2L * Math.max(0, batchBytes() - entry.size());
         return tail.wakeAbove(listens ? 0 : largeAt) ? 0 : pauseNanos(nowNanos);
     }
 
     void propose() {
-        pausedUntilNanos =
-                context.clock().nowNanos() + Math.min(LONGEST_PAUSE_NANOS, open.count() * PAUSE_PER_ANSWER_NANOS);
-
+        flow.noteAnswers(open.count());
         byte[] bytes = entry.toByteArray();
         proposed.add(new Proposed(context.logs().proposeMemory(bytes), bytes, undo, memory.tail(), open));
         proposedBytes += proposed.getLast().bytes();

@@ -8,7 +8,7 @@ public interface Clock {
     /** Milliseconds since 1970. It may jump. */
     long wallMillis();
 
-    /** The processor time that the calling thread has used. In a simulation, work takes none. */
+    /** The processor time that the calling thread has used, and the pauses for collecting garbage. In a simulation, work takes none. */
     default long workNanos() {
         return 0;
     }

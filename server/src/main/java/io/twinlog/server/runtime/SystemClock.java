@@ -1,8 +1,10 @@
 package io.twinlog.server.runtime;
 
 import io.twinlog.core.port.Clock;
+import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.util.concurrent.TimeUnit;
 
 /** The machine's clocks. */
 public final class SystemClock implements Clock {
@@ -21,6 +23,11 @@ public final class SystemClock implements Clock {
 
     @Override
     public long workNanos() {
-        return threads.getCurrentThreadCpuTime();
+        // The beans of a concurrent collector's "Cycles" count time in which the threads run.
+        long pausedMillis = ManagementFactory.getGarbageCollectorMXBeans().stream()
+                .filter(collector -> !collector.getName().endsWith("Cycles"))
+                .mapToLong(GarbageCollectorMXBean::getCollectionTime)
+                .sum();
+        return threads.getCurrentThreadCpuTime() + TimeUnit.MILLISECONDS.toNanos(pausedMillis);
     }
 }

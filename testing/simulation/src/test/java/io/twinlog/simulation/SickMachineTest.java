@@ -20,10 +20,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The lead leaves a machine that is slow but not dead, and stays where moving it would not help. */
 class SickMachineTest {
     private static final long BETWEEN_CALLS = 10 * MILLISECOND;
+    private static final int MOST_OPEN_CALLS = 64;
     private static final long HEALTHY_CALL = 10 * MILLISECOND;
 
     enum Sickness {
@@ -52,7 +54,6 @@ class SickMachineTest {
     private SimulatedCluster cluster;
     private Twinlog db;
     private int rowBytes = 10;
-    private int mostOpenCalls = 64;
     private int openCalls;
     private long slowestCall;
 
@@ -110,14 +111,27 @@ class SickMachineTest {
         assertThat(leaders).hasSize(1);
     }
 
-    @Test
-    void aLoadThatFillsEveryLinkMovesTheLeadOnceAtMost() {
-        start(5, Sickness.NARROW_LINK);
-        // With more, entries take so many seconds to pass that the followers hold elections.
-        mostOpenCalls = 16;
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5, 9})
+    void aLoadThatFillsEveryLinkNeverMovesTheLead(int seats) {
+        start(seats, Sickness.NARROW_LINK);
         cluster.nodes().forEach(Sickness.NARROW_LINK::strike);
         run(40 * SECOND);
-        assertThat(leaders).hasSizeLessThan(3);
+        assertThat(leaders).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theLeadLeavesAMachineThatDropsOnlyFullPackets(boolean incoming) {
+        SimulatedNode sick = start(5, Sickness.DELAY);
+        (incoming ? sick.host().downlink() : sick.host().uplink()).dropFullPackets();
+        run(7 * SECOND);
+        assertThat(leaders).hasSize(2);
+        rowBytes = 2000;
+        slowestCall = 0;
+        run(5 * SECOND);
+        assertThat(slowestCall).isBetween(1L, HEALTHY_CALL);
+        assertThat(leaders).hasSize(2);
     }
 
     @Test
@@ -177,7 +191,7 @@ class SickMachineTest {
     /** Writes steadily, and notes each new lock manager. */
     private void run(long duration) {
         for (long end = cluster.world().now() + duration; cluster.world().now() < end; ) {
-            if (openCalls < mostOpenCalls) {
+            if (openCalls < MOST_OPEN_CALLS) {
                 write();
             }
             cluster.world().runFor(BETWEEN_CALLS);

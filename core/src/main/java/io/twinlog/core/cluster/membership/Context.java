@@ -39,6 +39,7 @@ public final class Context {
     private long rosterSince;
     private boolean reviewWanted = true;
     private long lowestNewEpoch;
+    private long sentBytes;
 
     public Context(ClusterSettings settings, Ports ports) {
         this.settings = settings;
@@ -146,8 +147,17 @@ public final class Context {
 
     public void sendTo(String address, Lane lane, PeerMessage message) {
         if (!address.isEmpty()) {
-            ports.network().send(address, lane, PeerCodec.encode(levels.current(), clusterId(), name(), message));
+            byte[][] parts = PeerCodec.encode(levels.current(), clusterId(), name(), message);
+            for (byte[] part : parts) {
+                sentBytes += part.length;
+            }
+            ports.network().send(address, lane, parts);
         }
+    }
+
+    /** All that this process has sent to other nodes. */
+    public long sentBytes() {
+        return sentBytes;
     }
 
     private void setRoster(Roster next) {

@@ -5,8 +5,8 @@ import io.twinlog.core.port.Lane;
 import io.twinlog.core.port.NodeLog;
 import io.twinlog.raft.Ballot;
 import io.twinlog.raft.Configuration;
+import io.twinlog.raft.Flow;
 import io.twinlog.raft.Host;
-import io.twinlog.raft.LinkPolicy;
 import io.twinlog.raft.LogStorage;
 import io.twinlog.raft.Member;
 import io.twinlog.raft.Message;
@@ -35,6 +35,8 @@ public final class Group implements Host {
     private long deadline;
     private @Nullable Member announcedLeader;
     private long announcedTerm;
+    private @Nullable FlowControl control;
+    private long controlledTerm;
     private long seenCommit;
     private long waitingSince = NOT_WAITING;
     /** The highest commit index that a leader has told us since any copy. It may be far beyond our own log. */
@@ -71,6 +73,7 @@ public final class Group implements Host {
         return switch (message) {
             case Message.Append append when !append.mayOvertake() -> append.commit();
             case Message.Relayed relayed -> relayed.commit();
+            case Message.Commit notice -> notice.commit();
             default -> UNKNOWN;
         };
     }
@@ -82,7 +85,11 @@ public final class Group implements Host {
 
     public long propose(byte[] payload) {
         flushDue = true;
-        return raft.propose(payload);
+        long index = raft.propose(payload);
+        if (epoch != DISK_EPOCH) {
+            control().onProposed(index, payload.length);
+        }
+        return index;
     }
 
     /** To be called after anything else has changed the member, or its storage has answered. */
@@ -95,6 +102,9 @@ public final class Group implements Host {
             flushDue = false;
             raft.flush();
             deadline = raft.nextDeadline();
+            if (epoch != DISK_EPOCH && raft.isLeader()) {
+                control().onCommitted(raft.log().commitIndex());
+            }
             announceLeader();
             reportPause();
         }
@@ -195,8 +205,17 @@ public final class Group implements Host {
     }
 
     @Override
-    public @Nullable LinkPolicy linkPolicy() {
-        return epoch == DISK_EPOCH ? null : context.settings.links().policy();
+    public Flow flow() {
+        return epoch == DISK_EPOCH ? Flow.DIRECT : control().flow();
+    }
+
+    /** For the memory log, while this member leads it. */
+    public FlowControl control() {
+        if (control == null || controlledTerm != raft.term()) {
+            control = new FlowControl(context);
+            controlledTerm = raft.term();
+        }
+        return control;
     }
 
     @Override

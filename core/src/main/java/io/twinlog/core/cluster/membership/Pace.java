@@ -29,6 +29,16 @@ public record Pace(long silence) {
         return silence / 400;
     }
 
+    /** The longest that a follower which the majority does not need waits for its entries. */
+    public long batch() {
+        return silence / 100;
+    }
+
+    /** A commit that takes this much longer than the quickest has waited in a queue. */
+    public long tolerableQueue() {
+        return silence / 50;
+    }
+
     /** A round trip or a wake-up that takes this long may be a sign of a sick machine. */
     public long sluggish() {
         return silence / 40;

@@ -74,8 +74,14 @@ public final class Peers {
                 .toList();
     }
 
-    /** A random node that is able to give a copy: a preferred one if there is any, and of those a near one. Null if none is able. */
+    /** A random one of the {@link #sources}, or null. */
     public @Nullable Peer chooseSource(Predicate<Peer> able, Predicate<Peer> preferred) {
+        List<Peer> choices = sources(able, preferred);
+        return choices.isEmpty() ? null : choices.get(context.ports.random().nextInt(choices.size()));
+    }
+
+    /** The nodes that are able to give a copy: only the preferred ones if there are any, and of those the near ones. */
+    public List<Peer> sources(Predicate<Peer> able, Predicate<Peer> preferred) {
         List<Peer> all = heard().stream()
                 .filter(peer -> peer.inTouch() && peer.inOurCluster())
                 .filter(able)
@@ -84,10 +90,7 @@ public final class Peers {
         // The others may be too far behind to serve. If the rack decided among them, the same one could be asked for
         // ever.
         List<Peer> choices = best.isEmpty() ? all : narrowed(best, peer -> context.racks.isNear(peer.seat));
-        if (choices.isEmpty() || nearerMayAnswer(choices.getFirst())) {
-            return null;
-        }
-        return choices.get(context.ports.random().nextInt(choices.size()));
+        return choices.isEmpty() || nearerMayAnswer(choices.getFirst()) ? List.of() : choices;
     }
 
     /** A node that has just started hears the others one by one, and the first may be in another rack. */

@@ -15,6 +15,15 @@ public final class ProbedPath {
     /** For each unanswered probe, by when it was sent: for how long our own loop has been away since. */
     private final TreeMap<Long, Long> unanswered = new TreeMap<>();
 
+    /** What its link carried at its last trial. */
+    public double triedBytesPerNano;
+
+    /** Whether the last large probe has yet to be answered. */
+    public boolean owesLargeAnswer;
+
+    /** When a probe was last slow or lost. */
+    public long slowAt = Peer.NEVER;
+
     private @Nullable Vitals vitals;
     private long repliedAt = Peer.NEVER;
     private long lastAnswered = Peer.NEVER;

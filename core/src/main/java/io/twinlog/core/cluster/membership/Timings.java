@@ -3,7 +3,7 @@ package io.twinlog.core.cluster.membership;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The latest measurements of one duration, oldest first. */
+/** The latest measurements of one duration or rate, oldest first. */
 public final class Timings {
     private static final int MOST = 256;
 

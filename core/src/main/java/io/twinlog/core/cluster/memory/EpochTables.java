@@ -5,6 +5,7 @@ import io.twinlog.core.cluster.MemoryMachine.CopyPart;
 import io.twinlog.core.cluster.membership.Context;
 import io.twinlog.core.cluster.messages.Epoch;
 import io.twinlog.core.cluster.messages.PeerMessage;
+import io.twinlog.core.cluster.messages.PeerMessage.Stripe;
 import io.twinlog.core.cluster.messages.UnreadableEntryException;
 import io.twinlog.core.offheap.ByteRing;
 import io.twinlog.protocol.MalformedException;
@@ -89,14 +90,15 @@ public final class EpochTables {
         machine.clear(epoch, Objects.requireNonNull(context.charter()).hashSeed());
     }
 
-    void install(PeerMessage.Part part, boolean first) {
+    /** @param last whether no stripe has more parts to come */
+    void install(PeerMessage.Part part, boolean first, boolean last) {
         if (first) {
             clear(part.position(), part.configuration(), false);
         } else if (part.position().index() != applied) {
             throw new IllegalStateException("a part at " + part.position() + " does not follow entry " + applied);
         }
-        machine.installCopy(new CopyPart(applied, part.content(), part.next()));
-        whole = part.next() == null;
+        machine.installCopy(new CopyPart(applied, part.content(), last ? null : new byte[0]));
+        whole = last;
     }
 
     /** The machine never sees Raft's own entries, so the index that it names may be short of them. */
@@ -146,10 +148,12 @@ public final class EpochTables {
     }
 
     /** Ends with the entry that reaches the size. */
-    List<Entry> entriesAfter(long afterIndex, long upToIndex, long maxBytes) {
+    List<Entry> entriesAfter(long afterIndex, long upToIndex, long maxBytes, Stripe stripe) {
         List<Entry> entries = new ArrayList<>();
         long bytes = 0;
-        for (long index = afterIndex + 1; index <= upToIndex && bytes < maxBytes; index++) {
+        for (long index = stripe.firstEntryAfter(afterIndex);
+                index <= upToIndex && bytes < maxBytes;
+                index += stripe.count()) {
             Entry entry = new Entry(index, inForceAt(terms, index), window.get(index), configurations.get(index));
             entries.add(entry);
             bytes += entry.sizeInBytes();

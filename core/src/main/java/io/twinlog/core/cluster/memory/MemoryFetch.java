@@ -1,142 +1,113 @@
 package io.twinlog.core.cluster.memory;
 
 import io.twinlog.core.cluster.membership.Context;
-import io.twinlog.core.cluster.messages.PeerMessage;
 import io.twinlog.core.cluster.messages.PeerMessage.Declined;
+import io.twinlog.core.cluster.messages.PeerMessage.Part;
 import io.twinlog.core.cluster.messages.PeerMessage.Place;
-import io.twinlog.core.cluster.messages.PeerMessage.Pull;
 import io.twinlog.core.cluster.messages.PeerMessage.Pulled;
-import io.twinlog.core.port.Lane;
+import io.twinlog.core.cluster.messages.PeerMessage.Stripe;
+import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.core.port.NodeLog;
+import io.twinlog.raft.Entry;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
 /**
- * Pulls from another node into the memory tables. A copy comes in parts, each with the entries that were applied since the
- * last, so it finishes under any churn that the node could follow, and can change source half way.
+ * Pulls from other nodes into the memory tables. A copy comes in parts, each with the entries that were applied since the
+ * last, so it finishes under any churn that the node could follow, and can change source half way. A seat's copy divides
+ * into stripes from several sources, since one connection may carry less than the log. They are merged here, so that each
+ * part is installed just after the entry that it shows.
  */
 public final class MemoryFetch {
     private static final Logger LOG = NodeLog.of(MemoryFetch.class);
 
     private final Context context;
     private final EpochTables tables;
-    private final Supplier<@Nullable String> chooseSource;
+    private final Supplier<List<String>> sources;
     private final long atLeast;
-    private @Nullable String source;
-    private Place place;
-    private long stream;
-    private int taken;
-    private long askAt;
-    private boolean asked;
+    private List<StripeFetch> stripes;
     private long sourceTerm;
     private long copyBegunAt;
 
-    /** @param atLeast the lowest index at which a copy is of use */
-    public MemoryFetch(
-            Context context, EpochTables tables, Supplier<@Nullable String> chooseSource, Place from, long atLeast) {
+    /**
+     * @param sources the addresses of the nodes that may be asked now
+     * @param atLeast the lowest index at which a copy is of use
+     */
+    public MemoryFetch(Context context, EpochTables tables, Supplier<List<String>> sources, Place from, long atLeast) {
         this.context = context;
         this.tables = tables;
-        this.chooseSource = chooseSource;
+        this.sources = sources;
         this.atLeast = atLeast;
-        this.place = from;
+        this.stripes = List.of(new StripeFetch(context, from));
     }
 
     public boolean copying() {
-        return place.cursor() != null;
+        return stripes.stream().anyMatch(StripeFetch::hasPartsToCome);
     }
 
     public long sourceTerm() {
         return sourceTerm;
     }
 
+    /** Of the first stripe, which is a read replica's only one. */
     public @Nullable String source() {
-        return source;
+        return stripes.getFirst().source;
     }
 
     /** Returns whether it fitted. */
     public boolean onPulled(Pulled pulled) {
-        PeerMessage.Part part = pulled.part();
+        Part part = pulled.part();
+        StripeFetch stripe = stripes.get(pulled.from().stripe().number() % stripes.size());
         if (pulled.epoch() != tables.epoch()
-                || !pulled.from().sameAs(place)
+                || !pulled.from().sameAs(stripe.place())
                 || (part != null && part.position().index() < lowestUseful())) {
             return false;
         }
         sourceTerm = Math.max(sourceTerm, pulled.term());
-        pulled.entries().forEach(tables::apply);
-        if (part != null) {
-            install(part);
+        stripe.add(pulled);
+        for (boolean first = pulled.from().after() < 0; installPart(first) || applyEntry(); ) {
+            first = false;
         }
-        place = new Place(tables.applied(), part == null ? place.cursor() : part.next());
-        taken++;
-        asked = false;
-        askAt = context.now();
-        if (!copying()) {
-            // A short pause lets entries gather, so that a busy source is not woken for each.
-            restart(tables.applied() >= pulled.applied() ? context.pace.notice() : 0);
-        }
+        divide();
         return true;
     }
 
     public void onDeclined(Declined declined) {
-        if (declined.stream() != stream) {
-            return;
+        for (StripeFetch stripe : stripes) {
+            if (stripe.isAnsweredBy(declined) && declined.gone()) {
+                LOG.debug("The entries that a fetch needs have left the source's window");
+                stripes = List.of(new StripeFetch(context, Place.START_OF_COPY));
+                stripes.getFirst().turnTo(stripe.source);
+            } else if (stripe.isAnsweredBy(declined)) {
+                stripe.turnTo(declined.askInstead());
+            }
         }
-        if (declined.gone()) {
-            LOG.debug("The entries that a fetch needs have left the source's window");
-            place = Place.START_OF_COPY;
-        } else {
-            source = declined.askInstead();
-        }
-        restart(source == null ? context.pace.urgent() : 0);
     }
 
-    /** Turns to another source if this one is at the address. */
+    /** Turns to other sources for all that came from the address. */
     public void abandon(String address) {
-        if (address.equals(source)) {
-            changeSource();
-        }
+        stripes.stream().filter(stripe -> address.equals(stripe.source)).forEach(stripe -> stripe.turnTo(null));
     }
 
     public void changeSource() {
-        source = null;
-        restart(context.pace.urgent());
+        stripes.forEach(stripe -> stripe.turnTo(null));
     }
 
     public void askAgain() {
-        restart(0);
+        stripes.forEach(stripe -> stripe.restart(0));
     }
 
     /** Asks if that is due, and returns when it next has work. */
     public long poll() {
-        long now = context.now();
-        if (now < askAt) {
-            return askAt;
+        long next = Long.MAX_VALUE;
+        for (StripeFetch stripe : stripes) {
+            next = Math.min(next, stripe.poll(this::chooseSource, tables.epoch(), lowestUseful()));
         }
-        if (source == null || asked) {
-            source = chooseSource.get();
-            restart(0);
-        }
-        asked = source != null;
-        askAt = now + (asked ? context.pace.patience() : context.pace.urgent());
-        if (source != null) {
-            long revision = context.charter() == null ? -1 : context.roster().revision();
-            context.sendTo(
-                    source,
-                    Lane.CONTROL,
-                    new Pull(
-                            context.settings.self().address(),
-                            stream,
-                            taken,
-                            context.settings.replica(),
-                            revision,
-                            tables.epoch(),
-                            lowestUseful(),
-                            place,
-                            context.levels.highestWithPullers()));
-        }
-        return askAt;
+        return next;
     }
 
     /** The tables never go back, even for a new copy. */
@@ -144,24 +115,66 @@ public final class MemoryFetch {
         return Math.max(atLeast, tables.applied());
     }
 
-    private void restart(long pause) {
-        stream = context.newId();
-        taken = 0;
-        asked = false;
-        askAt = context.now() + pause;
+    /** One that is not in use, if there is one. */
+    private @Nullable String chooseSource() {
+        List<String> all = sources.get();
+        List<String> free = all.stream()
+                .filter(address -> stripes.stream().noneMatch(stripe -> address.equals(stripe.source)))
+                .toList();
+        List<String> choices = free.isEmpty() ? all : free;
+        return choices.isEmpty() ? null : choices.get(context.ports.random().nextInt(choices.size()));
     }
 
-    private void install(PeerMessage.Part part) {
-        boolean first = place.after() < 0;
-        if (first) {
-            copyBegunAt = context.now();
-            LOG.info("Copying the memory tables from {}", source);
+    private void divide() {
+        StripeFetch whole = stripes.getFirst();
+        Place place = whole.place();
+        if (stripes.size() > 1
+                || place.cursor() == null
+                || context.settings.replica()
+                || context.levels.current() < FeatureLevel.RELEASE_0_4) {
+            return;
         }
-        tables.install(part, first);
-        if (part.next() == null) {
-            LOG.info(
-                    "Copied the memory tables in {} ms",
-                    Duration.ofNanos(context.now() - copyBegunAt).toMillis());
+        int count = Math.min(Stripe.MOST, sources.get().size());
+        // A node that has just started hears the others one by one.
+        if (count == Stripe.MOST || (count > 1 && context.now() - copyBegunAt > context.pace.heartbeat())) {
+            stripes = IntStream.range(0, count)
+                    .mapToObj(n ->
+                            new StripeFetch(context, new Place(place.after(), place.cursor(), new Stripe(n, count))))
+                    .toList();
+            stripes.getFirst().turnTo(whole.source);
+            LOG.debug("The copy goes on in {} stripes", count);
         }
+    }
+
+    private boolean installPart(boolean first) {
+        for (StripeFetch stripe : stripes) {
+            Part part = stripe.takePartAt(tables.applied());
+            if (part == null) {
+                continue;
+            }
+            if (first) {
+                copyBegunAt = context.now();
+                LOG.info("Copying the memory tables from {}", source());
+            }
+            tables.install(part, first, !copying());
+            if (tables.whole()) {
+                LOG.info(
+                        "Copied the memory tables in {} ms",
+                        Duration.ofNanos(context.now() - copyBegunAt).toMillis());
+            }
+            return true;
+        }
+        return false;
+    }
+
+    private boolean applyEntry() {
+        long index = tables.applied() + 1;
+        Entry entry = stripes.stream().anyMatch(StripeFetch::holdsUpEntries)
+                ? null
+                : stripes.get((int) (index % stripes.size())).takeEntry(index);
+        if (entry != null) {
+            tables.apply(entry);
+        }
+        return entry != null;
     }
 }

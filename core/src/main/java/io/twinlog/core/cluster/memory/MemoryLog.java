@@ -1,5 +1,6 @@
 package io.twinlog.core.cluster.memory;
 
+import io.twinlog.core.cluster.messages.PeerMessage.Stripe;
 import io.twinlog.raft.Ballot;
 import io.twinlog.raft.Entry;
 import io.twinlog.raft.LogStorage;
@@ -50,6 +51,7 @@ final class MemoryLog implements LogStorage {
     @Override
     public void readArchive(long afterIndex, int maxBytes, Consumer<Archived> done) {
         done.accept(new Archived(
-                tables.positionAt(afterIndex), tables.entriesAfter(afterIndex, tables.applied(), maxBytes)));
+                tables.positionAt(afterIndex),
+                tables.entriesAfter(afterIndex, tables.applied(), maxBytes, Stripe.ALL)));
     }
 }

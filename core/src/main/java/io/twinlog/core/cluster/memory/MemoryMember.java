@@ -2,7 +2,6 @@ package io.twinlog.core.cluster.memory;
 
 import io.twinlog.core.cluster.membership.Context;
 import io.twinlog.core.cluster.membership.Group;
-import io.twinlog.core.cluster.membership.Peer;
 import io.twinlog.core.cluster.membership.Peers;
 import io.twinlog.core.cluster.messages.Epoch;
 import io.twinlog.core.cluster.messages.PeerMessage.Place;
@@ -98,7 +97,7 @@ public final class MemoryMember {
             fetch = new MemoryFetch(
                     context,
                     tables,
-                    this::chooseSource,
+                    this::sources,
                     Place.START_OF_COPY,
                     group.raft.log().commitIndex());
         }
@@ -114,11 +113,15 @@ public final class MemoryMember {
         return 0;
     }
 
-    private @Nullable String chooseSource() {
-        Peer source = peers.chooseSource(
-                peer -> peer.inOurEpoch() && peer.standing().memoryWhole(),
-                peer -> peer.standing().memoryCaughtUp() && !peer.standing().leadsMemory());
-        return source == null ? null : context.addressOf(source.seat);
+    private List<String> sources() {
+        return peers
+                .sources(
+                        peer -> peer.inOurEpoch() && peer.standing().memoryWhole(),
+                        peer -> peer.standing().memoryCaughtUp()
+                                && !peer.standing().leadsMemory())
+                .stream()
+                .map(peer -> context.addressOf(peer.seat))
+                .toList();
     }
 
     private void noteCommitted(Configuration configuration) {

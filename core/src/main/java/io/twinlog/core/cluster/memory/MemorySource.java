@@ -59,15 +59,16 @@ public final class MemorySource {
         } else if (!tables.whole() || pull.epoch() != tables.epoch() || streams.size() >= MAX_STREAMS) {
             decline(from, pull, null);
         } else if (!pull.replica() || admitReplica(from, pull)) {
-            PullStream running = streams.get(from);
+            String key = from + "/" + pull.place().stripe().number();
+            PullStream running = streams.get(key);
             if (running != null && running.acknowledge(pull)) {
                 return;
             }
             if (pull.place().cursor() != null && busyCopying(from)) {
-                streams.remove(from);
+                streams.remove(key);
                 decline(from, pull, null);
             } else {
-                streams.put(from, new PullStream(context, tables, origin, from, pull));
+                streams.put(key, new PullStream(context, tables, origin, from, pull));
             }
         }
     }
@@ -90,9 +91,7 @@ public final class MemorySource {
      */
     private boolean busyCopying(String asker) {
         return origin.lockManager().equals(context.name())
-                && streams.entrySet().stream()
-                        .anyMatch(other -> !other.getKey().equals(asker)
-                                && other.getValue().underWay());
+                && streams.values().stream().anyMatch(other -> !other.asker.equals(asker) && other.underWay());
     }
 
     private boolean admitReplica(String name, Pull pull) {

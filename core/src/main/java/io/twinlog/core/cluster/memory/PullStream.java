@@ -7,6 +7,7 @@ import io.twinlog.core.cluster.messages.PeerMessage.Declined;
 import io.twinlog.core.cluster.messages.PeerMessage.Place;
 import io.twinlog.core.cluster.messages.PeerMessage.Pull;
 import io.twinlog.core.cluster.messages.PeerMessage.Pulled;
+import io.twinlog.core.cluster.messages.PeerMessage.Stripe;
 import io.twinlog.core.port.Lane;
 import io.twinlog.core.port.NodeLog;
 import io.twinlog.raft.Entry;
@@ -25,11 +26,12 @@ final class PullStream {
     private static final int REPLIES_AHEAD = 8;
     private static final long NO_WORK = Long.MAX_VALUE;
 
+    final String asker;
     private final Context context;
     private final EpochTables tables;
     private final MemorySource.Origin origin;
-    private final String asker;
     private final Pull first;
+    private final Stripe stripe;
     private final int generation;
     /** The size of each reply that has not been acknowledged. */
     private final ArrayDeque<Long> inFlight = new ArrayDeque<>();
@@ -47,6 +49,7 @@ final class PullStream {
         this.origin = origin;
         this.asker = asker;
         this.first = pull;
+        this.stripe = pull.place().stripe();
         this.generation = tables.generation();
         this.place = pull.place();
         this.taken = pull.taken();
@@ -83,14 +86,18 @@ final class PullStream {
             return decline(true);
         }
         byte[] cursor = place.cursor();
-        long needed = Math.max(first.atLeast(), place.after() + (cursor == null ? 1 : 0));
+        long nextEntry = stripe.firstEntryAfter(place.after());
+        long needed = Math.max(first.atLeast(), cursor == null ? nextEntry : place.after());
         if (!reading && tables.applied() >= needed && hasRoom()) {
             // Entries alone first, while they are many: a part comes with all that lead up to it.
-            if (cursor == null || (place.after() >= 0 && tables.bytesAfter(place.after()) > batchBytes())) {
-                return reply(tables.entriesAfter(place.after(), tables.applied(), batchBytes()), null);
+            if (cursor == null
+                    || (place.after() >= 0
+                            && nextEntry <= tables.applied()
+                            && tables.bytesAfter(place.after()) > batchBytes())) {
+                return reply(tables.entriesAfter(place.after(), tables.applied(), batchBytes(), stripe), null);
             }
             reading = true;
-            tables.readCopy(cursor, read -> part = read);
+            tables.readCopy(stripe.narrow(cursor), read -> part = read);
             if (part == null) {
                 LOG.debug("A part of a copy waits for its entries to commit");
             }
@@ -102,7 +109,9 @@ final class PullStream {
             return giveUpAt;
         }
         // An empty reply tells a replica that its source is alive.
-        return cursor == null && tables.applied() == place.after() ? reply(List.of(), null) : decline(false);
+        return cursor == null && tables.applied() >= place.after() && tables.applied() < nextEntry
+                ? reply(List.of(), null)
+                : decline(false);
     }
 
     private boolean hasRoom() {
@@ -119,7 +128,7 @@ final class PullStream {
         reading = false;
         long index = read.index();
         return reply(
-                place.after() < 0 ? List.of() : tables.entriesAfter(place.after(), index, Long.MAX_VALUE),
+                place.after() < 0 ? List.of() : tables.entriesAfter(place.after(), index, Long.MAX_VALUE, stripe),
                 new PeerMessage.Part(
                         tables.positionAt(index), tables.configurationAt(index), read.content(), read.next()));
     }
@@ -127,24 +136,13 @@ final class PullStream {
     private long reply(List<Entry> entries, PeerMessage.@Nullable Part sent) {
         List<String> path = Stream.concat(origin.upstream().stream(), Stream.of(context.name()))
                 .toList();
-        context.send(
-                asker,
-                Lane.BULK,
-                new Pulled(
-                        tables.epoch(),
-                        place,
-                        origin.term(),
-                        tables.applied(),
-                        origin.lockManager(),
-                        path,
-                        entries,
-                        sent));
+        Pulled pulled = new Pulled(
+                tables.epoch(), place, origin.term(), tables.applied(), origin.lockManager(), path, entries, sent);
+        context.send(asker, Lane.BULK, pulled);
         inFlight.addLast(
                 entries.stream().mapToLong(Entry::sizeInBytes).sum() + (sent == null ? 0 : sent.content().length));
         ended = place.cursor() == null;
-        place = sent == null
-                ? new Place(place.after() + entries.size(), place.cursor())
-                : new Place(sent.position().index(), sent.next());
+        place = pulled.to();
         if (place.cursor() == null && !ended) {
             // The copy is complete. The stream stays a while, so that late acknowledgements do not start it again.
             reading = true;

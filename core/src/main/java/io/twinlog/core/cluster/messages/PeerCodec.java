@@ -10,6 +10,8 @@ import io.twinlog.core.cluster.messages.PeerMessage.Consensus;
 import io.twinlog.core.cluster.messages.PeerMessage.DeclareLost;
 import io.twinlog.core.cluster.messages.PeerMessage.Declined;
 import io.twinlog.core.cluster.messages.PeerMessage.EngineNote;
+import io.twinlog.core.cluster.messages.PeerMessage.LargeProbe;
+import io.twinlog.core.cluster.messages.PeerMessage.LinkTrial;
 import io.twinlog.core.cluster.messages.PeerMessage.News;
 import io.twinlog.core.cluster.messages.PeerMessage.OrderReply;
 import io.twinlog.core.cluster.messages.PeerMessage.Place;
@@ -17,6 +19,7 @@ import io.twinlog.core.cluster.messages.PeerMessage.Probe;
 import io.twinlog.core.cluster.messages.PeerMessage.ProbeReply;
 import io.twinlog.core.cluster.messages.PeerMessage.Pull;
 import io.twinlog.core.cluster.messages.PeerMessage.Pulled;
+import io.twinlog.core.cluster.messages.PeerMessage.Stripe;
 import io.twinlog.core.cluster.messages.PeerMessage.WarmUp;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
@@ -48,6 +51,10 @@ public final class PeerCodec {
     private static final int WARM_UP = 12;
     private static final int PROBE = 13;
     private static final int PROBE_REPLY = 14;
+    private static final int LARGE_PROBE = 15;
+    private static final int LINK_TRIAL = 16;
+    private static final int STRIPED_PULL = 17;
+    private static final int STRIPED_PULLED = 18;
 
     private PeerCodec() {}
 
@@ -75,7 +82,7 @@ public final class PeerCodec {
                 parts.writeOptionalBytes(m.content());
             }
             case Pull m -> {
-                out.writeByte(PULL)
+                out.writeByte(m.place().stripe().count() == 1 ? PULL : STRIPED_PULL)
                         .writeString(m.fromAddress())
                         .writeLong(m.stream())
                         .writeVarLong(m.taken());
@@ -123,6 +130,12 @@ public final class PeerCodec {
                 out.writeByte(ORDER_REPLY).writeLong(m.id()).writeBoolean(m.finished());
                 out.writeBoolean(m.result().done()).writeString(m.result().message());
             }
+            case LargeProbe m -> {
+                out.writeByte(LARGE_PROBE).writeLong(m.sentAt()).writeBoolean(m.answer());
+                out.writeBytes(m.padding());
+            }
+            case LinkTrial m ->
+                out.writeByte(LINK_TRIAL).writeVarLong(m.bytes()).writeVarLong(m.nanos());
             case WarmUp _ -> out.writeByte(WARM_UP);
             case Probe m ->
                 out.writeByte(PROBE)
@@ -180,7 +193,7 @@ public final class PeerCodec {
                         in.readLong(),
                         in.readBytes());
             case ENGINE_NOTE -> new EngineNote(in.readString(), in.readVarLong(), readContent(in));
-            case PULL ->
+            case PULL, STRIPED_PULL ->
                 new Pull(
                         readAddress(in),
                         in.readLong(),
@@ -189,9 +202,9 @@ public final class PeerCodec {
                         in.readLong(),
                         in.readVarLong(),
                         in.readVarLong(),
-                        readPlace(in),
+                        readPlace(in, kind == STRIPED_PULL),
                         in.readByte());
-            case PULLED -> readPulled(in);
+            case PULLED, STRIPED_PULLED -> readPulled(in, kind == STRIPED_PULLED);
             case DECLINED -> new Declined(in.readLong(), in.readBoolean(), Optionals.read(in, PeerCodec::readAddress));
             case NEWS -> new News(Charter.read(in), Roster.read(in), readRacks(in));
             case CHECKPOINT_PULL -> new CheckpointPull(in.readLong(), in.readVarLong(), in.readVarInt());
@@ -203,6 +216,8 @@ public final class PeerCodec {
                         in.readLong(), in.readList(ByteSource::readString), Seat.checkedList(in.readList(Seat::read)));
             case ORDER_REPLY ->
                 new OrderReply(in.readLong(), in.readBoolean(), new OrderResult(in.readBoolean(), in.readString()));
+            case LARGE_PROBE -> new LargeProbe(in.readLong(), in.readBoolean(), in.readBytes());
+            case LINK_TRIAL -> new LinkTrial(in.readVarInt(), in.readVarLong());
             case WARM_UP -> new WarmUp();
             case PROBE -> new Probe(in.readLong(), in.readBoolean(), in.readBoolean(), in.readBoolean());
             case PROBE_REPLY ->
@@ -220,7 +235,9 @@ public final class PeerCodec {
     }
 
     private static void writePulled(Pulled pulled, PartsWriter parts) {
-        ByteSink out = parts.sink().writeByte(PULLED).writeVarLong(pulled.epoch());
+        ByteSink out = parts.sink()
+                .writeByte(pulled.from().stripe().count() == 1 ? PULLED : STRIPED_PULLED)
+                .writeVarLong(pulled.epoch());
         writePlace(pulled.from(), out);
         out.writeVarLong(pulled.term()).writeVarLong(pulled.applied()).writeString(pulled.lockManager());
         out.writeList(pulled.upstream(), PeerCodec::writeString);
@@ -236,10 +253,10 @@ public final class PeerCodec {
                 out);
     }
 
-    private static Pulled readPulled(ByteSource in) {
+    private static Pulled readPulled(ByteSource in, boolean striped) {
         return new Pulled(
                 in.readVarLong(),
-                readPlace(in),
+                readPlace(in, striped),
                 in.readVarLong(),
                 in.readVarLong(),
                 in.readString(),
@@ -255,10 +272,14 @@ public final class PeerCodec {
 
     private static void writePlace(Place place, ByteSink out) {
         out.writeLong(place.after()).writeOptionalBytes(place.cursor());
+        if (place.stripe().count() > 1) {
+            out.writeByte(place.stripe().number()).writeByte(place.stripe().count());
+        }
     }
 
-    private static Place readPlace(ByteSource in) {
-        return new Place(in.readLong(), in.readOptionalBytes());
+    private static Place readPlace(ByteSource in, boolean striped) {
+        return new Place(
+                in.readLong(), in.readOptionalBytes(), striped ? new Stripe(in.readByte(), in.readByte()) : Stripe.ALL);
     }
 
     private static byte[] readContent(ByteSource in) {

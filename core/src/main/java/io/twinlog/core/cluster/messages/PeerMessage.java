@@ -2,6 +2,8 @@ package io.twinlog.core.cluster.messages;
 
 import io.twinlog.core.cluster.OrderResult;
 import io.twinlog.core.cluster.Seat;
+import io.twinlog.protocol.ByteSink;
+import io.twinlog.protocol.MalformedException;
 import io.twinlog.raft.Configuration;
 import io.twinlog.raft.Entry;
 import io.twinlog.raft.Message;
@@ -43,11 +45,38 @@ public sealed interface PeerMessage {
      * @param after the last entry applied, or -1 at the start of a copy
      * @param cursor of the next part of a copy; null when only entries are wanted
      */
-    record Place(long after, byte @Nullable [] cursor) {
-        public static final Place START_OF_COPY = new Place(-1, new byte[0]);
+    record Place(long after, byte @Nullable [] cursor, Stripe stripe) {
+        public static final Place START_OF_COPY = new Place(-1, new byte[0], Stripe.ALL);
 
         public boolean sameAs(Place other) {
-            return after == other.after && Arrays.equals(cursor, other.cursor);
+            return after == other.after && Arrays.equals(cursor, other.cursor) && stripe.equals(other.stripe);
+        }
+    }
+
+    /** One of several equal shares of a copy's rows and entries, each of which may come from another node. Several need feature level 3. */
+    record Stripe(int number, int count) {
+        public static final int MOST = 4;
+        public static final Stripe ALL = new Stripe(0, 1);
+
+        public Stripe {
+            if (number < 0 || number >= count || count > MOST) {
+                throw new MalformedException("no stripe " + number + " of " + count);
+            }
+        }
+
+        public long firstEntryAfter(long index) {
+            return index + 1 + Math.floorMod(number - index - 1, count);
+        }
+
+        /** A cursor that {@link io.twinlog.core.cluster.MemoryMachine#readCopy} takes to mean this stripe's rows. */
+        public byte[] narrow(byte[] cursor) {
+            return count == 1
+                    ? cursor
+                    : new ByteSink()
+                            .writeRaw(cursor)
+                            .writeByte(number)
+                            .writeByte(count)
+                            .toByteArray();
         }
     }
 
@@ -86,7 +115,14 @@ public sealed interface PeerMessage {
             List<String> upstream,
             List<Entry> entries,
             @Nullable Part part)
-            implements PeerMessage {}
+            implements PeerMessage {
+        public Place to() {
+            if (part != null) {
+                return new Place(part.position.index(), part.next, from.stripe);
+            }
+            return entries.isEmpty() ? from : new Place(entries.getLast().index(), from.cursor, from.stripe);
+        }
+    }
 
     record Part(Position position, Configuration configuration, byte[] content, byte @Nullable [] next) {}
 
@@ -132,6 +168,19 @@ public sealed interface PeerMessage {
             boolean timed,
             long awayNanos,
             @Nullable Vitals vitals) implements PeerMessage {}
+
+    /** A probe that fills whole packets, as entries do, or the answer to one. From feature level 3. */
+    record LargeProbe(long sentAt, boolean answer, byte[] padding) implements PeerMessage {}
+
+    /**
+     * A leader asks a follower to send this much to the other followers, or the follower tells how it went. From feature
+     * level 3.
+     *
+     * @param nanos how long it took; zero in the request
+     */
+    record LinkTrial(int bytes, long nanos) implements PeerMessage {
+        public static final int MOST_BYTES = 4 << 20;
+    }
 
     /** Opens a connection before a failover needs it. */
     record WarmUp() implements PeerMessage {}

@@ -1,22 +1,26 @@
 package io.twinlog.core.cluster.roles;
 
 import io.twinlog.core.cluster.membership.Context;
+import io.twinlog.core.cluster.membership.FlowControl;
 import io.twinlog.core.cluster.membership.Group;
 import io.twinlog.core.cluster.membership.Pace;
 import io.twinlog.core.cluster.membership.Peer;
 import io.twinlog.core.cluster.membership.Peers;
 import io.twinlog.core.cluster.membership.Timings;
+import io.twinlog.core.cluster.messages.PeerMessage.LinkTrial;
 import io.twinlog.core.cluster.messages.PeerMessage.Probe;
 import io.twinlog.core.cluster.messages.Vitals;
+import io.twinlog.core.port.FeatureLevel;
+import io.twinlog.core.port.Lane;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.LongBinaryOperator;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds out whether the lock manager's machine is sick: slow for seconds on end, in a way that its followers are not among
- * themselves. It also remembers which machines were, so that the lead does not return to them.
+ * Finds out whether the lock manager's machine is sick: slow for seconds on end, in a way that its followers are not, even
+ * when they do the same work. It also remembers which machines were, so that the lead does not return to them.
  */
 final class Checkup {
     /** A symptom must show in this many slices of time in a row. */
@@ -27,10 +31,12 @@ final class Checkup {
 
     private static final int LEAST_STALLS = 6;
 
+    /** A load that sends less than this in a trial's time fills no link. */
+    private static final int LEAST_TRIAL_BYTES = 32 << 10;
+
     enum Symptom {
         DELAY("its network is slow", Vitals::pathNanos),
         LOSS("its network loses packets", Vitals::stallsPerThousand),
-        NARROW_LINK("messages queue on its link", Vitals::pathNanos),
         STARVED("it is short of processor time", Vitals::lateNanos);
 
         final String words;
@@ -44,9 +50,6 @@ final class Checkup {
         }
     }
 
-    /** @param size in the unit of the symptom's measure */
-    private record Finding(Symptom symptom, long size) {}
-
     final Probes probes;
     private final Context context;
     private final Peers peers;
@@ -55,22 +58,24 @@ final class Checkup {
     /** The time that the loop's thread did not spend working, for each second. */
     private final Timings spareTime = new Timings();
 
+    private final Timings sentPerSecond = new Timings();
+    private long sentBytes;
     private long workedNanos;
     private long workReadAt;
     private long seenIndex;
     private long usedAt = Peer.NEVER;
-    private long backlogAt = Peer.NEVER;
     private long leadingSince = Long.MAX_VALUE;
-    private long symptomAt;
-    private long leaderTroubledAt = Peer.NEVER;
 
-    /** Whether it took over from a troubled leader and has not been well since. The trouble then came with the load. */
-    private boolean onTrial;
+    /** When it last led with a trouble that came with the load, or heard of a leader that had any. */
+    private long inheritedAt = Peer.NEVER;
 
-    /** The round trip that came with the load; zero until a symptom has shown. */
-    private long delayOnTrial;
+    private long triedAt = Peer.NEVER;
 
-    private @Nullable Finding finding;
+    /** This leader's own measures, each zero unless it is a symptom. */
+    private Vitals own = new Vitals(0, 0, 0);
+
+    private double neededBytesPerNano;
+    private @Nullable Symptom symptom;
     private long foundAt;
     private long sickAt = Peer.NEVER;
 
@@ -88,23 +93,18 @@ final class Checkup {
      */
     long poll(@Nullable Group led) {
         long now = context.now();
-        if (led == null) {
-            leadingSince = Long.MAX_VALUE;
-            finding = null;
-        } else {
-            noteLeading(led, now);
+        leadingSince = led == null ? Long.MAX_VALUE : Math.min(leadingSince, now);
+        symptom = led == null ? null : symptom;
+        if (led != null && led.raft.log().lastIndex() != seenIndex) {
+            seenIndex = led.raft.log().lastIndex();
+            usedAt = now;
         }
-        // An idle cluster is left in peace, and so is a new leader while it works off what waited for it.
-        boolean wanted = led != null && now - usedAt <= 2 * pace.heartbeat() && now - leadingSince > pace.silence();
-        if (probes.poll(wanted, now)) {
-            boolean suspicious = led != null && isSuspicious(led, now);
-            if (suspicious) {
-                probes.examine();
-            }
-            if (led != null) {
-                judge(now);
-            }
-            probes.sendRound(new Probe(now, suspicious, finding != null, led != null && onTrial && delayOnTrial > 0));
+        // A new leader is left in peace while it works off what waited for it.
+        boolean probing =
+                now - pace.silence() > leadingSince && context.roster().seats().size() > 2;
+        if (probes.poll(!probing ? 0 : now - usedAt < pace.silence() ? pace.heartbeat() : pace.calm(), now)) {
+            boolean suspicious = led != null && probing && judge(led.control(), now);
+            probes.sendRound(new Probe(now, suspicious, symptom != null, probing && inheritedAt == now));
         }
         return probes.nextDeadline(now);
     }
@@ -114,7 +114,7 @@ final class Checkup {
             peers.get(from).noteSick();
         }
         if (probe.sick() || probe.overloaded()) {
-            leaderTroubledAt = context.now();
+            inheritedAt = context.now();
         }
         probes.onProbe(from, probe);
     }
@@ -122,12 +122,12 @@ final class Checkup {
     /** Why this node should not lead; null if it is well. */
     @Nullable
     Symptom symptom() {
-        return finding == null ? null : finding.symptom();
+        return symptom;
     }
 
     /** Whether the peer is much better than this sick node, and knows that the lead is not to come back. */
     boolean wouldCure(Peer peer) {
-        return finding != null && isBetter(peer, finding) && peer.path.lastAnswered() >= foundAt;
+        return symptom != null && isBetter(peer, symptom) && peer.path.lastAnswered() >= foundAt;
     }
 
     /** Whether it has just given up the lead for that reason. */
@@ -139,108 +139,105 @@ final class Checkup {
         return context.now() - sickAt < pace.quarantine();
     }
 
-    private void noteLeading(Group led, long now) {
-        if (leadingSince == Long.MAX_VALUE) {
-            leadingSince = now;
-            symptomAt = now;
-            onTrial |= now - leaderTroubledAt < 4 * pace.patience();
-            delayOnTrial = 0;
+    /** Returns whether there is reason for an examination. */
+    private boolean judge(FlowControl flow, long now) {
+        boolean suspicious = probes.slowPaths(now - SLICES * pace.slice()) > 0;
+        if (suspicious) {
+            probes.examine();
         }
-        if (led.raft.log().lastIndex() != seenIndex) {
-            seenIndex = led.raft.log().lastIndex();
-            usedAt = now;
+        // A trouble that has followed the lead from a sick machine comes with the load, and is borne while it lasts.
+        boolean inherited = now - inheritedAt < 2 * pace.patience();
+        if (inherited
+                && 2 * probes.slowPaths(now - pace.patience()) > followers().size()) {
+            inheritedAt = now;
         }
-    }
-
-    private boolean isSuspicious(Group led, long now) {
-        if (led.raft.flow().uncommittedBytes() < context.settings.sizes().inFlightBytes()) {
-            backlogAt = now;
-        }
-        return context.roster().seats().size() > 2
-                && now - usedAt < pace.patience()
-                && now - probes.slowAt() < SLICES * pace.slice();
-    }
-
-    private void judge(long now) {
         noteWork(now);
-        Finding found = probes.examinedFor() >= SLICES * pace.slice() ? findSymptom(now) : null;
+        Symptom found = null;
+        if (!inherited
+                && probes.examinedFor() >= SLICES * pace.slice()
+                && followers().size() > 1) {
+            own = new Vitals(lateness(now), delay(flow.isQueued(), now), loss(now));
+            found = Stream.of(Symptom.values())
+                    .filter(this::standsOut)
+                    .findFirst()
+                    .orElse(null);
+        }
         if (found != null) {
-            symptomAt = now;
-        } else if (now - symptomAt > 2 * SLICES * pace.slice()) {
-            onTrial = false;
+            tryLinks(flow, now);
         }
-        if (found == null || cameWithTheLoad(found) || !standsOut(found)) {
-            finding = null;
-            return;
+        Symptom shown = found;
+        if (shown == null || followers().stream().noneMatch(peer -> isBetter(peer, shown))) {
+            symptom = null;
+        } else {
+            foundAt = symptom == null ? now : foundAt;
+            symptom = shown;
+            sickAt = now;
+            context.requestReview();
         }
-        if (finding == null) {
-            foundAt = now;
-        }
-        finding = found;
-        sickAt = now;
-        context.requestReview();
+        return suspicious;
     }
 
-    /** A delay far beyond what the load brought is a new trouble. */
-    private boolean cameWithTheLoad(Finding found) {
-        long delay = found.symptom() == Symptom.DELAY || found.symptom() == Symptom.NARROW_LINK ? found.size() : 0;
-        if (onTrial && delayOnTrial == 0) {
-            delayOnTrial = Math.max(delay, 2 * pace.sluggish());
+    /** A full link looks sick, and an idle one healthy. So the followers are made to send what this leader does. */
+    private void tryLinks(FlowControl flow, long now) {
+        // While entries go directly and do not queue, a successor could get by with one copy of each.
+        int copies = flow.isQueued() || flow.flow().rotating() ? 1 : followers().size();
+        double sent = sentPerSecond.usual(now - SLICES * pace.slice(), Long.MAX_VALUE) / 1e9 / copies;
+        int bytes = (int) Math.min(LinkTrial.MOST_BYTES, sent * pace.silence() / 2);
+        boolean worthIt = bytes >= LEAST_TRIAL_BYTES && context.levels.current() >= FeatureLevel.RELEASE_0_4;
+        neededBytesPerNano = worthIt ? sent : 0;
+        if (worthIt && now - triedAt > pace.quarantine() / 20) {
+            triedAt = now;
+            for (Peer peer : followers()) {
+                peer.path.triedBytesPerNano = 0;
+                context.send(peer.seat, Lane.CONTROL, new LinkTrial(bytes, 0));
+            }
         }
-        return onTrial && delay <= CONTRAST * delayOnTrial;
     }
 
     private void noteWork(long now) {
         if (now - workReadAt >= pace.slice() / 2) {
             long worked = context.ports.clock().workNanos();
             spareTime.add(now, (long) (1e9 * (1 - (worked - workedNanos) / (double) (now - workReadAt))));
+            sentPerSecond.add(now, (long) (1e9 * (context.sentBytes() - sentBytes) / (now - workReadAt)));
+            sentBytes = context.sentBytes();
             workedNanos = worked;
             workReadAt = now;
         }
     }
 
-    private @Nullable Finding findSymptom(long now) {
-        List<Peer> followers = followers();
-        if (followers.size() < 2) {
-            return null;
-        }
-        boolean backlog = now - backlogAt < pace.slice();
-        long delay = followers.stream()
-                .mapToLong(peer -> lasting(backlog ? peer.path.roundTrips::usual : peer.path.roundTrips::standing, now))
+    private long delay(boolean queued, long now) {
+        long delay = followers().stream()
+                .mapToLong(peer -> lasting(queued ? peer.path.roundTrips::usual : peer.path.roundTrips::standing, now))
                 .min()
                 .orElseThrow();
-        if (delay > (backlog ? pace.sluggish() / 2 : pace.sluggish())) {
-            return new Finding(backlog ? Symptom.NARROW_LINK : Symptom.DELAY, delay);
-        }
-        long late = probes.lateness.usual(now - SLICES * pace.slice(), Long.MAX_VALUE);
-        // One slice has so few wake-ups that it may look better than it was.
-        boolean lateThroughout = lasting(probes.lateness::usual, now) > pace.sluggish() / 2;
-        // A loop that is late because it works most of the time would be as late on any machine.
-        if (late > pace.sluggish() && lateThroughout && lasting(spareTime::usual, now) > 1e9 / 2) {
-            return new Finding(Symptom.STARVED, late);
-        }
-        return findLoss(followers, now);
+        return delay > (queued ? pace.sluggish() / 2 : pace.sluggish()) ? delay : 0;
     }
 
-    private @Nullable Finding findLoss(List<Peer> followers, long now) {
+    private long lateness(long now) {
+        long late = probes.lateness.usual(now - SLICES * pace.slice(), Long.MAX_VALUE);
+        // One slice has so few wake-ups that it may look better than it was.
+        boolean throughout = late > pace.sluggish() && lasting(probes.lateness::usual, now) > pace.sluggish() / 2;
+        // A loop that is late because it has much to do would be as late on any machine.
+        return throughout && lasting(spareTime::usual, now) > 1e9 * 2 / 3 ? late : 0;
+    }
+
+    private long loss(long now) {
         long since = Math.max(leadingSince, now - 2 * SLICES * pace.slice());
+        List<Peer> followers = followers();
         List<List<Long>> stalls = followers.stream()
                 .map(peer -> peer.path.roundTrips.stalls(since, 2 * pace.sluggish()))
                 .filter(starts -> starts.size() > 1)
                 .toList();
-        List<Long> ages =
-                stalls.stream().flatMap(List::stream).map(at -> now - at).toList();
-        boolean lasting = ages.size() >= LEAST_STALLS
-                && ages.stream().anyMatch(age -> age < pace.slice())
-                && ages.stream().map(age -> age / pace.slice()).distinct().count() >= SLICES;
-        if (!lasting || 2 * stalls.size() <= followers.size()) {
-            return null;
-        }
-        long[] rates = followers.stream()
-                .mapToLong(peer -> probes.stallsPerThousand(peer.path, since))
-                .sorted()
-                .toArray();
-        return new Finding(Symptom.LOSS, rates[(rates.length - 1) / 2]);
+        List<Long> slices = stalls.stream()
+                .flatMap(List::stream)
+                .map(at -> (now - at) / pace.slice())
+                .toList();
+        boolean lasting = slices.size() >= LEAST_STALLS
+                && slices.contains(0L)
+                && slices.stream().distinct().count() >= SLICES;
+        return lasting && 2 * stalls.size() > followers.size()
+                ? median(followers.stream().map(peer -> probes.stallsPerThousand(peer.path, since)), 0)
+                : 0;
     }
 
     /** The least that a measure has been in any of the last slices. */
@@ -252,41 +249,37 @@ final class Checkup {
         return least;
     }
 
-    /** Whether most followers are far better off, and one of them could take over. */
-    private boolean standsOut(Finding found) {
-        List<Peer> followers = followers();
-        long better = followers.stream()
-                .map(peer -> peer.path.vitals())
-                .filter(Objects::nonNull)
-                .filter(vitals -> isFarBetter(vitals, found))
-                .count();
-        return 2 * better > followers.size() && followers.stream().anyMatch(peer -> isBetter(peer, found));
+    private boolean standsOut(Symptom candidate) {
+        return usualAmongFollowers(candidate) < Math.ceilDiv(candidate.measure.applyAsLong(own), CONTRAST);
     }
 
-    private boolean isBetter(Peer peer, Finding found) {
+    /** It must also carry twice the load, and have no trouble of its own that most of the others do not share. */
+    private boolean isBetter(Peer peer, Symptom found) {
         Vitals vitals = peer.path.vitals();
-        return vitals != null && !peer.wasSick() && isFarBetter(vitals, found) && !isAiling(vitals);
+        return vitals != null
+                && !peer.wasSick()
+                && peer.path.triedBytesPerNano >= 2 * neededBytesPerNano
+                && CONTRAST * found.measure.applyAsLong(vitals) < found.measure.applyAsLong(own)
+                && Stream.of(Symptom.values())
+                        .allMatch(any -> any.measure.applyAsLong(vitals) / CONTRAST
+                                <= Math.max(
+                                        any == Symptom.LOSS ? 0 : pace.sluggish() / CONTRAST,
+                                        usualAmongFollowers(any)));
     }
 
-    private static boolean isFarBetter(Vitals vitals, Finding found) {
-        return CONTRAST * found.symptom().measure.applyAsLong(vitals) < found.size();
+    /** What most of them are no worse than. One that has yet to tell counts as the worst. */
+    private long usualAmongFollowers(Symptom of) {
+        return median(
+                followers().stream()
+                        .map(peer -> peer.path.vitals())
+                        .map(vitals -> vitals == null ? Long.MAX_VALUE : of.measure.applyAsLong(vitals)),
+                1);
     }
 
-    /** Whether a follower has a trouble of its own, which most of the others do not share. */
-    private boolean isAiling(Vitals vitals) {
-        return isOutlier(vitals, Vitals::lateNanos, pace.sluggish())
-                || isOutlier(vitals, Vitals::pathNanos, pace.sluggish())
-                || isOutlier(vitals, Vitals::stallsPerThousand, 0);
-    }
-
-    private boolean isOutlier(Vitals vitals, ToLongFunction<Vitals> measure, long harmless) {
-        long[] all = followers().stream()
-                .map(peer -> peer.path.vitals())
-                .filter(Objects::nonNull)
-                .mapToLong(measure)
-                .sorted()
-                .toArray();
-        return all.length > 0 && measure.applyAsLong(vitals) > Math.max(harmless, CONTRAST * all[(all.length - 1) / 2]);
+    /** @param upper one for the higher of two middle values, and zero for the lower */
+    private static long median(Stream<Long> values, int upper) {
+        List<Long> sorted = values.sorted().toList();
+        return sorted.isEmpty() ? 0 : sorted.get((sorted.size() - 1 + upper) / 2);
     }
 
     private List<Peer> followers() {

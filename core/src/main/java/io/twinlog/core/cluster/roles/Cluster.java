@@ -4,6 +4,7 @@ import io.twinlog.core.cluster.ClusterSettings;
 import io.twinlog.core.cluster.ClusterStatus;
 import io.twinlog.core.cluster.DiskMachine;
 import io.twinlog.core.cluster.FeatureStatus;
+import io.twinlog.core.cluster.LogFlow;
 import io.twinlog.core.cluster.Logs;
 import io.twinlog.core.cluster.MemoryMachine;
 import io.twinlog.core.cluster.OrderResult;
@@ -34,7 +35,6 @@ import io.twinlog.core.port.Ports;
 import io.twinlog.core.port.Store;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.MalformedException;
-import io.twinlog.raft.Flow;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -228,18 +228,8 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
     }
 
     @Override
-    public int bestEntryBytes() {
-        return flow().entryBytes();
-    }
-
-    @Override
-    public long usefulUncommittedBytes() {
-        return flow().uncommittedBytes();
-    }
-
-    private Flow flow() {
-        Group group = participant instanceof SeatedNode node ? node.memoryGroup() : null;
-        return group == null ? Flow.UNLIMITED : group.raft.flow();
+    public LogFlow flow() {
+        return Objects.requireNonNull(leading().memoryGroup()).control();
     }
 
     /** The index of the last memory entry appended here, Raft's own included. */

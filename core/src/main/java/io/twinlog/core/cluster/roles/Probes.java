@@ -6,20 +6,28 @@ import io.twinlog.core.cluster.membership.Peer;
 import io.twinlog.core.cluster.membership.Peers;
 import io.twinlog.core.cluster.membership.ProbedPath;
 import io.twinlog.core.cluster.membership.Timings;
+import io.twinlog.core.cluster.messages.PeerMessage.LargeProbe;
+import io.twinlog.core.cluster.messages.PeerMessage.LinkTrial;
 import io.twinlog.core.cluster.messages.PeerMessage.Probe;
 import io.twinlog.core.cluster.messages.PeerMessage.ProbeReply;
 import io.twinlog.core.cluster.messages.Vitals;
+import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.core.port.Lane;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Times the network and this node's own loop. A working leader probes its followers now and then. If anything looks slow
+ * Times the network and this node's own loop. A leader probes its followers now and then. If anything looks slow
  * it calls an <em>examination</em>, during which all nodes probe each other, and wake often enough to know when their own
  * loops were away. {@link Checkup} judges the results.
  */
 final class Probes {
+    /** More than one packet of Ethernet. */
+    private static final byte[] PADDING = new byte[2 << 10];
+
     /** How long after it was due each round of probes was sent. */
     final Timings lateness = new Timings();
 
@@ -28,11 +36,16 @@ final class Probes {
     private final Pace pace;
     private long examinedUntil = Peer.NEVER;
     private long examinedSince;
-    private long slowAt = Peer.NEVER;
+    private long lateAt = Peer.NEVER;
+    private long largeSentAt = Peer.NEVER;
     private long dueAt = Long.MAX_VALUE;
     private long polledAt;
     private long lastAbsence;
     private long lastAbsenceEndedAt = Peer.NEVER;
+    private @Nullable Trial trial;
+
+    /** This follower's burst to the others, which is timed at each answer. */
+    private record Trial(String leader, long sentAt, int bytesEach, Set<String> answered) {}
 
     Probes(Context context, Peers peers) {
         this.context = context;
@@ -50,9 +63,11 @@ final class Probes {
         return examining() ? context.now() - examinedSince : 0;
     }
 
-    /** When a probe or this node's loop was last slow enough to deserve a closer look. */
-    long slowAt() {
-        return slowAt;
+    /** To how many seats a probe has been slow since then. All count if this node's own loop was late. */
+    long slowPaths(long since) {
+        return peers.present().stream()
+                .filter(peer -> Math.max(lateAt, peer.path.slowAt) > since)
+                .count();
     }
 
     /** Begins an examination, or makes it last a little longer. */
@@ -68,15 +83,19 @@ final class Probes {
         examinedUntil = now + 2 * pace.silence();
     }
 
-    /** To be called on every pass of the loop. Returns whether a round of probes is due. */
-    boolean poll(boolean wanted, long now) {
+    /**
+     * To be called on every pass of the loop. Returns whether a round of probes is due.
+     *
+     * @param pause between rounds outside an examination; zero for none
+     */
+    boolean poll(long pause, long now) {
         if (now < examinedUntil && now - polledAt > pace.glance() * 3 / 2) {
             lastAbsence = now - polledAt;
             lastAbsenceEndedAt = now;
             peers.seated().forEach(peer -> peer.path.onLoopAway(lastAbsence));
         }
         polledAt = now;
-        dueAt = wanted || now < examinedUntil ? Math.min(dueAt, now + pace.heartbeat()) : Long.MAX_VALUE;
+        dueAt = now < examinedUntil ? dueAt : pause == 0 ? Long.MAX_VALUE : Math.min(dueAt, now + pause);
         return now >= dueAt;
     }
 
@@ -87,16 +106,57 @@ final class Probes {
     void sendRound(Probe probe) {
         long now = probe.sentAt();
         lateness.add(now, now - dueAt);
-        if (now - dueAt > pace.sluggish()) {
-            slowAt = now;
-        }
+        lateAt = now - dueAt > pace.sluggish() ? now : lateAt;
+        boolean large = now - largeSentAt >= pace.calm() && context.levels.current() >= FeatureLevel.RELEASE_0_4;
         for (Peer peer : peers.present()) {
             peer.path.onSent(now);
             context.send(peer.seat, Lane.CONTROL, probe);
+            if (large) {
+                sendLarge(peer, now);
+            }
         }
+        largeSentAt = large ? now : largeSentAt;
         // An uneven pause keeps the rounds out of step with a processor that is rationed by the clock.
-        long pause = examining() ? pace.heartbeat() / 2 : pace.heartbeat();
-        dueAt = now + pause * 3 / 4 + context.ports.random().nextLong(pause / 4 + 1);
+        long pause = pace.heartbeat() / 2;
+        dueAt = examining() ? now + pause * 3 / 4 + context.ports.random().nextLong(pause / 4 + 1) : Long.MAX_VALUE;
+    }
+
+    /** A path may drop only full packets. These go on a connection of their own, so that the others still pass. */
+    private void sendLarge(Peer peer, long now) {
+        if (peer.path.owesLargeAnswer && now - largeSentAt < pace.patience()) {
+            peer.path.roundTrips.add(now, now - largeSentAt);
+            peer.path.slowAt = now;
+        }
+        peer.path.owesLargeAnswer = true;
+        context.send(peer.seat, Lane.BULK, new LargeProbe(now, false, PADDING));
+    }
+
+    void onLargeProbe(String from, LargeProbe probe) {
+        Trial running = trial;
+        if (!probe.answer()) {
+            context.send(from, Lane.BULK, new LargeProbe(probe.sentAt(), true, PADDING));
+        } else if (probe.sentAt() == largeSentAt) {
+            peers.get(from).path.owesLargeAnswer = false;
+        } else if (running != null && probe.sentAt() == running.sentAt && running.answered.add(from)) {
+            long nanos = Math.max(1, context.now() - running.sentAt);
+            context.send(
+                    running.leader, Lane.CONTROL, new LinkTrial(running.answered.size() * running.bytesEach, nanos));
+        }
+    }
+
+    void onLinkTrial(String from, LinkTrial order) {
+        if (order.nanos() > 0) {
+            ProbedPath path = peers.get(from).path;
+            path.triedBytesPerNano = Math.max(path.triedBytesPerNano, order.bytes() / (double) order.nanos());
+            return;
+        }
+        List<Peer> others =
+                peers.present().stream().filter(peer -> !peer.seat.equals(from)).toList();
+        byte[] share = new byte[Math.min(order.bytes(), LinkTrial.MOST_BYTES) / Math.max(1, others.size())];
+        // Just before now, so that it is not taken for a round of this pass.
+        trial = new Trial(from, context.now() - 1, share.length, new HashSet<>());
+        LargeProbe burst = new LargeProbe(trial.sentAt, false, share);
+        others.forEach(peer -> context.send(peer.seat, Lane.BULK, burst));
     }
 
     void onProbe(String from, Probe probe) {
@@ -110,9 +170,10 @@ final class Probes {
 
     void onReply(String from, ProbeReply reply) {
         long now = context.now();
-        if (peers.get(from).path.take(reply, reply.timed() && examining(), awayNanos(), now)
+        ProbedPath path = peers.get(from).path;
+        if (path.take(reply, reply.timed() && examining(), awayNanos(), now)
                 && now - reply.sentAt() > pace.sluggish()) {
-            slowAt = now;
+            path.slowAt = now;
         }
     }
 

@@ -16,6 +16,7 @@ import io.twinlog.core.cluster.messages.PeerMessage.Declined;
 import io.twinlog.core.cluster.messages.PeerMessage.News;
 import io.twinlog.core.cluster.messages.PeerMessage.Place;
 import io.twinlog.core.cluster.messages.PeerMessage.Pulled;
+import io.twinlog.core.cluster.messages.PeerMessage.Stripe;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -85,7 +86,7 @@ final class ReadReplica implements Participant {
     public void rebuildMemory() {
         tables.distrust();
         caughtUp = false;
-        fetch = new MemoryFetch(context, tables, this::anySeat, Place.START_OF_COPY, 0);
+        fetch = new MemoryFetch(context, tables, this::seatsToTry, Place.START_OF_COPY, 0);
     }
 
     @Override
@@ -168,14 +169,14 @@ final class ReadReplica implements Participant {
     }
 
     private MemoryFetch newFetch() {
-        return new MemoryFetch(context, tables, this::anySeat, new Place(0, null), 0);
+        return new MemoryFetch(context, tables, this::seatsToTry, new Place(0, null, Stripe.ALL), 0);
     }
 
     /** Those in this replica's rack are tried first. */
-    private String anySeat() {
+    private List<String> seatsToTry() {
         List<String> all = context.roster().allSeats();
         List<String> near = all.stream().filter(context.racks::isNear).toList();
         List<String> seats = vainChoices++ < 2 * near.size() ? near : all;
-        return context.addressOf(seats.get(context.ports.random().nextInt(seats.size())));
+        return seats.stream().map(context::addressOf).toList();
     }
 }

@@ -25,6 +25,8 @@ import io.twinlog.core.cluster.messages.PeerMessage.CheckpointPart;
 import io.twinlog.core.cluster.messages.PeerMessage.CheckpointPull;
 import io.twinlog.core.cluster.messages.PeerMessage.Consensus;
 import io.twinlog.core.cluster.messages.PeerMessage.Declined;
+import io.twinlog.core.cluster.messages.PeerMessage.LargeProbe;
+import io.twinlog.core.cluster.messages.PeerMessage.LinkTrial;
 import io.twinlog.core.cluster.messages.PeerMessage.Order;
 import io.twinlog.core.cluster.messages.PeerMessage.OrderReply;
 import io.twinlog.core.cluster.messages.PeerMessage.Probe;
@@ -160,6 +162,8 @@ final class SeatedNode implements Participant {
             case OrderReply reply -> orders.onReply(reply);
             case Probe probe -> checkup.onProbe(from, probe);
             case ProbeReply reply -> checkup.probes.onReply(from, reply);
+            case LargeProbe probe -> checkup.probes.onLargeProbe(from, probe);
+            case LinkTrial trial -> checkup.probes.onLinkTrial(from, trial);
             default -> {}
         }
     }

@@ -21,8 +21,8 @@ import io.twinlog.raft.Member;
 import io.twinlog.raft.RaftLog;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
@@ -91,6 +91,9 @@ final class StatusView {
         List<String> voting = seats.stream()
                 .filter(seat -> votes(seat.disk()) && votes(seat.memory()))
                 .map(SeatStatus::name)
+                // Nothing would commit while a voter that has fallen behind caught up.
+                .filter(seat ->
+                        Objects.requireNonNull(reports.get(seat)).standing().memoryCaughtUp())
                 .toList();
         boolean mayLoseOne = node.led()
                 && voting.stream()
@@ -120,9 +123,7 @@ final class StatusView {
     private LinkStatus links(List<String> voting) {
         Group memory = node.memoryGroup();
         return new LinkStatus(
-                memory == null || !memory.raft.isLeader()
-                        ? null
-                        : memory.raft.flow().delivery().name().toLowerCase(Locale.ROOT),
+                memory == null || !memory.raft.isLeader() ? null : memory.flow().rotating() ? "rotating" : "direct",
                 context.racks.named(context.roster()),
                 node.led() && context.racks.mayLoseAny(context.roster(), voting));
     }

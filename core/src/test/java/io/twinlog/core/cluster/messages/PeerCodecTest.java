@@ -156,10 +156,11 @@ class PeerCodecTest {
         Stream<PeerMessage> others = Stream.of(
                 new Beacon("a:1", "n1", 1, 2, 3, 4, 5, report().encode()),
                 new EngineNote("a:1", 1, new byte[] {2}),
+                new Pull("a:1", 1, 2, false, 5, 3, 4, new Place(7, null, new PeerMessage.Stripe(1, 3)), 3),
                 new Pull("a:1", 1, 2, true, -1, 3, 4, Place.START_OF_COPY, 2),
                 new Pulled(
                         1,
-                        new Place(2, null),
+                        new Place(2, null, PeerMessage.Stripe.ALL),
                         3,
                         4,
                         "n1",
@@ -173,6 +174,8 @@ class PeerCodecTest {
                 new DeclareLost(1, 2, List.of("n1")),
                 new ChangeSeats(1, List.of("n1"), SEATS),
                 new OrderReply(1, true, new OrderResult(false, "no")),
+                new PeerMessage.LargeProbe(5, true, new byte[3]),
+                new PeerMessage.LinkTrial(5, 6),
                 new PeerMessage.Probe(5, true, false, true),
                 new PeerMessage.ProbeReply(5, true, 7, new Vitals(1, 2, 3)),
                 new PeerMessage.ProbeReply(5, false, 0, null),

@@ -64,7 +64,7 @@ record Setup(
     private static Links chooseLinks(Dice dice) {
         return dice.nextBoolean()
                 ? Links.DEFAULT.withAllowance(dice.spread(5_000, 2_000_000))
-                : Links.DEFAULT.withDelivery(dice.pick(List.of("auto", "paired", "rotating", "rotating")));
+                : Links.DEFAULT.withDelivery(dice.pick(List.of("auto", "direct", "rotating", "rotating")));
     }
 
     private static EngineSettings chooseEngine(Dice dice) {

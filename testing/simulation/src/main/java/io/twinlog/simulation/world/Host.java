@@ -11,6 +11,7 @@ public final class Host {
     private final String name;
     final int number;
     private final Uplink uplink;
+    private final Uplink downlink;
     private boolean powered = true;
     private long wallOffsetMillis = START_OF_RUN_MILLIS;
     private @Nullable Task task;
@@ -21,6 +22,7 @@ public final class Host {
         this.name = name;
         this.number = number;
         this.uplink = new Uplink(world);
+        this.downlink = new Uplink(world);
     }
 
     public String name() {
@@ -33,6 +35,11 @@ public final class Host {
 
     public Uplink uplink() {
         return uplink;
+    }
+
+    /** The same, for what other nodes send to it. */
+    public Uplink downlink() {
+        return downlink;
     }
 
     public boolean powered() {

@@ -168,6 +168,10 @@ public final class PeerPort implements PeerNetwork {
         }
 
         private void transmit(Lane lane, byte[] message) {
+            if (!task.host().uplink().passes(message.length)
+                    || !target.downlink().passes(message.length)) {
+                return;
+            }
             Dice dice = world.dice();
             Network.Weather weather = network.weather();
             if (dice.chance(weather.repeats())) {
@@ -176,7 +180,10 @@ public final class PeerPort implements PeerNetwork {
             if (dice.chance(weather.stragglers())) {
                 straggle(message);
             } else if (!dice.chance(weather.loss())) {
-                long delay = network.delay() + task.host().uplink().carry(message.length);
+                long delay = network.delay()
+                        + Math.max(
+                                task.host().uplink().carry(message.length),
+                                target.downlink().carry(message.length));
                 long arrival = Math.max(lastArrival[lane.ordinal()], world.now() + delay);
                 lastArrival[lane.ordinal()] = arrival;
                 world.at(arrival, () -> arrive(message));

@@ -29,6 +29,7 @@ public final class Uplink {
     private final World world;
     private Condition condition = Condition.PERFECT;
     private long busyUntil;
+    private boolean dropsFullPackets;
 
     Uplink(World world) {
         this.world = world;
@@ -37,6 +38,15 @@ public final class Uplink {
     public void set(Condition newCondition) {
         condition = newCondition;
         busyUntil = 0;
+    }
+
+    /** From now on only small messages between nodes pass, as when two ends disagree on the size of a packet. */
+    public void dropFullPackets() {
+        dropsFullPackets = true;
+    }
+
+    boolean passes(long bytes) {
+        return bytes < PACKET_BYTES || !dropsFullPackets;
     }
 
     /** Takes a message, and returns how much later it arrives than over a perfect link. All connections share one queue,

@@ -47,14 +47,18 @@ final class ToyMemory implements MemoryMachine {
     @Override
     public void readCopy(byte[] cursor, Consumer<CopyPart> done) {
         int cell = cursor.length == 0 ? 0 : cursor[0];
-        byte[] content = new ByteSink().writeByte(cell).writeLong(cells[cell]).toByteArray();
+        boolean wanted = cursor.length < 3 || cell % cursor[2] == cursor[1];
+        byte[] content =
+                wanted ? new ByteSink().writeByte(cell).writeLong(cells[cell]).toByteArray() : new byte[0];
         done.accept(new CopyPart(applied, content, cell + 1 < cells.length ? new byte[] {(byte) (cell + 1)} : null));
     }
 
     @Override
     public void installCopy(CopyPart part) {
         ByteSource in = new ByteSource(part.content());
-        cells[in.readByte()] = in.readLong();
+        if (in.hasRemaining()) {
+            cells[in.readByte()] = in.readLong();
+        }
         applied = part.index();
         whole = part.next() == null;
     }

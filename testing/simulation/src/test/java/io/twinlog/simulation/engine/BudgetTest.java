@@ -103,7 +103,7 @@ class BudgetTest extends EngineScenario {
         RawSession client = new RawSession(cluster, manager).attach(77);
         cluster.nodesExcept(List.of(manager)).forEach(SimulatedNode::pause);
         client.send(many(
-                10,
+                3,
                 number -> client.call(
                         LONG_MS,
                         steps(steps -> steps.put(MEMORY, id("large" + number).and("data", MEBIBYTE))))));

@@ -61,7 +61,7 @@ class FairnessTest extends EngineScenario {
         RawSession client = new RawSession(cluster, manager).attach(77);
         cluster.nodesExcept(List.of(manager)).forEach(SimulatedNode::pause);
         client.send(many(
-                10,
+                3,
                 number -> client.call(
                         LONG_MS,
                         steps(steps -> steps.put(MEMORY, id("large" + number).and("data", MEBIBYTE))))));

@@ -1,0 +1,16 @@
+package io.twinlog.core.cluster;
+
+/** What the links ask of whoever proposes to the memory log. */
+public interface LogFlow {
+    /** How much more may be proposed without queuing for the links. It may be negative. */
+    long roomBytes();
+
+    /** An entry that has reached this size should be proposed at once. */
+    int entryBytes();
+
+    /** The earliest time at which to propose a smaller one; {@code Long.MAX_VALUE} until another has committed. */
+    long nextSmallEntryAt();
+
+    /** Says how many answers wait for the entry that is being proposed. */
+    void noteAnswers(int answers);
+}

@@ -1,0 +1,152 @@
+package io.twinlog.core.cluster.memory;
+
+import io.twinlog.core.cluster.membership.Context;
+import io.twinlog.core.cluster.messages.PeerMessage.Declined;
+import io.twinlog.core.cluster.messages.PeerMessage.Part;
+import io.twinlog.core.cluster.messages.PeerMessage.Place;
+import io.twinlog.core.cluster.messages.PeerMessage.Pull;
+import io.twinlog.core.cluster.messages.PeerMessage.Pulled;
+import io.twinlog.core.port.Lane;
+import io.twinlog.raft.Entry;
+import java.util.ArrayDeque;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Pulls one stripe from one source at a time. A reply is acknowledged once it is used, which bounds those that wait here. */
+final class StripeFetch {
+    private final Context context;
+    private final ArrayDeque<Pulled> waiting = new ArrayDeque<>();
+
+    @Nullable
+    String source;
+
+    /** What has arrived. */
+    private Place place;
+
+    /** How many entries of the first reply that waits have been taken. */
+    private int entriesTaken;
+
+    private long stream;
+    private int taken;
+    private long askAt;
+    private boolean asked;
+
+    StripeFetch(Context context, Place from) {
+        this.context = context;
+        this.place = from;
+        restart(0);
+    }
+
+    Place place() {
+        return place;
+    }
+
+    boolean hasPartsToCome() {
+        return place.cursor() != null || waiting.stream().anyMatch(reply -> reply.part() != null);
+    }
+
+    /** Whether its next part may yet have to be installed before the next entry. */
+    boolean holdsUpEntries() {
+        return place.cursor() != null && waiting.isEmpty();
+    }
+
+    void add(Pulled pulled) {
+        waiting.add(pulled);
+        place = pulled.to();
+        dropIfUsed(false);
+    }
+
+    /** Its next part, if that is the first of a copy, or shows the tables after this entry. */
+    @Nullable
+    Part takePartAt(long index) {
+        Pulled first = waiting.peekFirst();
+        Part part = first == null || entriesTaken < first.entries().size() ? null : first.part();
+        if (first == null
+                || part == null
+                || (first.from().after() >= 0 && part.position().index() != index)) {
+            return null;
+        }
+        dropIfUsed(true);
+        return part;
+    }
+
+    @Nullable
+    Entry takeEntry(long index) {
+        Pulled first = waiting.peekFirst();
+        if (first == null
+                || entriesTaken == first.entries().size()
+                || first.entries().get(entriesTaken).index() != index) {
+            return null;
+        }
+        Entry entry = first.entries().get(entriesTaken++);
+        dropIfUsed(false);
+        return entry;
+    }
+
+    private void dropIfUsed(boolean partTaken) {
+        Pulled first = waiting.getFirst();
+        if (entriesTaken < first.entries().size() || (first.part() != null && !partTaken)) {
+            return;
+        }
+        waiting.removeFirst();
+        entriesTaken = 0;
+        taken++;
+        asked = false;
+        askAt = context.now();
+        if (first.to().cursor() == null) {
+            // A short pause lets entries gather, so that a busy source is not woken for each.
+            restart(place.after() >= first.applied() ? context.pace.notice() : 0);
+        }
+    }
+
+    boolean isAnsweredBy(Declined declined) {
+        return declined.stream() == stream;
+    }
+
+    void turnTo(@Nullable String next) {
+        source = next;
+        restart(next == null ? context.pace.urgent() : 0);
+    }
+
+    void restart(long pause) {
+        stream = context.newId();
+        taken = 0;
+        asked = false;
+        askAt = context.now() + pause;
+    }
+
+    /** Asks if that is due, and returns when it next has work. */
+    long poll(Supplier<@Nullable String> chooseSource, long epoch, long atLeast) {
+        long now = context.now();
+        if (now < askAt) {
+            return askAt;
+        }
+        if (!waiting.isEmpty() && (source == null || asked || taken == 0)) {
+            // It waits for another stripe, so a new stream would only pile up more.
+            return Long.MAX_VALUE;
+        }
+        if (source == null || asked) {
+            source = chooseSource.get();
+            restart(0);
+        }
+        asked = source != null;
+        askAt = now + (asked ? context.pace.patience() : context.pace.urgent());
+        if (source != null) {
+            long revision = context.charter() == null ? -1 : context.roster().revision();
+            context.sendTo(
+                    source,
+                    Lane.CONTROL,
+                    new Pull(
+                            context.settings.self().address(),
+                            stream,
+                            taken,
+                            context.settings.replica(),
+                            revision,
+                            epoch,
+                            atLeast,
+                            place,
+                            context.levels.highestWithPullers()));
+        }
+        return askAt;
+    }
+}

@@ -1,0 +1,190 @@
+package io.twinlog.simulation;
+
+import static io.twinlog.client.Columns.with;
+import static io.twinlog.simulation.world.Time.MILLISECOND;
+import static io.twinlog.simulation.world.Time.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinlog.client.Steps;
+import io.twinlog.client.TableBuilder;
+import io.twinlog.client.Twinlog;
+import io.twinlog.core.cluster.ClusterSettings;
+import io.twinlog.core.cluster.ClusterSettings.Links;
+import io.twinlog.core.cluster.ClusterSettings.Sizes;
+import io.twinlog.core.cluster.ClusterStatus;
+import io.twinlog.core.manager.EngineSettings;
+import io.twinlog.core.node.NodeSettings;
+import io.twinlog.protocol.ColumnType;
+import io.twinlog.simulation.world.Uplink.Condition;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Nine nodes under an open load of one row each millisecond, over links that cannot all carry it. */
+class FlowTest {
+    private static final int ROW_BYTES = 5000;
+    private static final long LOG_BYTES_PER_SECOND = 1000L * ROW_BYTES;
+    private static final int MOST_OPEN_CALLS = 200;
+
+    private final Set<String> deliveries = new HashSet<>();
+    private SimulatedCluster cluster;
+    private Twinlog db;
+    private SimulatedNode leader;
+    private List<SimulatedNode> followers;
+    private long calls;
+    private int openCalls;
+    private int committed;
+    private long slowestCall;
+
+    @AfterEach
+    void stop() {
+        cluster.close();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"auto,1,80", "auto,4,80", "auto,4,40", "rotating,4,80", "rotating,4,5"})
+    void aSlowMinorityCostsTheCallersNothing(String delivery, int slow, int percent) {
+        start(Links.DEFAULT.withDelivery(delivery));
+        followers.subList(0, slow).forEach(node -> narrow(node, LOG_BYTES_PER_SECOND * percent / 100));
+        run(SECOND);
+
+        run(9 * SECOND);
+
+        assertThat(committed).isGreaterThan(8980);
+        assertThat(slowestCall).isLessThan(15 * MILLISECOND);
+        assertThat(deliveries).containsExactly(delivery.equals("auto") ? "direct" : delivery);
+        assertThat(status().mayLoseOne()).as("a node to spare").isEqualTo(slow < 4);
+    }
+
+    @Test
+    void fullLinksStayFullAndKeepTheirLockManagerWhileTheCallsWaitOutsideTheLog() {
+        start(Links.DEFAULT);
+        cluster.nodes().forEach(node -> narrow(node, LOG_BYTES_PER_SECOND * 80 / 100));
+        run(2 * SECOND);
+
+        run(10 * SECOND);
+
+        assertThat(committed).as("85 in 100 of the 7,900 that the links carry").isGreaterThan(6715);
+        assertThat(deliveries).containsExactly("rotating");
+        assertThat(status().memory().lastIndex() - status().memory().commitIndex())
+                .isLessThan(20);
+    }
+
+    @Test
+    void theLoadChoosesTheDelivery() {
+        start(Links.DEFAULT.withAllowance(4 * LOG_BYTES_PER_SECOND));
+        run(SECOND);
+        assertThat(deliveries).containsExactly("rotating");
+
+        for (int i = 0; i < 100; i++) {
+            write();
+            cluster.runFor(10 * MILLISECOND);
+        }
+        assertThat(status().links().delivery()).isEqualTo("direct");
+    }
+
+    @Test
+    void aLongerPathIsNotTakenForANarrowerOne() {
+        start(Links.DEFAULT);
+        cluster.nodes().forEach(node -> node.host().uplink().set(Condition.delayed(7 * MILLISECOND)));
+        run(SECOND);
+
+        run(2 * SECOND);
+
+        assertThat(committed).isGreaterThan(1980);
+        assertThat(slowestCall).isLessThan(50 * MILLISECOND);
+    }
+
+    @Test
+    void aPauseOfTheFollowersIsNotTakenForANarrowLink() {
+        start(Links.DEFAULT);
+        followers.forEach(SimulatedNode::pause);
+        run(150 * MILLISECOND);
+        followers.forEach(SimulatedNode::resume);
+        run(30 * MILLISECOND);
+
+        run(SECOND);
+
+        assertThat(slowestCall).isLessThan(5 * MILLISECOND);
+        assertThat(status().links().delivery()).isEqualTo("direct");
+    }
+
+    /** Each follower can send a little less than the log, so no single source could ever finish. */
+    @Test
+    void aRestartedNodeDrawsOnSeveralFollowersAndNeedsOneCopy() {
+        start(Links.DEFAULT);
+        run(SECOND);
+        SimulatedNode joiner = followers.getLast();
+        followers
+                .subList(0, 7)
+                .forEach(node -> node.host().uplink().set(Condition.narrow(LOG_BYTES_PER_SECOND * 9 / 10)));
+        joiner.kill();
+        joiner.start();
+
+        run(4 * SECOND);
+
+        assertThat(joiner.ready()).isTrue();
+        assertThat(cluster.world().trace().counts()).containsEntry("Copying the memory tables from {}", 1);
+        assertThat(cluster.verify().flawless()).isTrue();
+    }
+
+    private void start(Links links) {
+        cluster = SimulatedCluster.start(Long.getLong("seed", 1), 9, node -> settings(node.with(links)));
+        db = cluster.connect();
+        cluster.await(db.tables()
+                .createAsync(TableBuilder.memoryTable("rows")
+                        .key("id", ColumnType.INT64)
+                        .column("filler", ColumnType.BYTES)
+                        .build()));
+        leader = cluster.awaitLeader();
+        followers = cluster.nodesExcept(List.of(leader));
+        run(SECOND);
+    }
+
+    private static NodeSettings settings(ClusterSettings node) {
+        return new NodeSettings(node.with(Sizes.DEFAULT.withWindowBytes(16 << 20)), EngineSettings.DEFAULT);
+    }
+
+    private static void narrow(SimulatedNode node, long bytesPerSecond) {
+        node.host().uplink().set(Condition.narrow(bytesPerSecond));
+        node.host().downlink().set(Condition.narrow(bytesPerSecond));
+    }
+
+    private ClusterStatus status() {
+        return leader.node().cluster().status();
+    }
+
+    /** Begins the figures afresh. */
+    private void run(long duration) {
+        committed = 0;
+        slowestCall = 0;
+        deliveries.clear();
+        for (long millis = 0; millis < duration / MILLISECOND; millis++) {
+            if (openCalls < MOST_OPEN_CALLS) {
+                write();
+            }
+            cluster.runFor(MILLISECOND);
+            if (millis % 100 == 0) {
+                assertThat(cluster.findLeader()).contains(leader);
+                deliveries.add(status().links().delivery());
+            }
+        }
+    }
+
+    private void write() {
+        Steps steps = new Steps();
+        steps.put("rows", with("id", calls++ % 2000).and("filler", new byte[ROW_BYTES]))
+                .quiet();
+        long begun = cluster.world().now();
+        openCalls++;
+        var _ = db.runAsync(steps).whenComplete((_, failure) -> {
+            openCalls--;
+            committed += failure == null ? 1 : 0;
+            slowestCall = Math.max(slowestCall, cluster.world().now() - begun);
+        });
+    }
+}
