@@ -34,24 +34,27 @@ final class ItemPrograms {
     private final ItemRows rows;
     private final List<Program> plain;
     private final List<Program> counting;
+    private final List<Program> scanning;
 
     ItemPrograms(Shape shape, ShapeTables tables, ItemRows rows) {
         this.shape = shape;
         this.tables = tables;
         this.rows = rows;
-        plain = programs(false);
-        counting = programs(true);
+        plain = programs(false, false);
+        counting = programs(true, false);
+        scanning = programs(false, shape.someScan);
     }
 
-    private List<Program> programs(boolean counts) {
+    private List<Program> programs(boolean counts, boolean scans) {
         return Arrays.stream(Operation.values())
-                .map(operation -> new Program(operation, counts))
+                .map(operation -> new Program(operation, counts, scans))
                 .toList();
     }
 
     /** @param lease that of the call's client, if the shape is leased */
     void send(Twinlog db, Value lease, ItemCall call) {
-        Program program = (call.counter == ItemCall.NO_COUNTER ? plain : counting).get(call.operation.ordinal());
+        List<Program> uncounted = call.account % 10 == 0 ? scanning : plain;
+        Program program = (call.counter == ItemCall.NO_COUNTER ? uncounted : counting).get(call.operation.ordinal());
         Arguments arguments = ItemCall.reusedArguments().add(rows.key(call.key));
         if (shape.leased) {
             arguments.add(lease);
@@ -91,9 +94,12 @@ final class ItemPrograms {
         private final Columns key = with("id", ID);
         private int arguments = shape.leased ? 2 : 1;
 
-        Program(Operation operation, boolean counts) {
+        Program(Operation operation, boolean counts, boolean scans) {
             if (shape.diskRead != DiskRead.NONE) {
-                readDisk();
+                readDisk(shape.diskRead);
+            }
+            if (scans) {
+                readDisk(DiskRead.SCAN);
             }
             switch (operation) {
                 case PUT -> put();
@@ -126,14 +132,14 @@ final class ItemPrograms {
             return shape.leased ? put.lease(arg(1)) : put;
         }
 
-        private void readDisk() {
-            if (shape.diskRead == DiskRead.ABSENT) {
+        private void readDisk(DiskRead read) {
+            if (read == DiskRead.ABSENT) {
                 RowStep absent = steps.get(tables.accounts.name(), with("name", ID));
                 readers.add((_, result) -> require(result.row(absent).isEmpty(), "it found an account that is absent"));
                 return;
             }
             Columns name = with("name", argument((call, out) -> out.add(Names.name(call.account))));
-            if (shape.diskRead == DiskRead.SCAN) {
+            if (read == DiskRead.SCAN) {
                 RangeStep scan = steps.scan(Scan.of(tables.grants.name()).prefix(name));
                 readers.add((call, result) -> require(
                         numbers(result.page(scan).rows(), "name", Names.name(call.account))
@@ -142,7 +148,7 @@ final class ItemPrograms {
                 return;
             }
             RowStep account = steps.get(tables.accounts.name(), name).quiet();
-            if (shape.diskRead == DiskRead.PRESENT) {
+            if (read == DiskRead.PRESENT) {
                 account.expect(with("plan", argument((call, out) -> out.add(ItemRows.planOf(call.account)))));
                 return;
             }

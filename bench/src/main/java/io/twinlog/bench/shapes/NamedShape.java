@@ -30,6 +30,11 @@ enum NamedShape {
     DEPENDENT_READ(PLAIN, shape -> shape.diskRead = DiskRead.DEPENDENT),
     DISK_SCAN(PLAIN, shape -> shape.diskRead = DiskRead.SCAN),
     COLD_READ(PRESENT_READ, shape -> shape.coldAccounts = true),
+    COLD_SCAN(null, shape -> {
+        shape.diskRead = DiskRead.PRESENT;
+        shape.coldAccounts = true;
+        shape.someScan = true;
+    }),
     SKEWED(PLAIN, shape -> shape.hotShare = 0.9),
     ONE_KEY(PLAIN, shape -> shape.oneKey = true),
     COUNTER(PLAIN, shape -> shape.countingShare = 0.5),

@@ -66,6 +66,9 @@ final class Shape {
     /** Whether there are too many accounts, and too large, for the nodes' caches. */
     boolean coldAccounts;
 
+    /** Whether a tenth of the calls also scan the grants of their account. */
+    boolean someScan;
+
     /** The share of the calls whose items are Zipf. The rest are uniform. */
     double hotShare;
 
@@ -148,6 +151,7 @@ final class Shape {
         addIf(parts, leased, "leased");
         addIf(parts, leaseEndRate > 0, "empty leases end");
         addIf(parts, diskRead != DiskRead.NONE, (coldAccounts ? "cold " : "") + words(diskRead) + " disk reads");
+        addIf(parts, someScan, "a tenth also scan");
         addIf(parts, hotShare > 0, "%.0f%% Zipf".formatted(100 * hotShare));
         addIf(parts, oneKey, "one key");
         addIf(parts, countingShare > 0, "%.0f%% add to a counter of %d".formatted(100 * countingShare, counters));

@@ -97,7 +97,7 @@ final class ShapeTables {
         if (shape.uniqueIndex) {
             db.tables().createIndex(items.name(), new IndexDefinition(BY_TAG, List.of("tag"), true));
         }
-        if (shape.diskRead == DiskRead.SCAN) {
+        if (shape.diskRead == DiskRead.SCAN || shape.someScan) {
             loader.fill(
                     grants,
                     0,
@@ -105,7 +105,8 @@ final class ShapeTables {
                     0,
                     null,
                     (row, grant) -> row.add(Names.name(grant / GRANTS)).add(grant % GRANTS));
-        } else if (shape.diskRead != DiskRead.NONE) {
+        }
+        if (shape.diskRead != DiskRead.NONE && shape.diskRead != DiskRead.SCAN) {
             int bytes = shape.coldAccounts ? COLD_ACCOUNT_BYTES : options.userBytes;
             loader.fill(
                     accounts,

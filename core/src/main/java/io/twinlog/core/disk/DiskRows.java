@@ -86,6 +86,19 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
         return cache.usedBytes();
     }
 
+    /** The loop alone changes the cache, so it can read it while the gate is open. */
+    public CachedKeys cachedKeys(CachedKeys.Cursor cursor) {
+        return cache.keysFrom(cursor);
+    }
+
+    /** Those of another node's cached rows and prefixes that this cache lacks. */
+    public List<Wanted> uncached(CachedKeys page) {
+        return page.keys().stream()
+                .filter(key -> !cache.holds(page.cacheTable(), key))
+                .map(key -> PrefixCache.wantedFor(page.cacheTable(), key))
+                .toList();
+    }
+
     public long misses() {
         return misses.sum();
     }

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PrefixCache {
     private static final int MOST_BYTES = 16 << 10;
+    private static final int USUAL_ROWS = 128;
 
     private final RowCache cache;
 
@@ -26,6 +27,12 @@ final class PrefixCache {
 
     static boolean isPrefix(byte[] from, byte @Nullable [] to) {
         return from.length > 0 && Arrays.equals(to, Keys.endOfPrefix(from));
+    }
+
+    /** What to fetch for a key of the row cache, which is a row's or a prefix. */
+    static Wanted wantedFor(int cacheTable, byte[] key) {
+        byte[] from = DiskKeys.row(cacheTable < 0 ? ~cacheTable : cacheTable, key);
+        return cacheTable < 0 ? new Wanted(from, Keys.endOfPrefix(from), USUAL_ROWS) : new Wanted(from, null, 1);
     }
 
     /** Whether this holds every row of a prefix, and is small enough to keep. */

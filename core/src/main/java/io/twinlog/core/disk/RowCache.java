@@ -9,6 +9,7 @@ import io.twinlog.protocol.ByteSink;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -23,6 +24,8 @@ final class RowCache {
     static final int UNKNOWN = -2;
 
     private static final int EVICTED_AT_ONCE = 64;
+    private static final int KEYS_IN_PAGE = 1_024;
+    private static final int LISTED_BYTES = 64 << 10;
     private static final int ADMITTED_ONE_IN = 8;
     /** The cache is not told when a table is dropped, so past this many it lets one go for each new one. */
     private static final int MAX_TABLES = 4_096;
@@ -105,6 +108,37 @@ final class RowCache {
         }
     }
 
+    CachedKeys keysFrom(CachedKeys.Cursor cursor) {
+        Table table = tables.values().stream()
+                .filter(each -> each.id >= cursor.cacheTable())
+                .min(Comparator.comparingInt(each -> each.id))
+                .orElse(null);
+        if (table == null) {
+            return new CachedKeys(0, List.of(), null);
+        }
+        List<byte[]> keys = new ArrayList<>();
+        boolean ended = list(table, table.id == cursor.cacheTable() ? cursor.after() : null, KEYS_IN_PAGE, keys);
+        return new CachedKeys(
+                table.id,
+                keys,
+                ended ? new CachedKeys.Cursor(table.id + 1, null) : new CachedKeys.Cursor(table.id, keys.getLast()));
+    }
+
+    /** Adds the next keys of a table, up to this many or {@link #LISTED_BYTES}. Returns whether there are no more. */
+    private static boolean list(Table table, byte @Nullable [] after, int most, List<byte[]> keys) {
+        int[] bytes = {0};
+        return table.rows.scan(FIRST_KEY, null, after, (row, keyLength, _) -> {
+            keys.add(Arrays.copyOf(row, keyLength));
+            bytes[0] += keyLength;
+            return keys.size() < most && bytes[0] < LISTED_BYTES;
+        });
+    }
+
+    boolean holds(int tableId, byte[] key) {
+        discarded.truncate(0);
+        return get(store.access(), tableId, new RowKey(key), discarded) != UNKNOWN;
+    }
+
     boolean holdsAnyOf(int tableId) {
         return tables.containsKey(tableId);
     }
@@ -167,10 +201,7 @@ final class RowCache {
     private void evictSome() {
         Table table = toEvictFrom.getFirst();
         List<byte[]> keys = new ArrayList<>();
-        boolean ended = table.rows.scan(FIRST_KEY, null, lastEvicted, (row, keyLength, _) -> {
-            keys.add(Arrays.copyOf(row, keyLength));
-            return keys.size() < EVICTED_AT_ONCE;
-        });
+        boolean ended = list(table, lastEvicted, EVICTED_AT_ONCE, keys);
         lastEvicted = ended ? null : keys.getLast();
         keys.forEach(key -> remove(table, new RowKey(key)));
         if (table.bytes == 0) {

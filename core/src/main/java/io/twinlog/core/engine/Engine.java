@@ -52,6 +52,7 @@ public final class Engine implements MemoryMachine, Desk, AutoCloseable {
     private final DiskRows diskRows;
     private final DiskSource diskSource;
     private final Fetcher fetcher;
+    private final CacheCopier cacheCopier;
     private final PeerCalls calls;
     private final ReadBarrier barrier;
     private final Watches watches;
@@ -77,6 +78,7 @@ public final class Engine implements MemoryMachine, Desk, AutoCloseable {
         watches = new Watches(logs, settings.historyBytes(), this::whenCurrent);
         diskSource = new DiskSource(logs, clock, ports.tableStore(), disk, diskRows, calls);
         fetcher = new Fetcher(clock, diskSource, diskRows);
+        cacheCopier = new CacheCopier(logs, clock, calls, diskRows, fetcher);
         Counters counters = new Counters();
         workplace = new Workplace(clock, threads, gate, budget, diskRows, counters);
         MemoryState memory = new MemoryState(gate, 0, 0, diskRows);
@@ -193,6 +195,11 @@ public final class Engine implements MemoryMachine, Desk, AutoCloseable {
         return wait;
     }
 
+    /** In each pass of a node that may be the next lock manager. Returns the nanoseconds until it has more to do. */
+    public long keepCacheWarm() {
+        return cacheCopier.poll(clock.nowNanos());
+    }
+
     /** Comes before the gate opens, so that one shutting serves the transactions and the cache. */
     private long tendDiskRows(long nowNanos) {
         long written = logs.replicaSource() != null ? memory().committed().publishedDiskIndex() : disk.writtenThrough();
@@ -286,6 +293,8 @@ public final class Engine implements MemoryMachine, Desk, AutoCloseable {
     private void answerPeer(PeerCalls.Question question, ByteSource argument, Consumer<byte[]> reply) {
         if (question == PeerCalls.Question.DISK_ROWS) {
             diskSource.answerPeer(argument, reply);
+        } else if (question == PeerCalls.Question.CACHED_KEYS) {
+            reply.accept(cacheCopier.answerPeer(argument));
         } else if (roles.current() instanceof Role.Leading leading) {
             // The tail, since another follower may already have shown a reader more than is applied here.
             byte[] position =

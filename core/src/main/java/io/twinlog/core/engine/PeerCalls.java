@@ -22,7 +22,9 @@ final class PeerCalls {
         /** To the lock manager: one more than a position that is committed and covers all that is acknowledged, or 0. */
         CONFIRMED_POSITION(Lane.CONTROL),
         /** From a read replica or the lock manager: rows of the table store. A limit on their bytes may follow. */
-        DISK_ROWS(Lane.BULK);
+        DISK_ROWS(Lane.BULK),
+        /** From an heir, at feature level 3: a page of the keys in the cache of disk rows. */
+        CACHED_KEYS(Lane.BULK);
 
         private final Lane lane;
 

@@ -1,10 +1,12 @@
 package io.twinlog.core.node;
 
 import io.twinlog.core.cluster.MemoryMachine;
+import io.twinlog.core.cluster.Succession;
 import io.twinlog.core.cluster.roles.Cluster;
 import io.twinlog.core.engine.Engine;
 import io.twinlog.core.integrity.DiskChecksum;
 import io.twinlog.core.integrity.Integrity;
+import io.twinlog.core.port.Clock;
 import io.twinlog.core.port.PeerNetwork;
 import io.twinlog.core.port.Ports;
 import io.twinlog.core.port.Store;
@@ -12,6 +14,7 @@ import io.twinlog.core.port.Threads;
 import io.twinlog.core.state.DiskState;
 import io.twinlog.core.worker.Worker;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -21,15 +24,21 @@ import java.util.stream.Stream;
  * arrives or the time that {@code poll} returned is up.
  */
 public final class Node implements AutoCloseable {
+    private static final long HEIR_REVIEW_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private final Clock clock;
     private final Cluster cluster;
     private final Engine engine;
     private final Integrity integrity;
     private final DiskState disk = new DiskState();
     private final FrontDesk desk;
     private final List<Worker> workers;
+    private boolean heir;
+    private long reviewHeirAtNanos = Long.MIN_VALUE;
 
     public Node(NodeSettings settings, Ports ports, Threads threads) {
 
+        clock = ports.clock();
         DiskChecksum diskChecksum = new DiskChecksum(disk);
         cluster = new Cluster(settings.cluster(), ports, diskChecksum, new ToEngine());
         engine = new Engine(settings.engine(), ports, threads, cluster, disk, this::onMark);
@@ -83,11 +92,22 @@ public final class Node implements AutoCloseable {
         return cluster.ready() && engine.isWhole();
     }
 
+    /** Whether it is likely to be the next lock manager. See {@link Succession}. */
+    public boolean isHeir() {
+        long now = clock.nowNanos();
+        if (now >= reviewHeirAtNanos) {
+            reviewHeirAtNanos = now + HEIR_REVIEW_NANOS;
+            heir = Succession.isHeir(cluster.status());
+        }
+        return heir;
+    }
+
     /** Ends a pass. Returns the nanoseconds until the next is due; zero means at once. */
     public long poll() {
         engine.letWorkersIn();
         cluster.poll();
-        long wait = engine.poll();
+        long wait = isHeir() ? engine.keepCacheWarm() : Long.MAX_VALUE;
+        wait = Math.min(wait, engine.poll());
         wait = Math.min(wait, cluster.poll());
         wait = Math.min(wait, integrity.poll());
         desk.announceSeats();

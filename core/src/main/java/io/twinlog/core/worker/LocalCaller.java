@@ -10,6 +10,7 @@ import io.twinlog.protocol.wire.FrameWriter;
 import io.twinlog.protocol.wire.ReplyCodec;
 import io.twinlog.protocol.wire.Wire;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** A session for a part of the node itself, which speaks in requests and replies. Only its worker's thread may use it. */
@@ -27,7 +28,13 @@ public final class LocalCaller {
     }
 
     public void send(Request request) {
-        ByteSink frame = new FrameWriter().add(request).finish();
+        send(List.of(request));
+    }
+
+    public void send(List<Request> requests) {
+        FrameWriter frames = new FrameWriter();
+        requests.forEach(frames::add);
+        ByteSink frame = frames.finish();
         session.receive(ByteBuffer.wrap(frame.array(), 0, frame.size()));
     }
 

@@ -11,6 +11,7 @@ import io.twinlog.core.port.PeerNetwork;
 import io.twinlog.core.port.Ports;
 import io.twinlog.core.port.Store;
 import io.twinlog.core.port.Threads;
+import io.twinlog.core.worker.Worker;
 import io.twinlog.protocol.ByteSink;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 /** Three whole nodes on one thread, with a clock that jumps whenever they all wait. */
 final class Stage implements Clock, AutoCloseable {
     private static final List<Seat> SEATS = Seat.parseList("a=a:1,b=b:1,c=c:1");
-    private static final long BUDGET_BYTES = 16 << 20;
+    static final EngineSettings BUDGETS = EngineSettings.withBudgets(16 << 20, 2 << 20, 2 << 20);
     /** So small that a restarted node needs a copy. */
     private static final long WINDOW_BYTES = 512;
 
@@ -51,11 +52,15 @@ final class Stage implements Clock, AutoCloseable {
             return Objects.requireNonNull(node);
         }
 
+        Worker worker() {
+            return node().workers().getFirst();
+        }
+
         void start() {
             ClusterSettings cluster = ClusterSettings.defaults(seat.name(), SEATS)
                     .with(ClusterSettings.Sizes.DEFAULT.withWindowBytes(WINDOW_BYTES));
             node = new Node(
-                    new NodeSettings(cluster, EngineSettings.withBudgets(BUDGET_BYTES, BUDGET_BYTES, BUDGET_BYTES)),
+                    new NodeSettings(cluster, BUDGETS),
                     new Ports(Stage.this, random, this, logStore, tableStore),
                     this);
         }

@@ -1,4 +1,4 @@
-/** Plays a failover on a toy cluster in memory, so that the code for a real one is loaded and linked before it is needed. */
+/** Runs toy clusters in memory, so that a lock manager's code is loaded and compiled before this node needs it. */
 @NullMarked
 package io.twinlog.server.rehearsal;
 

@@ -15,6 +15,7 @@ import io.twinlog.server.admin.NodeStatus;
 import io.twinlog.server.clients.OwnClients;
 import io.twinlog.server.http.HttpServer;
 import io.twinlog.server.http.NodeHandle;
+import io.twinlog.server.rehearsal.Understudy;
 import io.twinlog.server.security.CredentialReader;
 import io.twinlog.server.security.Credentials;
 import io.twinlog.server.storage.DataFolder;
@@ -117,6 +118,7 @@ public final class Server implements NodeHandle, AutoCloseable {
         port.listen(settings.listen());
         workers.start(() -> pass(peers));
         own(security).start(new SecurityWatch.Hooks(this, peers::probe, credentials::replaceRoot, onBug));
+        own(new Understudy(node, loop, new SystemClock()));
         own(this::stopWorking);
     }
 

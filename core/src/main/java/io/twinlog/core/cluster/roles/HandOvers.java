@@ -1,5 +1,6 @@
 package io.twinlog.core.cluster.roles;
 
+import io.twinlog.core.cluster.Succession;
 import io.twinlog.core.cluster.disk.DiskMember;
 import io.twinlog.core.cluster.membership.Context;
 import io.twinlog.core.cluster.membership.Group;
@@ -179,7 +180,9 @@ final class HandOvers {
                 .max(Comparator.comparing((Peer peer) -> peer.standing().leadsMemory())
                         .thenComparing(peer -> !peer.wasSick())
                         .thenComparing(peer -> peer.report().memoryLed())
-                        .thenComparing(peer -> acknowledged(disk.group, peer.disk())));
+                        .thenComparing(
+                                peer -> peer.seat,
+                                Succession.orderAfter(context.name()).reversed()));
     }
 
     /**
