@@ -13,7 +13,7 @@ public final class Binding {
     private final long clientId;
     private final ClientRecord record;
     private final long highestRecorded;
-    private final Map<Long, RestingTransaction> resting = new ConcurrentHashMap<>();
+    
     private volatile boolean live = true;
     private volatile boolean heard;
 
@@ -44,15 +44,7 @@ public final class Binding {
         live = false;
     }
 
-    /** On the loop. */
-    public void offer(long transactionId, RestingTransaction transaction) {
-        resting.put(transactionId, transaction);
-    }
-
-    /** From any thread. Each is given only once. */
-    public @Nullable RestingTransaction take(long transactionId) {
-        return resting.remove(transactionId);
-    }
+    
 
     public void noteHeard() {
         if (!heard) {

@@ -1,5 +1,6 @@
 package io.twinlog.core.callers;
 
+import io.twinlog.core.port.Clock;
 import io.twinlog.protocol.Limits;
 import java.util.Map;
 import java.util.TreeMap;
@@ -12,12 +13,13 @@ import java.util.TreeMap;
  * @param waiting calls that wait for a lock, the disk, the lock manager's word or their client
  * @param answers replies that wait for the memory log or for their client to read them
  * @param programs prepared programs, as they were sent
- * @param largeFrame lets one frame at a time in when {@code requests} has no room for it
+ * @param largeAnswer lets one answer at a time be held beside {@code answers}, which has no room for it
  * @param largeRun lets one call at a time use more working memory than a worker always has
+ * @param diskLog the bytes of disk commits, from their last run until they are published
  * @param http the stages before and after a session, for callers that speak JSON
  */
 public record Budget(
-        Pool requests, Pool waiting, Pool answers, Pool programs, Permit largeFrame, Permit largeRun, Http http) {
+        Pool requests, Pool waiting, Pool answers, Pool programs, Line largeAnswer, Line largeRun, Line diskLog, Http http) {
     /**
      * @param bodies requests from their first byte until they are answered, with what they have been parsed to
      * @param results answers and watched changes that have yet to be written out
@@ -34,15 +36,13 @@ public record Budget(
         }
     }
 
-    public Budget(long stageBytes) {
+    public Budget(Clock clock, long stageBytes) {
         this(
                 new Pool(stageBytes),
                 new Pool(stageBytes),
                 new Pool(stageBytes),
                 new Pool(Limits.PREPARED_BYTES_PER_NODE),
-                new Permit(),
-                new Permit(),
-                new Http());
+                new Line(clock, 1), new Line(clock, 1), new Line(clock, stageBytes), new Http());
     }
 
     public record Use(long usedBytes, long limitBytes) {

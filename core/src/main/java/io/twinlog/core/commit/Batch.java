@@ -11,9 +11,12 @@ public final class Batch {
     private static final int KEPT_BYTES = 32 << 10;
     private static final int FIRST_BYTES = 2 << 10;
 
-    /** What the worker holds until the batch is committed. The loop calls exactly one of the two. */
+    /** What the worker holds until the batch is committed. The loop tells it either of the commit, or that it is abandoned. */
     public interface Holder {
         void onCommitted();
+
+ /** Comes before either, once the entries so far hold all that the batch wrote or read. */
+ default void onGathered() {}
 
         /** The registration has ended. The batch may still commit under the next, which will answer for it. */
         void onAbandoned();

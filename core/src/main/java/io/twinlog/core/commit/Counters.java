@@ -16,7 +16,7 @@ public final class Counters {
     private final Latencies diskLatency = new Latencies();
     private long memoryCommits;
     private long diskCommits;
-    private long wounds;
+    private final LongAdder wounds = new LongAdder();
 
     /**
      * @param failures by {@link ErrorCode#label}
@@ -50,8 +50,9 @@ public final class Counters {
         diskLatency.count(waitedNanos, 1);
     }
 
-    public void countWound() {
-        wounds++;
+    /** From any thread. */
+ public void countWound() {
+ wounds.increment();
     }
 
     /** From any thread. */
@@ -65,6 +66,6 @@ public final class Counters {
             byCode.put(code.label(), failures.get(code.ordinal()).sum());
         }
         return new Totals(
-                memoryCommits, diskCommits, reads.sum(), wounds, byCode, memoryLatency.totals(), diskLatency.totals());
+                memoryCommits, diskCommits, reads.sum(), wounds.sum(), byCode, memoryLatency.totals(), diskLatency.totals());
     }
 }

@@ -71,7 +71,7 @@ public final class Engine implements MemoryMachine, Desk, AutoCloseable {
         this.disk = disk;
         gate = new Gate(threads, clock);
         gate.shut();
-        budget = new Budget(settings.pendingBytes());
+        budget = new Budget(clock, settings.pendingBytes());
         diskRows = new DiskRows(gate, ports.random().nextLong(), settings.cacheBytes(), settings.recentBytes());
         calls = new PeerCalls(logs, clock, ports.random().nextLong(), this::answerPeer);
         barrier = new ReadBarrier(logs, calls);
@@ -83,8 +83,8 @@ public final class Engine implements MemoryMachine, Desk, AutoCloseable {
         workplace = new Workplace(clock, threads, gate, budget, diskRows, counters);
         MemoryState memory = new MemoryState(gate, 0, 0, diskRows);
         EngineContext context = new EngineContext(
-                settings, clock, threads, gate, logs, memory, disk, diskRows, diskRows.newReader(), fetcher, counters);
-        applier = new Applier(context, this::announce, onMark, watches);
+settings, clock, threads, gate, logs, memory, disk, diskRows, diskRows.newReader(), budget.diskLog(), workers, counters);
+ applier = new Applier(context, this::announce, onMark, watches);
         watchStarts = new WatchStarts(applier, watches, this::whenCurrent);
         roles = new Roles(logs, disk, applier, links);
         shares = new MemoryShares(settings, logs, applier, diskRows, watches);
@@ -173,21 +173,18 @@ public final class Engine implements MemoryMachine, Desk, AutoCloseable {
         shares.poll(now);
         roles.poll();
         long wait = Math.min(fetcher.poll(now), watchStarts.poll(now));
-        boolean hasWoken = false;
+        
         if (roles.current() instanceof Role.Leading(Registrar _, LockManager manager)) {
             manager.limitTables(shares.tableLimitBytes());
             wait = Math.min(wait, manager.poll(now));
             wait = Math.min(wait, tendDiskRows(now));
             letWorkersIn();
             manager.propose(now);
-            hasWoken = manager.hasWoken();
+            
         } else {
             wait = Math.min(wait, tendDiskRows(now));
         }
-        // Rows are fetched no faster than they are used, or they would pile up on the heap.
-        if (!hasWoken) {
-            diskSource.poll();
-        }
+        diskSource.poll();
         wait = Math.min(wait, watches.poll(now));
         wait = Math.min(wait, barrier.poll(now, memory().committed().position()));
         wait = applier.maintain() ? 0 : wait;

@@ -53,7 +53,7 @@ public final class Inspector {
                 connections,
                 memory.outcomes().sessionCount(),
                 manager == null ? 0 : manager.locks().count(),
-                waitingOnWorkers + (manager == null ? 0 : manager.waitingCount()),
+                waitingOnWorkers,
                 tables.table(TableRef.LEASES.id()).rowCount(),
                 watches.count(),
                 watches.historyBytes(),

@@ -1,44 +1,49 @@
 package io.twinlog.core.locks;
 
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
-
-/** One transaction's locks, and those who wait for them. */
+/** One attempt's locks, and those who wait for them. Once they are released, it never gets another. */
 public final class LockOwner {
-    /** Calls that take no locks, and wait on their worker for these to go. */
-    public interface Bystanders {
+    private static final long SHORTEST_PAUSE_NANOS = 200_000;
+    private static final long PAUSE_PER_BYSTANDER_NANOS = 2_000;
+    private static final long LONGEST_PAUSE_NANOS = 4_000_000;
+
+    /** One worker's calls that wait for these locks to go. Any thread may call it, and it must not block. */
+    public interface Waiters {
         int count();
 
-        /** On the loop. */
-        void onReleased();
+        /** Those among them that take no locks. */
+        int bystanders();
+
+        /** @param pauseNanos how long those that take locks should leave the rows free for the bystanders */
+        void onReleased(long pauseNanos);
     }
 
     private final long age;
     private final long serial;
     private final Runnable onWound;
+
+    // The lock table guards these.
     final List<Lock> held = new ArrayList<>();
     int ranges;
     long bytes;
+    long searched;
     boolean committing;
+    @Nullable Lock wanted;
 
-    @Nullable
-    Lock wanted;
+    /** When it joined the line for a lock, and behind how many. */
+    long joinedNanos;
 
-    /** Each with whether it takes locks. Null until there is one, as there seldom is. */
-    private @Nullable Map<Runnable, Boolean> waiters;
+    int aheadAtJoin;
 
-    /** Workers add to it inside the gate, and the loop reads it when the gate is shut. Null until there is one. */
-    private @Nullable List<Bystanders> bystanders;
+    /** How long it waited for each of those. */
+    long nanosPerWaiter;
 
-    /**
-     * @param age lower is older
-     * @param serial breaks ties
-     * @param onWound told after an older transaction has taken all its locks away
-     */
-    public LockOwner(long age, long serial, Runnable onWound) {
+    private final List<Waiters> waiters = new ArrayList<>();
+    private volatile boolean released;
+
+    LockOwner(long age, long serial, Runnable onWound) {
         this.age = age;
         this.serial = serial;
         this.onWound = onWound;
@@ -48,64 +53,45 @@ public final class LockOwner {
         return serial;
     }
 
-    /** What its locks take of the heap. */
+    /** What its locks took of the heap when it last got any. */
     public long heapBytes() {
         return bytes;
+    }
+
+    /** How many locks its last request had to look at. */
+    public long searched() {
+        return searched;
     }
 
     public boolean isCommitting() {
         return committing;
     }
 
-    /** From now on nothing wounds it. */
-    public void startCommitting() {
-        committing = true;
+    public boolean isReleased() {
+        return released;
     }
 
-    /** Runs the waiter once, when these locks go. It must not touch any lock there and then. Returns its cancellation. */
-    public Runnable whenReleased(Runnable waiter, boolean takesLocks) {
-        Map<Runnable, Boolean> line = waiters != null ? waiters : new LinkedHashMap<>();
-        waiters = line;
-        line.put(waiter, takesLocks);
-        return () -> line.remove(waiter);
-    }
-
-    /** On a worker, inside the gate. */
-    public synchronized void add(Bystanders calls) {
-        bystanders = bystanders != null ? bystanders : new ArrayList<>();
-        bystanders.add(calls);
-    }
-
-    public int bystanderCount() {
-        return bystanders == null
-                ? 0
-                : bystanders.stream().mapToInt(Bystanders::count).sum();
-    }
-
-    /** Those that take no locks go first: they finish in one step and so delay nobody. */
-    void wakeWaiters() {
-        Map<Runnable, Boolean> line = waiters;
-        if (line != null) {
-            waiters = null;
-            wake(line, false);
-            wake(line, true);
-        }
-        if (bystanders != null) {
-            bystanders.forEach(Bystanders::onReleased);
-            bystanders = null;
+    /** They are told at once if the locks have gone already. */
+    public synchronized void add(Waiters calls) {
+        if (released) {
+            calls.onReleased(0);
+        } else {
+            waiters.add(calls);
         }
     }
 
-    private static void wake(Map<Runnable, Boolean> line, boolean thoseWithLocks) {
-        line.forEach((waiter, takesLocks) -> {
-            if (takesLocks == thoseWithLocks) {
-                waiter.run();
-            }
-        });
+    public synchronized int waiterCount() {
+        return waiters.stream().mapToInt(Waiters::count).sum();
     }
 
-    public int waiterCount() {
-        return (waiters == null ? 0 : waiters.size()) + bystanderCount();
+    synchronized void onReleased() {
+        released = true;
+        if (!waiters.isEmpty()) {
+            int bystanders = waiters.stream().mapToInt(Waiters::bystanders).sum();
+            long pause = Math.min(LONGEST_PAUSE_NANOS, SHORTEST_PAUSE_NANOS + bystanders * PAUSE_PER_BYSTANDER_NANOS);
+            waiters.forEach(calls -> calls.onReleased(bystanders == 0 ? 0 : pause));
+            waiters.clear();
+        }
     }
 
     boolean isOlderThan(LockOwner other) {

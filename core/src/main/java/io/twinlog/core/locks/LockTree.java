@@ -66,7 +66,11 @@ final class LockTree {
         this.column = column;
     }
 
-    private boolean isEmpty() {
+    static int hashOfFirstColumn(byte[] key) {
+ return Column.at(key, 0).hash;
+ }
+
+ private boolean isEmpty() {
         return !hasLocks() && (children == null || children.isEmpty());
     }
 

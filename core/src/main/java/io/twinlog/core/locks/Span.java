@@ -25,7 +25,7 @@ public record Span(byte[] from, byte @Nullable [] end, boolean isPrefix) {
     }
 
     /** What a lock on it takes of the heap. */
-    long lockBytes() {
+    public long lockBytes() {
         return 256L + 2L * from.length + (end == null ? 0 : end.length);
     }
 

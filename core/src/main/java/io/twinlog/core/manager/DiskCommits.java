@@ -1,5 +1,6 @@
 package io.twinlog.core.manager;
 
+import io.twinlog.core.worker.DiskLog;
 import io.twinlog.core.locks.LockOwner;
 import io.twinlog.core.locks.LockTable;
 import io.twinlog.core.state.CallId;
@@ -26,7 +27,7 @@ import org.agrona.collections.Long2ObjectHashMap;
  *   <li>it is answered when the publish is committed.
  * </ol>
  */
-final class DiskCommits {
+final class DiskCommits implements DiskLog {
     private static final int MAX_UNSETTLED = 50_000;
     /** Unconfirmed results up to this size are taken even when those of others fill the budget. */
     private static final int SMALL_RESULT_BYTES = 1024;
@@ -36,25 +37,17 @@ final class DiskCommits {
     /** What a node keeps for an outcome beside its result. */
     private static final int OUTCOME_BYTES = 128;
 
-    private static final int LARGE_COMMIT_BYTES = 4 << 20;
-
     private static final class Pending {
-        final DiskCommand.Commit commit;
-        final LockOwner locks;
-        final long growthBytes;
-        final long heapBytes;
-        final long submittedNanos;
-        Consumer<Reply> caller;
+ final Commit commit;
+ final long submittedNanos;
+ Consumer<Reply> caller;
 
-        Pending(DiskCommand.Commit commit, LockingWorkspace workspace, Consumer<Reply> caller, long nowNanos) {
-            this.submittedNanos = nowNanos;
-            this.commit = commit;
-            this.locks = workspace.owner();
-            this.growthBytes = Math.max(0, workspace.growthBytes());
-            this.heapBytes = locks.heapBytes() + commit.writes().length + commit.result().length;
-            this.caller = caller;
-        }
-    }
+ Pending(Commit commit, long nowNanos) {
+ this.commit = commit;
+ this.submittedNanos = nowNanos;
+ this.caller = commit.caller();
+ }
+ }
 
     private final EngineContext context;
     private final long registration;
@@ -69,8 +62,7 @@ final class DiskCommits {
     private final Deque<Pending> toPropose = new ArrayDeque<>();
     private final Long2ObjectHashMap<Pending> byIndex = new Long2ObjectHashMap<>();
     private long publishedThrough;
-    private int unpublished;
-    private long unpublishedBytes;
+    private volatile long outcomeBytes;
 
     DiskCommits(EngineContext context, long registration, Sequencer sequencer, LockTable locks, Room room) {
         this.room = room;
@@ -98,33 +90,26 @@ final class DiskCommits {
         highestSequences.remove(clientId);
     }
 
-    boolean hasRoomFor(long writtenBytes, int resultBytes) {
-        DiskState disk = context.disk();
-        long budget = context.settings().pendingBytes();
-        // A commit is copied several times on its way, so large ones get less of the budget. That also leaves room for
-        // small ones.
-        long share = writtenBytes + resultBytes > LARGE_COMMIT_BYTES ? budget / 4 : budget;
-        return unpublishedBytes + disk.outboxBytes() <= share
-                && unpublished + disk.outbox().size() <= MAX_UNSETTLED
-                && disk.outcomeBytes() + (long) OUTCOME_BYTES * disk.outcomes().size() <= budget + SMALL_RESULTS_BYTES
-                && (resultBytes <= SMALL_RESULT_BYTES || disk.outcomeBytes() <= share)
-                && !context.diskRows().isBacklogged();
-    }
+    @Override
+ public boolean hasRoomForResult(int bytes) {
+ return outcomeBytes <= context.settings().pendingBytes() + (bytes <= SMALL_RESULT_BYTES ? SMALL_RESULTS_BYTES : 0);
+ }
 
-    /** From here on nothing wounds the transaction, times it out or refuses it. */
-    void submit(Call call, LockingWorkspace workspace, byte[] result) {
-        workspace.owner().startCommitting();
-        CallId id = new CallId(call.clientId(), call.sequence());
-        Pending pending = new Pending(
-                new DiskCommand.Commit(registration, id, result, workspace.schemaChange(), workspace.takeWrites()),
-                workspace,
-                call.caller(),
-                context.clock().nowNanos());
-        unanswered.put(id, pending);
-        unpublished++;
-        unpublishedBytes += pending.heapBytes;
-        room.reserve(pending.growthBytes);
-        noteSequence(id);
+ /** Tells the workers what room the stages after the publish have. */
+ void noteRoom() {
+ DiskState disk = context.disk();
+ outcomeBytes = disk.outcomeBytes() + (long) OUTCOME_BYTES * disk.outcomes().size();
+ context.diskLine()
+ .setOpen(disk.outboxBytes() <= context.settings().pendingBytes() / 2
+ && disk.outbox().size() <= MAX_UNSETTLED
+ && !context.diskRows().isBacklogged());
+ }
+
+ @Override
+ public void submit(Commit commit) {
+ Pending pending = new Pending(commit, context.clock().nowNanos());
+ unanswered.put(commit.call(), pending);
+ noteSequence(commit.call());
         if (sequencer.isAllCommitted()) {
             toPropose.add(pending);
         } else {
@@ -147,8 +132,10 @@ final class DiskCommits {
         }
         while (!toPropose.isEmpty()) {
             Pending pending = toPropose.removeFirst();
-            byIndex.put(context.logs().proposeDisk(pending.commit.encode()), pending);
-        }
+ Commit commit = pending.commit;
+ var command = new DiskCommand.Commit(registration, commit.call(), commit.result(), commit.schemaChange(), commit.writes());
+ byIndex.put(context.logs().proposeDisk(command.encode()), pending);
+ }
     }
 
     boolean hasWork() {
@@ -162,17 +149,22 @@ final class DiskCommits {
             long position = sequencer.publish(index, commit);
             Pending pending = byIndex.remove(index.longValue());
             if (pending != null) {
-                locks.release(pending.locks);
-                unpublished--;
-                unpublishedBytes -= pending.heapBytes;
-                room.reserve(-pending.growthBytes);
+                locks.release(pending.commit.locks());
+ room.reserve(-pending.commit.growthBytes());
+ pending.commit.pass().leave();
                 sequencer.afterCommit(() -> answer(pending, position));
             }
             sequencer.proposeIfLarge();
         });
     }
 
-    private void answer(Pending pending, long position) {
+    /** At the end of the registration. */
+ void stop() {
+ unanswered.values().forEach(pending -> pending.commit.pass().leave());
+ context.diskLine().setOpen(true);
+ }
+
+ private void answer(Pending pending, long position) {
         CallId id = pending.commit.call();
         unanswered.remove(id, pending);
         context.counters().countDiskCommit(context.clock().nowNanos() - pending.submittedNanos);

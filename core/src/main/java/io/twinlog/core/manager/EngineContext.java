@@ -1,5 +1,8 @@
 package io.twinlog.core.manager;
 
+import io.twinlog.core.callers.Line;
+import java.util.List;
+import io.twinlog.core.worker.Worker;
 import io.twinlog.core.cluster.Logs;
 import io.twinlog.core.commit.Counters;
 import io.twinlog.core.commit.Gate;
@@ -20,11 +23,9 @@ public record EngineContext(
         MemoryState memory,
         DiskState disk,
         DiskRows diskRows,
-        DiskRows.Reader diskReader,
-        Fetcher fetcher,
-        Counters counters) {
+        DiskRows.Reader diskReader, Line diskLine, List<Worker> workers, Counters counters) {
     public EngineContext with(MemoryState newMemory) {
         return new EngineContext(
-                settings, clock, threads, gate, logs, newMemory, disk, diskRows, diskReader, fetcher, counters);
+                settings, clock, threads, gate, logs, newMemory, disk, diskRows, diskReader, diskLine, workers, counters);
     }
 }

@@ -1,5 +1,6 @@
 package io.twinlog.core.manager;
 
+import io.twinlog.core.worker.OwnCalls;
 import io.twinlog.core.port.NodeLog;
 import io.twinlog.core.transactions.IndexBackfill;
 import io.twinlog.core.transactions.SchemaChanges;
@@ -19,7 +20,7 @@ final class IndexBuilder {
     private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     private final EngineContext context;
-    private final Scheduler scheduler;
+    private final OwnCalls ownCalls;
     private final Notes progress;
     private long idleAtRevision = -1;
     private boolean running;
@@ -29,10 +30,10 @@ final class IndexBuilder {
     /** Null while pages are left; then empty, or why the build failed. */
     private @Nullable String verdict;
 
-    IndexBuilder(EngineContext context, Sequencer sequencer, Scheduler scheduler) {
+    IndexBuilder(EngineContext context, Sequencer sequencer, OwnCalls ownCalls) {
         this.progress = new Notes(context, sequencer, Notes.Topic.INDEX_BUILD);
         this.context = context;
-        this.scheduler = scheduler;
+        this.ownCalls = ownCalls;
     }
 
     /** The nanoseconds until it has more to do. */
@@ -70,11 +71,11 @@ final class IndexBuilder {
         }
         running = true;
         if (verdict != null) {
-            scheduler.runOwn(SchemaChanges.finishIndex(table.name(), indexId, verdict), this::stepEnded);
+            ownCalls.run(SchemaChanges.finishIndex(table.name(), indexId, verdict), this::stepEnded);
             return;
         }
         IndexBackfill page = new IndexBackfill(table.name(), indexId, after);
-        scheduler.runOwn(page, failure -> {
+        ownCalls.run(page, failure -> {
             if (failure.isEmpty()) {
                 after = page.next();
                 verdict = after == null ? "" : null;

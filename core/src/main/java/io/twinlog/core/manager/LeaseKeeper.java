@@ -1,5 +1,9 @@
 package io.twinlog.core.manager;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.jspecify.annotations.Nullable;
+import io.twinlog.core.worker.OwnCalls;
 import io.twinlog.core.transactions.Lease;
 import io.twinlog.core.transactions.LeaseOperations;
 import io.twinlog.core.transactions.Operation;
@@ -19,8 +23,8 @@ import java.util.function.Consumer;
 
 /**
  * Ends the leases that are not renewed. Deadlines are this lock manager's alone, and err on the late side. After a failover
- * a lease gets its TTL, less the silence that earlier lock managers noted, and a grace. Time in which this node was not
- * running does not count.
+ * a lease gets its TTL, less the silence that earlier lock managers noted, and a grace. A lease that falls due while renewals may be
+ * held up, just after a stall of this node or a slow round of the log, gets a grace too, but not without end.
  */
 final class LeaseKeeper {
     private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
@@ -29,17 +33,17 @@ final class LeaseKeeper {
     /** A round of the memory log that takes longer suggests that renewals could not get through either. */
     private static final long SLOW_ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
 
-    /** A network that is always slow delays the end of a lease, but does not prevent it. */
-    private static final int MOST_GRACES = 5;
+    /** A lease that has had a grace gets no more once it is this far overdue. */
+ private static final long MOST_OVERDUE_NANOS = TimeUnit.SECONDS.toNanos(4);
 
     private static final int CLOSED_PER_TICK = 500;
 
-    /** @param atNanos in {@link #runningNanos} */
-    private record Deadline(long atNanos, long number, int graces) {}
+    /** @param dueNanos the deadline before any grace */
+ private record Deadline(long atNanos, long number, long dueNanos) {}
 
     private final EngineContext context;
     private final Sequencer sequencer;
-    private final Scheduler scheduler;
+    
     private final LeaseSweeper sweeper;
     private final Silences silences;
     /** Of every open lease, by its number. */
@@ -48,16 +52,19 @@ final class LeaseKeeper {
     private final NavigableSet<Deadline> upcoming =
             new TreeSet<>(Comparator.comparingLong(Deadline::atNanos).thenComparingLong(Deadline::number));
 
-    private final List<Long> toClose = new ArrayList<>();
-    private long runningNanos;
+    private final Deque<Long> toClose = new ArrayDeque<>();
+    private final long startNanos;
     private long lastTickNanos;
 
-    LeaseKeeper(EngineContext context, Sequencer sequencer, Scheduler scheduler) {
+ /** Until when the renewals that waited through the last stall may still be on their way. */
+ private long recoveredNanos = Long.MIN_VALUE;
+
+    LeaseKeeper(EngineContext context, Sequencer sequencer, OwnCalls ownCalls) {
         this.context = context;
         this.sequencer = sequencer;
-        this.scheduler = scheduler;
-        this.sweeper = new LeaseSweeper(context, scheduler);
-        this.lastTickNanos = context.clock().nowNanos();
+        
+        this.sweeper = new LeaseSweeper(context, sequencer, ownCalls);
+        this.startNanos = this.lastTickNanos = context.clock().nowNanos();
         List<Lease> leases = Lease.all(context.memory());
         this.silences = new Silences(
                 new Notes(context, sequencer, Notes.Topic.LEASE_SILENCE),
@@ -105,20 +112,20 @@ final class LeaseKeeper {
 
     private long remainingNanos(long number) {
         Deadline deadline = deadlines.get(number);
-        return deadline == null ? 0 : Math.max(0, deadline.atNanos - runningNanos);
+        return deadline == null ? 0 : Math.max(0, deadline.atNanos - context.clock().nowNanos());
     }
 
     private void extend(long number, long nanos) {
-        // The next tick also counts the time before now, up to its cap.
-        postpone(number, 2 * TICK_NANOS + nanos, 0);
-    }
+        long at = context.clock().nowNanos() + Math.max(2 * TICK_NANOS + nanos, remainingNanos(number));
+ lastTickNanos = deadlines.isEmpty() ? context.clock().nowNanos() : lastTickNanos;
+ set(new Deadline(at, number, at));
+ }
 
-    private void postpone(long number, long nanos, int graces) {
-        Deadline later = new Deadline(runningNanos + Math.max(nanos, remainingNanos(number)), number, graces);
-        forget(number);
-        deadlines.put(number, later);
-        upcoming.add(later);
-    }
+ private void set(Deadline later) {
+ forget(later.number);
+ deadlines.put(later.number, later);
+ upcoming.add(later);
+ }
 
     private void forget(long number) {
         Deadline deadline = deadlines.remove(number);
@@ -140,19 +147,20 @@ final class LeaseKeeper {
     /** Returns the nanoseconds until it has more to do. */
     long poll(long nowNanos) {
         if (nowNanos - lastTickNanos >= TICK_NANOS) {
-            runningNanos += Math.min(nowNanos - lastTickNanos, 2 * TICK_NANOS);
+            if (nowNanos - lastTickNanos > 2 * TICK_NANOS && !deadlines.isEmpty()) {
+ recoveredNanos = Math.max(recoveredNanos, nowNanos + Math.min(nowNanos - lastTickNanos, GRACE_NANOS));
+ }
             lastTickNanos = nowNanos;
             for (int due = 0;
-                    due < CLOSED_PER_TICK && !upcoming.isEmpty() && upcoming.getFirst().atNanos <= runningNanos;
+                    due < CLOSED_PER_TICK && !upcoming.isEmpty() && upcoming.getFirst().atNanos <= nowNanos;
                     due++) {
                 Deadline passed = upcoming.removeFirst();
                 sequencer.afterCommit(() -> confirmed(passed, nowNanos));
             }
         }
-        toClose.forEach(this::close);
-        toClose.clear();
+        
         long sweepNanos = sweeper.poll(nowNanos);
-        silences.poll(runningNanos);
+        silences.poll(nowNanos - startNanos);
         return Math.min(sweepNanos, deadlines.isEmpty() ? Long.MAX_VALUE : lastTickNanos + TICK_NANOS - nowNanos);
     }
 
@@ -160,29 +168,36 @@ final class LeaseKeeper {
         if (!passed.equals(deadlines.get(passed.number))) {
             return;
         }
-        if (context.clock().nowNanos() - askedNanos > SLOW_ROUND_NANOS && passed.graces < MOST_GRACES) {
-            postpone(passed.number, GRACE_NANOS, passed.graces + 1);
-        } else {
-            toClose.add(passed.number);
-        }
-    }
+        long now = context.clock().nowNanos();
+ long until = now - askedNanos > SLOW_ROUND_NANOS ? now + GRACE_NANOS : recoveredNanos;
+ if (until > now && (passed.atNanos == passed.dueNanos || now - passed.dueNanos < MOST_OVERDUE_NANOS)) {
+ set(new Deadline(until, passed.number, passed.dueNanos));
+ } else {
+ toClose.add(passed.number);
+ }
+ }
 
-    private void close(long number) {
-        Operation close =
-                LeaseOperations.close(new LeaseId(new Version(context.memory().epoch(), number)), null);
-        Operation unlessRenewed = (workspace, result) -> {
-            if (remainingNanos(number) > 0) {
-                throw ErrorCode.CONFLICT.failure("the lease was renewed");
-            }
-            close.run(workspace, result);
-        };
-        scheduler.runOwn(unlessRenewed, failure -> {
-            Deadline deadline = deadlines.get(number);
-            if (failure.isEmpty()) {
-                closed(number);
-            } else if (deadline != null) {
-                upcoming.add(deadline);
-            }
-        });
-    }
+ /** The number of a lease that has expired, if there is one. Each is given once. */
+ @Nullable Long nextToClose() {
+ return toClose.pollFirst();
+ }
+
+ Operation closeUnlessRenewed(long number) {
+ Operation close = LeaseOperations.close(new LeaseId(new Version(context.memory().epoch(), number)), null);
+ return (workspace, result) -> {
+ if (remainingNanos(number) > 0) {
+ throw ErrorCode.CONFLICT.failure("the lease was renewed");
+ }
+ close.run(workspace, result);
+ };
+ }
+
+ Consumer<Reply> onExpiry(long number) {
+ return onClose(number, _ -> {
+ Deadline deadline = deadlines.get(number);
+ if (deadline != null) {
+ upcoming.add(deadline);
+ }
+ });
+ }
 }

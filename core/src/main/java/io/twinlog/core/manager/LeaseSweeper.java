@@ -1,5 +1,7 @@
 package io.twinlog.core.manager;
 
+import io.twinlog.protocol.ByteSink;
+import io.twinlog.core.worker.OwnCalls;
 import io.twinlog.core.memory.LeasedRowVisitor;
 import io.twinlog.core.memory.MemoryStore;
 import io.twinlog.core.memory.MemoryTable;
@@ -19,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Deletes the rows of closed leases, and then the leases. The tables list the rows of most leases. Those of a very large
- * one are found by a {@link LeaseSearch}. It works in small steps with pauses between them, since each delete stops the workers.
+ * one are found by a {@link LeaseSearch}. It works in small steps with pauses between them, since each listing of rows stops the workers.
  */
 final class LeaseSweeper {
     /** A step is followed by a pause of this much for each transaction since the step before, so an idle cluster hardly pauses. */
@@ -44,7 +46,8 @@ final class LeaseSweeper {
     }
 
     private final EngineContext context;
-    private final Scheduler scheduler;
+    private final Sequencer sequencer;
+ private final OwnCalls ownCalls;
     private final Deque<Long> toList = new ArrayDeque<>();
     private final List<Long> toSearch = new ArrayList<>();
     private final Deque<Long> emptied = new ArrayDeque<>();
@@ -53,9 +56,10 @@ final class LeaseSweeper {
     private long notBeforeNanos;
     private long positionAfterStep;
 
-    LeaseSweeper(EngineContext context, Scheduler scheduler) {
+    LeaseSweeper(EngineContext context, Sequencer sequencer, OwnCalls ownCalls) {
         this.context = context;
-        this.scheduler = scheduler;
+        this.sequencer = sequencer;
+ this.ownCalls = ownCalls;
         this.notBeforeNanos = context.clock().nowNanos();
     }
 
@@ -158,7 +162,7 @@ final class LeaseSweeper {
             return;
         }
         inFlight++;
-        scheduler.runOwn(found.delete(leases), failure -> {
+        ownCalls.run(found.delete(leases), failure -> {
             inFlight--;
             done.accept(failure.isPresent());
         });
@@ -169,8 +173,8 @@ final class LeaseSweeper {
         while (some.size() < 2 * LEASES_PER_STEP && !emptied.isEmpty()) {
             some.add(emptied.removeFirst());
         }
-        if (!some.isEmpty()) {
-            scheduler.runOwn(LeaseOperations.remove(some), failure -> failure.ifPresent(_ -> emptied.addAll(some)));
-        }
+        if (!some.isEmpty() && sequencer.runAtGate(LeaseOperations.remove(some), null, null, 0, new ByteSink(0)) != null) {
+ emptied.addAll(some);
+ }
     }
 }

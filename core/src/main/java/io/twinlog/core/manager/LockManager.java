@@ -1,5 +1,6 @@
 package io.twinlog.core.manager;
 
+import io.twinlog.core.worker.OwnCalls;
 import io.twinlog.core.callers.Binding;
 import io.twinlog.core.locks.LockTable;
 import io.twinlog.core.state.CallId;
@@ -29,7 +30,7 @@ import java.util.function.Supplier;
 
 /** The lock manager, from the moment that both logs have committed its registration until it loses either. */
 public final class LockManager {
-    private static final long EXPIRY_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+    
 
     /** Told of a committed entry before its answers go. */
     public interface CommitListener {
@@ -39,20 +40,20 @@ public final class LockManager {
     private final EngineContext context;
     private final long registration;
     private final LockTable locks = new LockTable();
-    private final Frame frame = new Frame();
+    
     private final Room room;
     private final Sequencer sequencer;
     private final DiskCommits diskCommits;
     private final Settler settler;
-    private final Scheduler scheduler;
+    private final OwnCalls ownCalls;
     private final SessionKeeper sessions;
     private final Resends resends;
     private final LeaseKeeper leases;
-    private final OpenLeases openLeases;
+    private final LeaseCalls leaseCalls;
     private final IndexBuilder indexes;
-    private final Arrivals arrivals;
+    
     private final List<Supplier<Runnable>> tailReaders = new ArrayList<>();
-    private long nextExpiryNanos;
+    
 
     /** Publishes what earlier registrations committed on disk and left unpublished, before it grants any lock. */
     public LockManager(EngineContext context, long registration) {
@@ -63,17 +64,16 @@ public final class LockManager {
                 context.memory(),
                 context.settings().tableBytes(),
                 context.settings().pendingBytes());
-        sequencer = new Sequencer(context, registration, locks);
+        sequencer = new Sequencer(context, registration, locks, room);
         diskCommits = new DiskCommits(context, registration, sequencer, locks, room);
         diskCommits.publish();
         settler = new Settler(context, registration);
-        scheduler = new Scheduler(context, sequencer, locks, diskCommits, room);
-        sessions = new SessionKeeper(context, registration, sequencer, scheduler, diskCommits, room);
+        ownCalls = new OwnCalls(context.workers().getLast());
+        sessions = new SessionKeeper(context, registration, sequencer, diskCommits, room);
         resends = new Resends(context, sequencer, diskCommits);
-        leases = new LeaseKeeper(context, sequencer, scheduler);
-        arrivals = new Arrivals(context);
-        openLeases = new OpenLeases(context.memory());
-        indexes = new IndexBuilder(context, sequencer, scheduler);
+        leases = new LeaseKeeper(context, sequencer, ownCalls);
+        leaseCalls = new LeaseCalls(context, sequencer, locks, leases);
+        indexes = new IndexBuilder(context, sequencer, ownCalls);
     }
 
     public long registration() {
@@ -109,105 +109,19 @@ public final class LockManager {
 
     /** What the workers run calls against. */
     public View view() {
-        return new View.Leading(context.memory(), sequencer.tail(), locks, room);
+        return new View.Leading(context.memory(), sequencer.tail(), locks, room, diskCommits, resends);
     }
 
-    /** Keeps a call that a worker could not finish, until the next {@link #poll}. */
-    public void call(Link link, HandedCall handed) {
-        if (handed.request().command() instanceof Command.RenewLease) {
-            // A backlog of other calls must not cost anybody a lease.
-            take(link, handed);
-            handed.onTaken().run();
-        } else {
-            arrivals.add(link, handed);
-        }
-    }
+    /** For a call about a lease. One from an earlier binding is dropped, since it will be sent again. */
+ public void call(Link link, HandedCall handed) {
+ if (Objects.requireNonNull(handed.binding()).isLive()) {
+ leaseCalls.take(link, handed);
+ } else {
+ handed.onTaken().run();
+ }
+ }
 
-    /** A call from an earlier binding is dropped, since it will be sent again. */
-    private void take(Link link, HandedCall handed) {
-        Client client = link.client;
-        Binding binding = handed.binding();
-        Request.Call request = handed.request();
-        long sequence = request.sequence();
-        if (client == null
-                || binding == null
-                || !binding.isLive()
-                || binding.record().isConfirmed(sequence)) {
-            return;
-        }
-        try {
-            Request.FirstSent firstSent = request.firstSent();
-            if (firstSent == null
-                    || !resends.answer(link, binding.record(), new CallId(client.id, sequence), firstSent, handed)) {
-                Workspace.checkEpoch(request.epoch(), context.memory().epoch());
-                if (!renewWithGateOpen(link, handed)) {
-                    start(link, client, handed);
-                }
-            }
-        } catch (Failure failure) {
-            if (request.command() instanceof Command.Part part) {
-                scheduler.abandon(client, part.transactionId());
-            }
-            scheduler.refuse(link, sequence, failure);
-        }
-    }
-
-    /** Every client renews all the time, so the usual renewal must not stop the workers. Returns false for all else. */
-    private boolean renewWithGateOpen(Link link, HandedCall handed) {
-        Lease lease = handed.request().command() instanceof Command.RenewLease renew
-                ? openLeases.find(renew.lease().granted())
-                : null;
-        if (lease == null
-                || !lease.principal().equals(link.connection().principal())
-                || context.clock().nowNanos() >= handed.deadlineNanos()) {
-            return false;
-        }
-        leases.renewed(lease);
-        context.counters().countReads(1);
-        MemoryState memory = context.memory();
-        byte[] result = new ByteSink().writeVarLong(lease.ttlMs()).toByteArray();
-        sequencer.hold(link, new Reply.Done(handed.request().sequence(), memory.epoch(), memory.position(), result));
-        return true;
-    }
-
-    private void start(Link link, Client client, HandedCall handed) {
-        Request.Call request = handed.request();
-        String principal = link.connection().principal();
-        Consumer<Reply> caller = link;
-        Operation operation = switch (request.command()) {
-            case Command.Local _ -> throw new IllegalArgumentException("any node serves " + request.command());
-            case Command.WithProgram _ ->
-                Objects.requireNonNull(handed.invocation()).on(frame);
-            case Command.CreateTable create -> SchemaChanges.createTable(create.definition());
-            case Command.DropTable drop -> SchemaChanges.dropTable(drop.table());
-            case Command.CreateIndex create -> SchemaChanges.createIndex(create.table(), create.definition());
-            case Command.DropIndex drop -> SchemaChanges.dropIndex(drop.table(), drop.index());
-            case Command.ReadSchema _ ->
-                (workspace, result) -> workspace.schema().withoutRowData().write(result);
-            case Command.GrantLease grant -> {
-                caller = leases.onGrant(grant.ttlMs(), link);
-                yield LeaseOperations.grant(grant.ttlMs(), principal);
-            }
-            case Command.RenewLease renew -> LeaseOperations.renew(renew.lease(), principal, leases::renewed);
-            case Command.EndLease end -> {
-                caller = leases.onClose(end.lease().granted().position(), link);
-                yield LeaseOperations.close(end.lease(), link.connection().isAdmin() ? null : principal);
-            }
-        };
-        long deadline = handed.deadlineNanos();
-        if (request.command() instanceof Command.Part part) {
-            scheduler.runPart(
-                    client, part, new Call(caller, client, request.sequence(), deadline, operation, part.ending()));
-        } else if (request.command() instanceof Command.RenewLease) {
-            scheduler.runAtOnce(
-                    new Call(caller, client, request.sequence(), deadline, operation, Command.Ending.COMMIT));
-        } else {
-            scheduler.runOneShot(
-                    new Call(caller, client, request.sequence(), deadline, operation, Command.Ending.COMMIT),
-                    handed.needsLocks(),
-                    handed.fetched());
-        }
-    }
+ 
 
     /** Runs the action once all that is in the tables now is committed and this lock manager is confirmed, or never. */
     public void afterCommit(Runnable action) {
@@ -234,16 +148,10 @@ public final class LockManager {
     /** Does what has become possible. Returns the nanoseconds until a timer wants the next pass. */
     public long poll(long nowNanos) {
         diskCommits.publish();
-        if (!arrivals.isEmpty()) {
-            context.threads().gatheringWakeUps(() -> arrivals.takeSome(this::take));
-        }
-        if (scheduler.waiters().count() > 0 && nowNanos >= nextExpiryNanos) {
-            nextExpiryNanos = nowNanos + EXPIRY_PERIOD_NANOS;
-            scheduler.expire(nowNanos);
-        }
+        diskCommits.noteRoom();
         long wait = Math.min(sessions.poll(nowNanos), leases.poll(nowNanos));
         indexes.poll(nowNanos);
-        scheduler.turns().runSome();
+        wait = Math.min(wait, leaseCalls.poll(nowNanos));
         diskCommits.propose(settler);
         wait = Math.min(wait, settler.poll(nowNanos));
         if (!tailReaders.isEmpty()) {
@@ -253,7 +161,7 @@ public final class LockManager {
             sequencer.propose();
         }
 
-        return Math.min(wait, scheduler.waiters().count() > 0 ? EXPIRY_PERIOD_NANOS : Long.MAX_VALUE);
+        return wait;
     }
 
     /** Follows {@link #poll}, and does not need the gate. */
@@ -263,27 +171,20 @@ public final class LockManager {
 
     /** The nanoseconds until work that commits have made possible since the last {@link #poll} can be done. */
     public long waitNanos(long nowNanos) {
-        boolean now = !arrivals.isEmpty() || diskCommits.hasWork() || leases.hasWork() || !tailReaders.isEmpty();
-        long queued = Math.min(scheduler.turns().waitNanos(), indexes.waitNanos(nowNanos));
-        return now ? 0 : Math.min(queued, sequencer.waitNanos(nowNanos));
+        boolean now =  diskCommits.hasWork() || leases.hasWork() || !tailReaders.isEmpty();
+        
+        return now ? 0 : Math.min(indexes.waitNanos(nowNanos), sequencer.waitNanos(nowNanos));
     }
 
     /** Undoes all that is not committed and answers nobody: clients ask the next lock manager. */
     public void stop() {
         sequencer.rollBack();
-        arrivals.dropAll();
+        
         sessions.dropAll();
-        scheduler.waiters().removeAll();
-    }
-
-    /** Whether transactions that a lock or the disk has woken are still to run. */
-    public boolean hasWoken() {
-        return scheduler.turns().hasWoken();
-    }
-
-    public int waitingCount() {
-        return scheduler.waiters().count();
-    }
+        ownCalls.close();
+ leaseCalls.stop();
+ diskCommits.stop();
+ }
 
     public LockTable locks() {
         return locks;

@@ -73,6 +73,6 @@ final class Notes {
     private void commit(long subject, byte @Nullable [] row) {
         ByteSink write = new ByteSink();
         Writes.append(write, TableRef.NOTES, Keys.encode(List.of(topic, Value.of(subject))), row, null);
-        sequencer.commit(write.toByteArray(), 0, 0, new ByteSink(0));
+        sequencer.commit(write.toByteArray());
     }
 }

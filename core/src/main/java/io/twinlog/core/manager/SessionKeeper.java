@@ -34,7 +34,7 @@ final class SessionKeeper {
     private final EngineContext context;
     private final long registration;
     private final Sequencer sequencer;
-    private final Scheduler scheduler;
+    
     private final Map<Long, Client> clients = new LinkedHashMap<>();
     private final DiskCommits diskCommits;
     private final Room room;
@@ -53,7 +53,7 @@ final class SessionKeeper {
             EngineContext context,
             long registration,
             Sequencer sequencer,
-            Scheduler scheduler,
+            
             DiskCommits diskCommits,
             Room room) {
         this.diskCommits = diskCommits;
@@ -61,8 +61,8 @@ final class SessionKeeper {
         this.context = context;
         this.registration = registration;
         this.sequencer = sequencer;
-        this.scheduler = scheduler;
-        context.memory().outcomes().clientIds().forEach(id -> clients.put(id, new Client(id, scheduler.turns())));
+        
+        context.memory().outcomes().clientIds().forEach(id -> clients.put(id, new Client(id)));
         this.silences = new Silences(new Notes(context, sequencer, Notes.Topic.SESSION_SILENCE), clients.keySet());
         this.startNanos = context.clock().nowNanos();
         clients.values().forEach(client -> unboundSince.put(client, startNanos));
@@ -84,7 +84,7 @@ final class SessionKeeper {
             link.accept(new Reply.Detached(context.memory().epoch(), "", "the limit is " + MAX_SESSIONS + " sessions"));
             return;
         }
-        Client client = clients.computeIfAbsent(attach.clientId(), id -> new Client(id, scheduler.turns()));
+        Client client = clients.computeIfAbsent(attach.clientId(), Client::new);
         if (attach.attempt() <= client.attempt) {
             link.accept(movedOn());
             return;
@@ -132,7 +132,7 @@ final class SessionKeeper {
     void unbind(Link link) {
         Client client = link.client;
         if (client != null) {
-            scheduler.abandon(client);
+            
             separate(client, link);
             unboundSince.put(client, context.clock().nowNanos());
         }
@@ -152,8 +152,10 @@ final class SessionKeeper {
     void close(Client client) {
         Link link = client.link;
         if (link != null) {
-            unbind(link);
-            link.connection().close();
+ // Any call of its that is running must reach the logs before its record goes.
+ context.gate().shut();
+ unbind(link);
+ link.connection().close();
         }
         clients.remove(client.id);
         unlogged.remove(client.id);

@@ -1,5 +1,7 @@
 package io.twinlog.core.transactions;
 
+import io.twinlog.protocol.Failure;
+import java.util.Objects;
 import io.twinlog.core.disk.DiskRows;
 import io.twinlog.core.locks.LockOwner;
 import io.twinlog.core.locks.LockTable;
@@ -25,6 +27,7 @@ public final class DirectWorkspace extends WritingWorkspace {
     private static final int REMEMBERED_LEASES = 4096;
 
     private final LockTable.Probe probe;
+ private @Nullable LockOwner blocker;
 
     private ByteSink records = new ByteSink(0);
     private ByteSink undo = records;
@@ -38,7 +41,7 @@ public final class DirectWorkspace extends WritingWorkspace {
     private long checkedAtLeaseWrites = -1;
 
     public DirectWorkspace(MemoryState state, TableAccess access, DiskRows.Reader diskRows, LockTable locks) {
-        super(state, access, diskRows, locks);
+        super(state, access, diskRows);
         this.probe = locks.newProbe();
     }
 
@@ -48,14 +51,26 @@ public final class DirectWorkspace extends WritingWorkspace {
         undo = newUndo;
     }
 
-    /** Says whose locks do not hold up later runs: those of the transaction whose last part they are, if any. */
-    public void setOwnLocks(@Nullable LockOwner owner) {
-        probe.setOwn(owner);
-    }
+    /** Whose lock the last run met, if it met one. */
+ public LockOwner blocker() {
+ return Objects.requireNonNull(blocker);
+ }
+
+ /** Runs an operation of a transaction that holds locks, which must not hold it up. */
+ public @Nullable Failure runAs(@Nullable LockOwner owner, Operation operation, ByteSink result) {
+ probe.setOwn(owner);
+ setAllowance(Long.MAX_VALUE, true);
+ try {
+ return run(operation, 0, null, result);
+ } finally {
+ probe.setOwn(null);
+ }
+ }
 
     @Override
     void begin() {
         super.begin();
+ blocker = null;
         ranWriteStep = false;
         writeCount = 0;
         writeBytes = 0;
@@ -73,7 +88,6 @@ public final class DirectWorkspace extends WritingWorkspace {
         if (table.onDisk()) {
             throw Suspended.NEEDS_LOCKS;
         }
-        checkUnlocked(table, key.array(), key.length());
         int imageAt = undo.size();
         int valueLength = value == null ? Writes.NONE : value.size();
         byte[] bytes = value == null ? key.array() : value.array();
@@ -82,7 +96,8 @@ public final class DirectWorkspace extends WritingWorkspace {
             old.writeRaw(undo.array(), imageAt + Integer.BYTES, oldLength);
         } else if (oldLength == TableAccess.BUSY || value == null) {
             undo.truncate(imageAt);
-            return unlatched(oldLength);
+            checkUnlocked(table, key.array(), key.length());
+ return unlatched(oldLength);
         }
         if (writeCount == 0) {
             undoStart = imageAt;
@@ -91,7 +106,8 @@ public final class DirectWorkspace extends WritingWorkspace {
         }
         Writes.appendMemory(records, table.id(), key, bytes, valueLength);
         countWrite(table, key.length(), valueLength, oldLength);
-        return oldLength;
+ checkUnlocked(table, key.array(), key.length());
+ return oldLength;
     }
 
     /** The table has changed the entry already, and so will every node's. */
@@ -103,11 +119,12 @@ public final class DirectWorkspace extends WritingWorkspace {
     }
 
     private void checkUnlocked(TableRef table, byte[] key, int keyLength) {
-        checkLockSearch();
+        LockTable.checkSearch(locksSearched);
         LockOwner holder = probe.holderOf(table.id(), key, keyLength);
         locksSearched += probe.searched();
         if (holder != null) {
-            throw blockedBy(holder);
+            blocker = holder;
+ throw Suspended.LOCK;
         }
     }
 

@@ -34,8 +34,5 @@ final class InlineProgram extends ProgramSource {
         return program.mayWrite();
     }
 
-    @Override
-    long ownBytes() {
-        return heapBytes;
-    }
+    
 }

@@ -1,5 +1,7 @@
 package io.twinlog.core.transactions;
 
+import io.twinlog.core.locks.LockTable;
+import io.twinlog.core.locks.Span;
 import io.twinlog.core.memory.RowKey;
 import io.twinlog.core.state.TableRef;
 import io.twinlog.core.state.Writes;
@@ -50,7 +52,12 @@ public final class LeaseOperations {
         };
     }
 
-    /** Deletes those of these rows that still belong to a closed lease: a reconnect may have taken some over. */
+    /** What a close must hold if others have locks on the lease. */
+ public static LockTable.Need lockToClose(long number) {
+ return new LockTable.Need(TableRef.LEASES.id(), Span.prefix(Lease.key(number)), true);
+ }
+
+ /** Deletes those of these rows that still belong to a closed lease: a reconnect may have taken some over. */
     public static Operation deleteRows(Map<Table, List<byte[]>> keys, LongPredicate isClosed) {
         return (workspace, _) -> keys.forEach((table, ofTable) -> deleteRows(workspace, table, ofTable, isClosed));
     }

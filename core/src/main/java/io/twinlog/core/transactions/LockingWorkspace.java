@@ -1,5 +1,7 @@
 package io.twinlog.core.transactions;
 
+import io.twinlog.protocol.ByteSource;
+import io.twinlog.core.memory.TableAccess;
 import io.twinlog.core.commit.Gate;
 import io.twinlog.core.disk.DiskRows;
 import io.twinlog.core.disk.RowChanges;
@@ -24,7 +26,9 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Strict two-phase locking, for interactive, disk and mixed transactions. Writes stay private until the commit. */
+/** Strict two-phase locking, for interactive, disk and mixed transactions. Writes stay private until the commit.
+ * A run only notes the locks that it needs. Its latches, and the gate, keep what it read still until it {@link #takeLocks takes} them.
+ */
 public final class LockingWorkspace extends WritingWorkspace {
     /** @param original the row before the transaction; an empty stand-in if it was overwritten unread */
     private record Pending(byte @Nullable [] value, byte @Nullable [] original) {}
@@ -34,7 +38,7 @@ public final class LockingWorkspace extends WritingWorkspace {
             byte[] key,
             @Nullable Pending earlier) {}
 
-    private final LockOwner owner;
+    private final List<LockTable.Need> needs = new ArrayList<>();
     private final Map<TableRef, NavigableMap<byte[], Pending>> pending = new LinkedHashMap<>();
     private final List<Overwritten> undoOfRun = new ArrayList<>();
     private @Nullable SchemaChange schemaChange;
@@ -49,21 +53,42 @@ public final class LockingWorkspace extends WritingWorkspace {
     private long earlierWriteBytes;
     private long earlierGrowthBytes;
 
-    /** It runs on the loop, at the gate. */
-    public LockingWorkspace(
-            Gate.Shut shut, MemoryState state, DiskRows.Reader diskRows, LockTable locks, LockOwner owner) {
-        super(state, state.tables().store(shut).access(), diskRows, locks);
-        this.owner = owner;
-    }
+    public LockingWorkspace(MemoryState state, TableAccess access, DiskRows.Reader diskRows) {
+ super(state, access, diskRows);
+ }
 
-    public LockOwner owner() {
-        return owner;
-    }
+ /** Whether the call will probably write a disk table, and so should run here from the start. */
+ public static boolean isLikelyFor(Frame call) {
+ Plan plan = call.plan();
+ return plan != null && plan.wroteDisk().get();
+ }
+
+ public static void noteDiskWrite(Frame call, boolean wrote) {
+ Plan plan = call.plan();
+ if (plan != null && plan.wroteDisk().get() != wrote) {
+ plan.wroteDisk().set(wrote);
+ }
+ }
+
+ /** About what its private rows and the locks that the last run needs take of the heap, with the copies that a commit makes. */
+ public long commitBytes() {
+ return 2 * writeBytes + needs.stream().mapToLong(need -> need.span().lockBytes()).sum();
+ }
+
+ /** Those of the last run. See {@link LockTable#acquire}. */
+ public @Nullable LockOwner takeLocks(LockTable locks, LockOwner owner, long nowNanos, long deadlineNanos) {
+ try {
+ return locks.acquire(owner, needs, nowNanos, deadlineNanos);
+ } finally {
+ locksSearched = owner.searched();
+ needs.clear();
+ }
+ }
 
     @Override
     void begin() {
         super.begin();
-        locks.stopWaiting(owner);
+        needs.clear();
         undoOfRun.clear();
         openLease = 0;
         earlierRanWriteStep = ranWriteStep;
@@ -72,7 +97,7 @@ public final class LockingWorkspace extends WritingWorkspace {
         earlierGrowthBytes = growthBytes;
     }
 
-    /** The locks stay, and so do the writes of an interactive transaction's earlier parts. */
+    /** The writes of an interactive transaction's earlier parts stay. */
     @Override
     public void discard() {
         while (!undoOfRun.isEmpty()) {
@@ -84,16 +109,11 @@ public final class LockingWorkspace extends WritingWorkspace {
         writeBytes = earlierWriteBytes;
         growthBytes = earlierGrowthBytes;
         schemaChange = null;
+ needs.clear();
     }
 
     private void lock(TableRef table, Span span, boolean exclusive) {
-        checkLockSearch();
-        long before = locks.searched();
-        LockOwner blocker = locks.acquire(owner, table.id(), span, exclusive);
-        locksSearched += locks.searched() - before;
-        if (blocker != null) {
-            throw blockedBy(blocker);
-        }
+        needs.add(new LockTable.Need(table.id(), span, exclusive));
     }
 
     @Override
@@ -117,7 +137,7 @@ public final class LockingWorkspace extends WritingWorkspace {
         return lengthOf(own.value);
     }
 
-    /** The lock follows the scan, in the same step, so that it covers only what was seen. */
+    /** The lock covers only what was seen. */
     @Override
     void scan(TableRef table, KeyRange range, int rows, boolean forWrite, Predicate<StoredRow> consumer) {
         if (range.isEmpty()) {
@@ -157,12 +177,18 @@ public final class LockingWorkspace extends WritingWorkspace {
     private boolean scanInHashOrder(
             TableRef table, Map<byte[], Pending> own, RowChanges.Source source, Predicate<StoredRow> consumer) {
         own.values().forEach(this::read);
-        own.forEach((key, write) -> tables.overwrite(access, table.id(), key, write.value));
-        try {
-            return source.scan(consumer);
-        } finally {
-            own.forEach((key, write) -> tables.overwrite(access, table.id(), key, write.original));
-        }
+        ByteSink undo = new ByteSink();
+ ByteSink images = new ByteSink();
+ try {
+ own.forEach((key, write) -> {
+ byte[] value = write.value == null ? key : write.value;
+ unlatched(tables.write(access, table.id(), new RowKey(key), value, 0, lengthOf(write.value), undo));
+ Writes.append(images, table, key, null, null);
+ });
+ return source.scan(consumer);
+ } finally {
+ tables.undo(access, List.of(new Writes(new ByteSource(images.toByteArray()))), new ByteSource(undo.toByteArray()));
+ }
     }
 
     @Override
@@ -235,7 +261,15 @@ public final class LockingWorkspace extends WritingWorkspace {
         return schemaChange != null;
     }
 
-    /** Gives up the private rows, as {@link Writes}. */
+    /** Makes the private writes in another workspace, for a transaction that does not commit on disk. */
+ public void copyWritesTo(Workspace direct) {
+ if (hasWritten()) {
+ direct.noteWriteStep();
+ }
+ pending.forEach((table, own) -> own.forEach((key, write) -> direct.overwrite(table, key, write.value)));
+ }
+
+ /** Gives up the private rows, as {@link Writes}. */
     public byte[] takeWrites() {
         ByteSink out = new ByteSink(Math.toIntExact(Math.max(writeBytes, 0) + 16L * writeCount + 16));
         pending.forEach((table, own) ->

@@ -63,8 +63,5 @@ public final class PreparedProgram extends ProgramSource {
         return mayWrite;
     }
 
-    @Override
-    long ownBytes() {
-        return 0;
-    }
+    
 }

@@ -1,5 +1,6 @@
 package io.twinlog.core.transactions;
 
+import java.util.concurrent.atomic.AtomicLong;
 import io.twinlog.core.callers.Pool;
 import io.twinlog.core.memory.SharedStore;
 import io.twinlog.core.state.ClientRecord;
@@ -26,7 +27,7 @@ public final class Room {
     private final MemoryState memory;
     private volatile long tableBytes;
     private final long outcomeBytes;
-    private long reservedBytes;
+    private final AtomicLong reservedBytes = new AtomicLong();
 
     public Room(MemoryState memory, long tableBytes, long outcomeBytes) {
         this.memory = memory;
@@ -41,9 +42,9 @@ public final class Room {
         }
     }
 
-    /** At the gate: promises room in the memory tables to a commit on its way, or with a negative number takes it back. */
+    /** Promises room in the memory tables to a commit on its way, or with a negative number takes it back. */
     public void reserve(long bytes) {
-        reservedBytes += bytes;
+        reservedBytes.addAndGet(bytes);
     }
 
     /** Whether the records of clients that are gone should be dropped before their time. */
@@ -51,16 +52,20 @@ public final class Room {
         return memory.outcomes().unconfirmedBytes() > outcomeBytes / 2;
     }
 
-    /** @param client null for the store's own work */
-    public @Nullable Failure refusalToCommit(
+    /**
+ * Throws a {@link Failure} if there is no room.
+ *
+ * @param client null for the store's own work
+ */
+ public void checkCommit(
             WritingWorkspace workspace, @Nullable ClientRecord client, int resultBytes) {
         if (lacksRoomInTables(workspace)) {
-            return ErrorCode.MEMORY_FULL.failure(
+            throw ErrorCode.MEMORY_FULL.failure(
                     "the memory tables are at their limit of " + tableBytes + " bytes; deletes still work");
         }
-        return client != null && workspace.hasWritten() && !hasRoomForOutcome(client, resultBytes)
-                ? TOO_MANY_OUTCOMES
-                : null;
+        if (client != null && workspace.hasWritten() && !hasRoomForOutcome(client, resultBytes)) {
+ throw TOO_MANY_OUTCOMES;
+ }
     }
 
     /**
@@ -73,7 +78,7 @@ public final class Room {
         long growth = workspace.growthBytes();
         // The store counts a worker's rows only when its batch ends.
         long used = store.usedBytes();
-        return (growth > 0 && used + reservedBytes + growth > limit)
+        return (growth > 0 && used + reservedBytes.get() + growth > limit)
                 || (workspace.putsUsersRows()
                         && (used > limit + limit / OVERSHOOT_DIVISOR + LEAST_OVERSHOOT_BYTES
                                 || store.reservedBytes() > limit + limit / HOLES_DIVISOR + LEAST_HOLES_BYTES));

@@ -1,5 +1,6 @@
 package io.twinlog.core.transactions;
 
+import io.twinlog.protocol.Command;
 import io.twinlog.core.state.SchemaChange;
 import io.twinlog.core.state.TableRef;
 import io.twinlog.protocol.ErrorCode;
@@ -22,7 +23,19 @@ import org.jspecify.annotations.Nullable;
 public final class SchemaChanges {
     private SchemaChanges() {}
 
-    public static Operation createTable(TableDefinition definition) {
+    /** For a command that reads or changes the schema. */
+ public static Operation of(Command command) {
+ return switch (command) {
+ case Command.CreateTable create -> createTable(create.definition());
+ case Command.DropTable drop -> dropTable(drop.table());
+ case Command.CreateIndex create -> createIndex(create.table(), create.definition());
+ case Command.DropIndex drop -> dropIndex(drop.table(), drop.index());
+ case Command.ReadSchema _ -> (workspace, result) -> workspace.schema().withoutRowData().write(result);
+ default -> throw new IllegalArgumentException(command + " is not about the schema");
+ };
+ }
+
+ private static Operation createTable(TableDefinition definition) {
         return (workspace, _) -> {
             definition.validate();
             Schema schema = workspace.schema();
@@ -37,11 +50,11 @@ public final class SchemaChanges {
         };
     }
 
-    public static Operation dropTable(String name) {
+    private static Operation dropTable(String name) {
         return (workspace, _) -> replace(workspace, workspace.schema().table(name), null);
     }
 
-    public static Operation createIndex(String tableName, IndexDefinition definition) {
+    private static Operation createIndex(String tableName, IndexDefinition definition) {
         return (workspace, _) -> {
             Table table = workspace.schema().table(tableName);
             definition.validate(table.definition());
@@ -56,7 +69,7 @@ public final class SchemaChanges {
         };
     }
 
-    public static Operation dropIndex(String tableName, String indexName) {
+    private static Operation dropIndex(String tableName, String indexName) {
         return (workspace, _) -> {
             Table table = workspace.schema().table(tableName);
             replaceIndex(workspace, table, index(table, indexName), null);

@@ -18,28 +18,28 @@ public abstract sealed class WritingWorkspace extends Workspace permits DirectWo
     /** What a memory table spends on a row beside its key and value. */
     private static final int ROW_OVERHEAD = 16;
 
-    private static final int MAX_LOCKS_SEARCHED = 10_000_000;
+    
     private static final int LOCKS_PER_ROW_OF_WORK = 16;
 
-    final LockTable locks;
+    
     /** How many locks the last run has had to look at. */
     long locksSearched;
 
-    private @Nullable LockOwner blocker;
+    
     boolean ranWriteStep;
     int writeCount;
     long writeBytes;
     long growthBytes;
     private boolean putsUsersRows;
 
-    WritingWorkspace(MemoryState state, TableAccess access, DiskRows.Reader diskRows, LockTable locks) {
+    WritingWorkspace(MemoryState state, TableAccess access, DiskRows.Reader diskRows) {
         super(state, access, diskRows);
-        this.locks = locks;
+        
     }
 
     @Override
     void begin() {
-        blocker = null;
+        
         locksSearched = 0;
     }
 
@@ -51,13 +51,7 @@ public abstract sealed class WritingWorkspace extends Workspace permits DirectWo
                 + locksSearched / LOCKS_PER_ROW_OF_WORK;
     }
 
-    /** Each row of a long run may have to be checked against thousands of ranges, or of holders of one lock. */
-    final void checkLockSearch() {
-        if (locksSearched > MAX_LOCKS_SEARCHED) {
-            throw ErrorCode.OVERLOADED.failure(
-                    "too many locks are held on this request's tables for a request this long");
-        }
-    }
+    
 
     @Override
     final boolean keepsWritesPrivate() {
@@ -78,10 +72,7 @@ public abstract sealed class WritingWorkspace extends Workspace permits DirectWo
         ranWriteStep = true;
     }
 
-    /** Whose lock the last run met, if any. */
-    public final @Nullable LockOwner blocker() {
-        return blocker;
-    }
+    
 
     /** Whether the writes put a row in a user's memory table. Deletes, and the upkeep of leases, do not count. */
     public final boolean putsUsersRows() {
@@ -93,10 +84,7 @@ public abstract sealed class WritingWorkspace extends Workspace permits DirectWo
         return growthBytes;
     }
 
-    final Suspended blockedBy(LockOwner holder) {
-        blocker = holder;
-        return Suspended.LOCK;
-    }
+    
 
     final void countWrite(TableRef table, int keyLength, int valueLength, int oldLength) {
         putsUsersRows = putsUsersRows();

@@ -1,5 +1,6 @@
 package io.twinlog.core.worker;
 
+import io.twinlog.core.transactions.LockingWorkspace;
 import io.twinlog.core.commit.Tail;
 import io.twinlog.core.disk.DiskRows;
 import io.twinlog.core.memory.TableAccess;
@@ -17,27 +18,39 @@ final class Bench {
     final TableAccess tables;
     final Workspace reader;
     final Lookahead lookahead;
+ private final DiskRows.Reader diskRows;
 
     /** Null on a follower. */
     final @Nullable Writing writing;
 
-    record Writing(DirectWorkspace workspace, Tail tail, Room room) {}
+    record Writing(DirectWorkspace workspace, LockingRuns locking, View.Leading manager) {
+ Tail tail() {
+ return manager.tail();
+ }
+ }
 
-    private Bench(View view, MemoryState memory, DiskRows.Reader diskRows) {
+    private Bench(Worker worker, View view, MemoryState memory, DiskRows.Reader diskRows) {
         this.view = view;
         this.memory = memory;
+ this.diskRows = diskRows;
         TableAccess.Mode mode = view instanceof View.Leading ? TableAccess.Mode.LATCHING : TableAccess.Mode.READING;
         tables = memory.tables().store().newAccess(mode);
         reader = new Workspace(memory, tables, diskRows);
         lookahead = new Lookahead(memory, tables, diskRows);
-        writing = view instanceof View.Leading leading
-                ? new Writing(
-                        new DirectWorkspace(memory, tables, diskRows, leading.locks()), leading.tail(), leading.room())
-                : null;
+        if (view instanceof View.Leading leading) {
+ DirectWorkspace direct = new DirectWorkspace(memory, tables, diskRows, leading.locks());
+ writing = new Writing(direct, new LockingRuns(worker, this, direct, leading), leading);
+ } else {
+ writing = null;
+ }
     }
 
-    /** The tools for a view, which may be those at hand. Null if its tables are not fit to be used. */
-    static @Nullable Bench of(View view, @Nullable Bench last, DiskRows.Reader diskRows) {
+    LockingWorkspace newLockingWorkspace() {
+ return new LockingWorkspace(memory, tables, diskRows);
+ }
+
+ /** The tools for a view, which may be those at hand. Null if its tables are not fit to be used. */
+    static @Nullable Bench of(Worker worker, View view, @Nullable Bench last, DiskRows.Reader diskRows) {
         if (last != null && last.view.equals(view)) {
             return last;
         } else if (last != null) {
@@ -45,8 +58,8 @@ final class Bench {
         }
         return switch (view) {
             case View.Unfit _ -> null;
-            case View.Following following -> new Bench(view, following.memory(), diskRows);
-            case View.Leading leading -> new Bench(view, leading.memory(), diskRows);
+            case View.Following following -> new Bench(worker, view, following.memory(), diskRows);
+            case View.Leading leading -> new Bench(worker, view, leading.memory(), diskRows);
         };
     }
 }

@@ -17,14 +17,19 @@ final class Inbox {
     /** Only a connection whose other end has closed brings this much after reading was stopped. */
     private static final int MOST_STASHED_BYTES = 1 << 20;
 
-    final class Frame {
+    /** A frame that has grown by this much is still making progress. */
+ private static final int PROGRESS_BYTES = 1 << 20;
+
+ final class Frame {
         final byte[] bytes;
         final long arrivedNanos;
         private int users = 1;
+ private long progressNanos;
 
         private Frame(int length, long arrivedNanos) {
             this.bytes = new byte[length];
             this.arrivedNanos = arrivedNanos;
+ this.progressNanos = arrivedNanos;
         }
 
         Frame retain() {
@@ -33,13 +38,15 @@ final class Inbox {
         }
 
         void release() {
-            if (--users == 0) {
-                account.add(-(long) FRAME_BYTES - bytes.length);
-                if (equals(overdraft)) {
-                    overdraft = null;
-                    line.leave();
-                }
-            }
+            if (--users > 0) {
+ return;
+ }
+ if (equals(overdraft)) {
+ overdraft = null;
+ line.leave();
+ } else {
+ account.add(-(long) FRAME_BYTES - bytes.length);
+ }
         }
     }
 
@@ -55,7 +62,7 @@ final class Inbox {
     private @Nullable Frame unfinished;
     private int filled;
 
-    /** The frame that was let in by the permit. */
+    /** The frame that is held beside the pool. */
     private @Nullable Frame overdraft;
 
     /** Bytes that came when no frame could be begun. */
@@ -108,7 +115,10 @@ final class Inbox {
         }
         int count = Math.min(in.remaining(), length - filled);
         in.get(frame.bytes, filled, count);
-        filled += count;
+        if ((filled + count) / PROGRESS_BYTES > filled / PROGRESS_BYTES) {
+ frame.progressNanos = nowNanos;
+ }
+ filled += count;
         if (filled < length) {
             return null;
         }
@@ -120,15 +130,14 @@ final class Inbox {
 
     private @Nullable Frame begin(int frameLength, long nowNanos) {
         long bytes = (long) FRAME_BYTES + frameLength;
-        if (account.take(bytes)) {
+        if (account.takeShare(bytes)) {
             leaveLine();
             return new Frame(frameLength, nowNanos);
         }
         // A session with calls to run makes its own room.
-        if (overdraft != null || !frames.isEmpty() || !line.ask()) {
+        if (overdraft != null || unread() != null || !line.ask()) {
             return null;
         }
-        account.add(bytes);
         overdraft = new Frame(frameLength, nowNanos);
         return overdraft;
     }
@@ -150,9 +159,13 @@ final class Inbox {
         return unfinished != null;
     }
 
-    /** How long the frame that is arriving has taken so far. */
+    boolean isBesidePool() {
+ return overdraft != null;
+ }
+
+ /** For how long the frame that is arriving has made no progress. */
     long unfinishedNanos(long nowNanos) {
-        return unfinished == null ? 0 : nowNanos - unfinished.arrivedNanos;
+        return unfinished == null ? 0 : nowNanos - unfinished.progressNanos;
     }
 
     /** The messages that are left of the first frame, or null if there are none at all. */

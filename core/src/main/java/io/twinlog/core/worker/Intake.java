@@ -1,9 +1,11 @@
 package io.twinlog.core.worker;
 
+import io.twinlog.core.callers.Line;
+import io.twinlog.core.transactions.ProgramSource;
+import io.twinlog.core.transactions.SchemaChanges;
 import io.twinlog.core.callers.Binding;
 import io.twinlog.core.callers.FairQueue;
 import io.twinlog.core.callers.Permit;
-import io.twinlog.core.callers.RestingTransaction;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;
@@ -27,8 +29,7 @@ import org.jspecify.annotations.Nullable;
  * room, or given to the worker to run. This is the one place where a call is shed, and it happens before any work on it.
  */
 final class Intake {
-    /** A longer message may decode to many megabytes, and takes the permit for large runs. */
-    private static final int SMALL_MESSAGE_BYTES = 64 << 10;
+    
 
     /** A turn ends after this many messages that gave the worker nothing to run. */
     private static final int MOST_PASSED = 1024;
@@ -41,13 +42,15 @@ final class Intake {
     private final Worker worker;
     private final Workplace place;
     private final FairQueue<Intake>.Share share;
-    private final Permit.Place permit;
+    
     private final SessionPrograms programs;
 
     /** Calls that were taken and must be taken again, before any new one. */
     private final ArrayDeque<Call> returned = new ArrayDeque<>(2);
 
-    private final Runnable onCallsTaken = this::resume;
+    /** The same, for those that others wait behind. They go first. */
+ private final ArrayDeque<Call> awaited = new ArrayDeque<>(0);
+
 
     private @Nullable Binding binding;
     private Version boundRecord = Version.ZERO;
@@ -59,7 +62,10 @@ final class Intake {
     private long sentAtNanos = Long.MAX_VALUE;
 
     private boolean stalled;
-    private boolean awaitsPermit;
+    
+/** Its place in the line for large runs, while a large program is next to be prepared. */
+ private Line.@Nullable Pass preparing;
+
     private long largeProgram = NO_PROGRAM;
 
     Intake(Session session) {
@@ -67,7 +73,7 @@ final class Intake {
         this.worker = session.worker;
         this.place = worker.place;
         this.share = worker.queue.newShare(this);
-        this.permit = place.budget.largeRun().newPlace();
+        
         this.programs =
                 new SessionPrograms(place.programs, place.budget.programs().newAccount());
     }
@@ -98,9 +104,7 @@ final class Intake {
             Call call = worker.newCall(session);
             call.read(session, frame, new ByteSource(frame.bytes, start, in.position() - start), frame.arrivedNanos);
             call.binding = binding;
-            handOver(call, false);
-        }
-        worker.screened.clear();
+            handOver(call); } worker.screened.clear();
     }
 
     void onFrame() {
@@ -139,15 +143,18 @@ final class Intake {
     }
 
     private @Nullable Call take(boolean first, long nowNanos) {
-        awaitsPermit = false;
         for (int passed = 0; passed < MOST_PASSED && !stalled && !session.isClosed(); passed++) {
             // Room is shared with other cores, so it is looked at only once for a turn of calls that all run here.
             if ((first || passed > 0)
                     && (!session.outbox.hasRoom() || session.link().isFull())) {
                 stall();
-                break;
-            }
-            Call call = returned.pollFirst();
+ if (!session.outbox.hasRoom()) {
+ standAside();
+ }
+ break;
+ }
+ Call call = awaited.isEmpty() ? returned.pollFirst() : awaited.pollFirst();
+ boolean isNew = call == null;
             if (call == null) {
                 ByteSource in = session.inbox.unread();
                 if (in == null) {
@@ -159,10 +166,14 @@ final class Intake {
                 }
             }
             if (call != null && !isShed(call, nowNanos)) {
-                if (!first && (call.large || !runsHere(call))) {
-                    returned.addFirst(call);
-                    break;
-                } else if (admit(call, first)) {
+                if (isNew && !call.mayHaveRun && session.link().hasLookUps()) {
+ // It would overtake the calls that were sent again before it.
+ putBack(call);
+ stall();
+ } else if (!first && (call.large || !runsHere(call))) {
+ putBack(call);
+ break;
+ } else if (admit(call, first)) {
                     return call;
                 }
             }
@@ -175,12 +186,13 @@ final class Intake {
     private boolean takeMessage(ByteSource in, boolean first) {
         int start = in.position();
         if (EncodedProgram.comesNext(in)) {
-            if (in.remaining() > 2 * SMALL_MESSAGE_BYTES && !hasPermit()) {
-                return false;
-            }
-            prepare(EncodedProgram.read(in));
+            if (in.remaining() > 2 * Call.SMALL_BYTES && !mayPrepareLarge()) {
+ return false;
+ }
+ prepare(EncodedProgram.read(in));
+ preparing = Call.leave(preparing);
             share.charge((in.position() - start) / 8);
-            return in.position() - start <= SMALL_MESSAGE_BYTES;
+            return in.position() - start <= Call.SMALL_BYTES;
         }
         if (!first && RequestDecoder.isOrderedNext(in)) {
             return false;
@@ -218,18 +230,14 @@ final class Intake {
             call.mayHaveRun = firstSent != null
                     && (sequence <= binding.highestRecorded()
                             || !firstSent.session().equals(boundRecord));
-            if (encoded.isLaterPart()) {
-                RestingTransaction resting = binding.take(encoded.transactionId());
-                boolean commits = encoded.ending() == Command.Ending.COMMIT && !call.mayHaveRun;
-                call.resting = commits && !session.link().hasMiddlePartsInTransit() ? resting : null;
-            }
+            
         }
         call.large =
-                encoded.bytes() > SMALL_MESSAGE_BYTES || (encoded.hasProgram() && programOf(encoded) == largeProgram);
+                encoded.bytes() > Call.SMALL_BYTES || (encoded.hasProgram() && programOf(encoded) == largeProgram);
         if (encoded.hasProgram() && encoded.preparedId() >= 0) {
             SessionPrograms.Slot slot = programs.get(encoded.preparedId());
             call.prepared = slot;
-            call.large |= slot.bytes() > SMALL_MESSAGE_BYTES;
+            call.large |= slot.bytes() > Call.SMALL_BYTES;
         }
         return call;
     }
@@ -239,7 +247,7 @@ final class Intake {
     }
 
     private static boolean runsHere(Call call) {
-        return call.encoded.isRead() || call.resting != null || (call.encoded.isRun() && !call.mayHaveRun);
+        return call.encoded.isRead() || !(call.mayHaveRun || call.encoded.isLocal() || call.encoded.isAboutLease());
     }
 
     /** Ends a call that nobody waits for any more. The loop does the same for the calls that it is handed. */
@@ -256,23 +264,23 @@ final class Intake {
 
     /** Returns true if the call is ready to run here. Otherwise it has been dealt with, or the session is stalled. */
     private boolean admit(Call call, boolean first) {
-        boolean here = runsHere(call);
-
-        if ((here && first && !worker.runner.hasRoom()) || (call.large && !hasPermit())) {
-            returned.addFirst(call);
-            stall();
-            return false;
-        }
-        if (!here) {
-
-            share.charge(call.encoded.bytes() / 8);
-            handOver(call, false);
-            return false;
-        }
-        try {
-            check(call);
-            return true;
-        } catch (Failure failure) {
+        if (first && (call.binding != null || call.encoded.isRead()) && !worker.runner.hasRoom()) {
+ putBack(call);
+ stall();
+ return false;
+ }
+ if (call.large && !worker.parked.mayRunLarge(call)) {
+ return false;
+ }
+ if (!runsHere(call)) {
+ share.charge(call.encoded.bytes() / 8);
+ handOver(call);
+ return false;
+ }
+ try {
+ check(call);
+ return true;
+ } catch (Failure failure) {
             refuse(call, failure);
             return false;
         } catch (MalformedException e) {
@@ -282,7 +290,7 @@ final class Intake {
         }
     }
 
-    /** A program that has outgrown its allowance probably will again, so its next call asks for the permit before it runs. */
+    /** A program that has outgrown its allowance probably will again, so its next call waits for its turn before it runs. */
     void noteSize(Call call, boolean outgrown) {
         if (outgrown) {
             largeProgram = programOf(call.encoded);
@@ -296,24 +304,15 @@ final class Intake {
         return 2L * call.preparedId() + (call.isRead() ? 1 : 0);
     }
 
-    private boolean hasPermit() {
-        awaitsPermit = !permit.ask() || place.budget.answers().isShort();
-        if (awaitsPermit) {
-            stall();
-        }
-        return !awaitsPermit;
-    }
-
-    /**
-     * Returns true, and stalls the session, if the loop has yet to take a call that it was handed. A write to the same
-     * table that ran here meanwhile would overtake that one.
-     */
-    boolean awaitsLoop(Call call) {
-        boolean waits = call.resting == null
-                && session.link().whenCallsTaken(Objects.requireNonNull(call.program), onCallsTaken);
-        stalled |= waits;
-        return waits;
-    }
+    private boolean mayPrepareLarge() {
+ if (preparing == null) {
+ preparing = session.largeRuns.join(1, Long.MAX_VALUE, () -> worker.execute(this::resume));
+ }
+ if (!preparing.isAdmitted()) {
+ stall();
+ }
+ return !stalled;
+ }
 
     private void stall() {
         stalled = true;
@@ -322,9 +321,9 @@ final class Intake {
 
     /** Checks its bytes and its rights, and finds its program. */
     private void check(Call call) {
-        if (call.program != null) {
-            return;
-        }
+        if (call.program != null || call.operation != null) {
+ return;
+ }
         call.encoded.check();
         if (call.prepared != null) {
             call.program = call.prepared.usable();
@@ -332,20 +331,29 @@ final class Intake {
             Program inline = call.encoded.inlineProgram();
             session.link().access().check(inline);
             call.program = place.programs.inline(inline);
-        }
+ } else if (!call.encoded.isLocal() && !call.encoded.isAboutLease()) {
+ Command command = call.encoded.decode(null).command();
+ session.link().access().check(command);
+ call.operation = SchemaChanges.of(command);
+ call.takesLocks = !(command instanceof Command.ReadSchema);
+ }
     }
 
-    /** Gives the call to the loop, which answers it from now on. */
-    void handOver(Call call, boolean needsLocks) {
-        try {
-            check(call);
-            Request.Call request = call.encoded.decode(null);
-            if (call.program == null) {
-                session.link().access().check(request.command());
-            }
-            session.link().hand(call, request, needsLocks);
-            worker.recycle(call);
-        } catch (Failure failure) {
+    /** Has the loop look up a call that may have run, or else answer it. */
+ private void handOver(Call call) {
+ try {
+ check(call);
+ if (call.mayHaveRun) {
+ session.link().lookUp(call, asResent(call));
+ call.dropDecoded();
+ call.leaveRunLine();
+ return;
+ }
+ Request.Call request = call.encoded.decode(null);
+ session.link().access().check(request.command());
+ session.link().hand(call, request);
+ worker.recycle(call);
+ } catch (Failure failure) {
             refuse(call, failure);
         } catch (MalformedException e) {
             worker.recycle(call);
@@ -353,11 +361,35 @@ final class Intake {
         }
     }
 
-    /** For a refusal that says nothing about the data, and so need not wait for the log. */
+    private ResentCall asResent(Call call) {
+ ProgramSource program = call.encoded.isRun() ? call.program : null;
+ boolean mayWrite = program != null ? program.mayWrite() : call.commits() && (call.operation == null || call.takesLocks);
+ return new ResentCall(
+ Objects.requireNonNull(call.binding),
+ call.encoded.sequence(),
+ Objects.requireNonNull(call.encoded.firstSent()), program != null, mayWrite,
+ program != null ? program.mayCommitInMemory(place.schema()) : call.operation == null);
+ }
+
+ void onLookedUp(Call call, boolean neverRan) {
+ call.mayHaveRun = false;
+ if (neverRan && !session.isClosed()) {
+ awaited.addLast(call);
+ share.join();
+ } else {
+ worker.recycle(call);
+ }
+ resume();
+ }
+
+ /** For a refusal that says nothing about the data, and so need not wait for the log. */
     void refuse(Call call, Failure failure) {
         ErrorCode code = call.mayHaveRun ? ErrorCode.UNKNOWN_OUTCOME : failure.code();
 
-        if (!call.isOrphan()) {
+        if (call.isPart()) {
+ worker.transactions.onRefused(call);
+ }
+ if (!call.isOrphan()) {
             session.outbox.send(
                     new Reply.Failed(call.encoded.sequence(), place.pong().epoch(), code, failure.getMessage()));
         }
@@ -369,8 +401,8 @@ final class Intake {
         if (session.isClosed()) {
             worker.recycle(call);
         } else {
-            call.dropInlineProgram();
-            returned.addFirst(call);
+            call.dropDecoded();
+ (call.holdsAPlace() ? awaited : returned).addFirst(call);
         }
     }
 
@@ -378,8 +410,12 @@ final class Intake {
     void wake(Call call) {
         if (session.isClosed()) {
             worker.recycle(call);
-        } else {
-            returned.addLast(call);
+        } else if (call.holdsAPlace()) {
+ awaited.addLast(call);
+ stalled = false;
+ share.join();
+ } else {
+ returned.addLast(call);
             if (!stalled) {
                 share.join();
             }
@@ -392,28 +428,26 @@ final class Intake {
 
     /** After the calls of its turn have run. */
     void endTurn() {
-        if (!awaitsPermit) {
-            permit.leave();
-        }
-        if (!stalled && (!returned.isEmpty() || session.inbox.unread() != null)) {
+        
+        if (!stalled && (!awaited.isEmpty() || !returned.isEmpty() || session.inbox.unread() != null)) {
             share.join();
         }
     }
 
-    /** Called while it is not reading its replies, when it must hold up nobody in the line for the permit. */
-    void leaveLine() {
-        if (awaitsPermit) {
-            awaitsPermit = false;
-            permit.leave();
-        }
-    }
+    /** While it has no room for replies, it must hold up nobody else. */
+ void standAside() {
+ awaited.forEach(Call::standAside);
+ preparing = Call.leave(preparing);
+ }
 
     void close() {
-        returned.forEach(worker::recycle);
+        awaited.forEach(worker::recycle);
+ awaited.clear();
+ returned.forEach(worker::recycle);
         returned.clear();
         programs.close();
         session.waiting.add(-(long) Long.BYTES * unconfirmed.length);
         unconfirmed = NONE;
-        permit.leave();
+        preparing = Call.leave(preparing);
     }
 }

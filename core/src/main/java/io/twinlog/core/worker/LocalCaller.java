@@ -23,7 +23,7 @@ public final class LocalCaller {
      * @param replies is called on the worker's thread, and may send more
      */
     public LocalCaller(Worker worker, Consumer<Reply> replies) {
-        session = worker.open(new Decoder(worker, replies), Authenticator.OPEN);
+        session = worker.open(new Decoder(reply -> worker.execute(() -> replies.accept(reply))), Authenticator.OPEN);
         send(new Request.Hello(Wire.LOWEST_VERSION, Wire.HIGHEST_VERSION, 0, ""));
     }
 
@@ -39,13 +39,12 @@ public final class LocalCaller {
     }
 
     /** A session writes only whole frames. */
-    private record Decoder(Worker worker, Consumer<Reply> replies) implements Outlet {
+    record Decoder( Consumer<Reply> replies) implements Outlet {
         @Override
         public void write(byte[] bytes, int offset, int length) {
             for (ByteSource in = new ByteSource(bytes, offset, length); in.hasRemaining(); ) {
                 for (ByteSource frame = in.readSlice(in.readInt()); frame.hasRemaining(); ) {
-                    Reply reply = ReplyCodec.read(frame);
-                    worker.execute(() -> replies.accept(reply));
+                    replies.accept(ReplyCodec.read(frame));
                 }
             }
         }

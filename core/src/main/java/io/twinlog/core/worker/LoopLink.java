@@ -5,7 +5,6 @@ import io.twinlog.core.callers.ClientConnection;
 import io.twinlog.core.callers.Pool;
 import io.twinlog.core.disk.Fetched;
 import io.twinlog.core.port.Access;
-import io.twinlog.core.transactions.Invocation;
 import io.twinlog.core.transactions.ProgramSource;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.Reply;
@@ -27,12 +26,9 @@ final class LoopLink implements ClientConnection {
     private final Workplace place;
     private final Access access;
     private final AtomicInteger inTransit = new AtomicInteger();
-    private final AtomicInteger writesInTransit = new AtomicInteger();
-    private final AtomicInteger middlePartsInTransit = new AtomicInteger();
-    private final AtomicReference<@Nullable Runnable> onWritesTaken = new AtomicReference<>();
-
-    /** The memory tables that the writes in transit may touch, and perhaps others. Only the worker uses it. */
-    private long tableBitsInTransit;
+    
+/** The resent calls that the loop is looking up. Only the worker uses it. */
+ private int lookUps;
 
     LoopLink(Session session, Access access) {
         this.session = session;
@@ -49,29 +45,23 @@ final class LoopLink implements ClientConnection {
         return inTransit.get() >= MOST_IN_TRANSIT;
     }
 
-    /**
-     * Returns false if the loop has taken every call that may share a memory row with this program. Otherwise the task runs on the
-     * worker once it has.
-     */
-    boolean whenCallsTaken(ProgramSource program, Runnable task) {
-        if (writesInTransit.get() == 0 || (tableBitsInTransit & program.memoryTableBits(place.schema())) == 0) {
-            return false;
-        }
-        onWritesTaken.set(task);
-        return writesInTransit.get() > 0;
-    }
+    boolean hasLookUps() {
+ return lookUps > 0;
+ }
 
-    /** Whether the last part of a transaction, if it ran on the worker now, might overtake the part before it. */
-    boolean hasMiddlePartsInTransit() {
-        return middlePartsInTransit.get() > 0;
-    }
-
-    private void noteWriteTaken() {
-        Runnable task = writesInTransit.decrementAndGet() == 0 ? onWritesTaken.getAndSet(null) : null;
-        if (task != null) {
-            worker.execute(task);
-        }
-    }
+ /** Asks the loop whether a resent call has run before. If it has not, it comes back to the intake. */
+ void lookUp(Call call, ResentCall resent) {
+ lookUps++;
+ Runnable onTaken = charge(0);
+ place.threads.onLoop(() -> {
+ boolean neverRan = place.view() instanceof View.Leading leading && leading.resends().neverRan(resent, this::send);
+ worker.execute(() -> {
+ lookUps--;
+ onTaken.run();
+ session.intake.onLookedUp(call, neverRan);
+ });
+ });
+ }
 
     void hand(Request request, int bytes) {
         Runnable onTaken = charge(bytes);
@@ -81,52 +71,14 @@ final class LoopLink implements ClientConnection {
         });
     }
 
-    void hand(Call call, Request.Call request, boolean needsLocks) {
-        ProgramSource program = call.program;
-        Invocation invocation = program != null && request.command() instanceof Command.WithProgram command
-                ? new Invocation(program, command.arguments(), principal())
-                : null;
-        Fetched fetched = call.fetched;
-        call.fetched = null;
-        call.resting = null;
-        long bytes = invocation == null ? call.encoded.bytes() : invocation.heapBytes();
-        Runnable uncharge = charge(bytes + (fetched == null ? 0 : fetched.bytes()));
-        boolean writes = noteInTransit(call);
-        boolean middlePart = call.encoded.isLaterPart() && call.encoded.ending() != Command.Ending.COMMIT;
-        if (middlePart) {
-            middlePartsInTransit.incrementAndGet();
-        }
-        Runnable onTaken = () -> {
-            uncharge.run();
-            if (writes) {
-                noteWriteTaken();
-            }
-            if (middlePart) {
-                middlePartsInTransit.decrementAndGet();
-            }
-        };
-        HandedCall handed =
-                new HandedCall(request, invocation, call.binding, call.deadlineNanos, needsLocks, fetched, onTaken);
-        place.threads.onLoop(() -> {
-            if (!worker.desk.onCall(this, handed)) {
-                onTaken.run();
-            }
-        });
-    }
-
-    /** Returns false if the call can change no memory table. */
-    private boolean noteInTransit(Call call) {
-        Command.Ending ending = call.encoded.ending();
-        if (call.binding == null || call.encoded.isRenewal() || (ending != null && ending != Command.Ending.COMMIT)) {
-            return false;
-        }
-        ProgramSource program = call.program;
-        long bits = program != null ? program.memoryTableBits(place.schema()) : -1;
-        if (bits != 0) {
-            tableBitsInTransit = bits | (writesInTransit.getAndIncrement() == 0 ? 0 : tableBitsInTransit);
-        }
-        return bits != 0;
-    }
+    void hand(Call call, Request.Call request) {
+ HandedCall handed = new HandedCall(request, call.binding, call.deadlineNanos, charge(call.encoded.bytes()));
+ place.threads.onLoop(() -> {
+ if (!worker.desk.onCall(this, handed)) {
+ handed.onTaken().run();
+ }
+ });
+ }
 
     private Runnable charge(long bytes) {
         inTransit.incrementAndGet();
@@ -183,10 +135,7 @@ final class LoopLink implements ClientConnection {
                 || held > place.budget.answers().freeBytes();
     }
 
-    @Override
-    public Pool.Account waiting() {
-        return session.waiting;
-    }
+    
 
     @Override
     public String principal() {

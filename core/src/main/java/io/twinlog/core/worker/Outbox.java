@@ -1,5 +1,8 @@
 package io.twinlog.core.worker;
 
+import io.twinlog.core.callers.Budget;
+import io.twinlog.core.callers.Line;
+import org.jspecify.annotations.Nullable;
 import io.twinlog.core.callers.Pool;
 import io.twinlog.core.port.Outlet;
 import io.twinlog.protocol.Reply;
@@ -22,6 +25,13 @@ final class Outbox {
     private boolean awaitsFlush;
     private boolean closed;
     private long unsentBytes;
+ private long chargedBytes;
+
+ /** The place of an answer that is held beside the pool, and how much of that is still to be sent. */
+ private Line.@Nullable Pass largeAnswer;
+
+ private long besideBytes;
+
     private long sentSinceProgress;
     private long progressNanos;
 
@@ -72,10 +82,31 @@ final class Outbox {
         }
     }
 
-    private void charge(long bytes) {
-        account.add(bytes);
-        unsentBytes += bytes;
-    }
+    /** Comes just before an answer, which takes nothing from the pool if it has a pass. The pass is given up once that has left. */
+ void holdBeside(Line.@Nullable Pass pass, int bytes) {
+ if (pass != null) {
+ largeAnswer = pass;
+ besideBytes = bytes;
+ charge(0);
+ }
+ }
+
+ private void charge(long bytes) {
+ unsentBytes += bytes;
+ besideBytes = closed ? 0 : besideBytes + Math.min(0, bytes);
+ if (largeAnswer != null && besideBytes <= 0) {
+ largeAnswer.leave();
+ largeAnswer = null;
+ }
+ long owed = unsentBytes - (largeAnswer == null ? 0 : Math.min(unsentBytes, besideBytes));
+ account.add(owed - chargedBytes);
+ chargedBytes = owed;
+ }
+
+ /** For a session that needs no schema. */
+ void sendNoSchema() {
+ schemaRevision = Long.MAX_VALUE;
+ }
 
     /** Returns true for the first call since the last flush. */
     boolean awaitFlush() {
@@ -109,8 +140,7 @@ final class Outbox {
         }
         long sent = unsentBytes - (closed ? 0 : outlet.unsentBytes() + queue.ownBytes());
         if (sent != 0) {
-            account.add(-sent);
-            unsentBytes -= sent;
+            charge(-sent);
             sentSinceProgress += sent;
         }
         if (unsentBytes == 0) {
@@ -121,10 +151,12 @@ final class Outbox {
         }
     }
 
-    /** Whether it holds more than any session may, or keeps a shared frame in memory. */
-    boolean holdsMemory() {
-        return account.heldBytes() > place.budget.answers().grainBytes() || !queue.isEmpty();
-    }
+    /** Whether it holds memory that others wait for: more than any session may, a shared frame, or the one large answer. */
+ boolean holdsMemoryInDemand() {
+ Budget budget = place.budget;
+ return ((account.heldBytes() > budget.answers().grainBytes() || !queue.isEmpty()) && budget.answers().isShort())
+ || (largeAnswer != null && budget.largeAnswer().hasWaiters());
+ }
 
     boolean hasBacklog() {
         return unsentBytes > 0;
@@ -154,7 +186,8 @@ final class Outbox {
         }
         closed = true;
         queue.clear();
-        review();
+ review();
+ charge(0);
         outlet.close(gently);
     }
 }

@@ -1,85 +1,99 @@
 package io.twinlog.core.worker;
 
-import io.twinlog.core.disk.Fetched;
-import io.twinlog.core.disk.Found;
-import io.twinlog.core.disk.Wanted;
-import io.twinlog.core.locks.LockOwner;
-import io.twinlog.core.state.MemoryState;
+import java.util.ArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.Comparator;
+import java.util.function.Consumer;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
+import io.twinlog.core.disk.Fetched;
+import io.twinlog.core.disk.Found;
 import io.twinlog.protocol.Limits;
-import java.util.ArrayList;
-import java.util.Iterator;
+import io.twinlog.core.callers.Line;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import io.twinlog.core.locks.LockOwner;
 import java.util.Map;
+import io.twinlog.core.state.MemoryState;
+import org.jspecify.annotations.Nullable;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
-
-/** A worker's calls that wait for disk rows, for a lock, or for proof that a follower is current. They hold up no other call. */
+import io.twinlog.core.disk.Wanted;
+/** A worker's calls that wait: for a lock, disk rows, their turn in a line, or proof that a follower is current. They hold up no other call. */
 final class ParkedCalls {
     /** After this long, a read on a follower is better off at the lock manager. */
     private static final long PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(Limits.READ_PATIENCE_MS);
 
     private static final long EXPIRY_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
-
     private static final Failure NO_ROOM = ErrorCode.OVERLOADED.failure("too many calls are waiting on this node");
     private static final Failure LATE_READ =
             ErrorCode.UNAVAILABLE.failure("this node could not reach a confirmed state, or its disk, in time");
-    private static final Failure LATE_CALL =
-            ErrorCode.TIMED_OUT.failure("the request's time ran out while it waited for a disk read");
+    private static final String LOCK = "a lock";
+ private static final String ROOM_FOR_ANSWER = "room for its answer";
 
-    private static final Failure LATE_WRITE =
-            ErrorCode.TIMED_OUT.failure("the request's time ran out while it waited for a lock");
-
-    /** A call that has met locks this often goes to the loop, to take locks and with them a place in line. */
+    /** A call that has met locks this often takes locks itself, and with them a place in line. */
     private static final int MOST_BLOCKS = 8;
 
     private record Ticket(Call call, int waitNumber) {
+        Ticket(Call call) {
+            this(call, call.waitNumber);
+        }
+
         boolean isVoid() {
             return call.waitNumber != waitNumber;
         }
     }
 
+    private record Alarm(long atNanos, List<Ticket> tickets) {}
+
     /** The calls that wait for one transaction's locks. */
-    private final class Blocked implements LockOwner.Bystanders {
+    private final class Blocked implements LockOwner.Waiters {
         final LockOwner holder;
-        final List<Ticket> tickets = new ArrayList<>();
-        final AtomicInteger count = new AtomicInteger();
+        final List<Ticket> bystanders = new ArrayList<>();
+        final List<Ticket> lockers = new ArrayList<>();
+        final AtomicInteger bystanderCount = new AtomicInteger();
+        final AtomicInteger lockerCount = new AtomicInteger();
 
         Blocked(LockOwner holder) {
             this.holder = holder;
+            holder.add(this);
         }
 
         void add(Ticket ticket) {
-            tickets.add(ticket);
-            count.lazySet(tickets.size());
+            (ticket.call.transaction == null ? bystanders : lockers).add(ticket);
+            recount();
         }
 
         void dropVoidTickets() {
-            tickets.removeIf(Ticket::isVoid);
-            count.lazySet(tickets.size());
+            bystanders.removeIf(Ticket::isVoid);
+            lockers.removeIf(Ticket::isVoid);
+            recount();
+        }
+
+        private void recount() {
+            bystanderCount.lazySet(bystanders.size());
+            lockerCount.lazySet(lockers.size());
         }
 
         @Override
         public int count() {
-            return count.get();
+            return bystanderCount.get() + lockerCount.get();
         }
 
         @Override
-        public void onReleased() {
+        public int bystanders() {
+            return bystanderCount.get();
+        }
+
+        @Override
+        public void onReleased(long pauseNanos) {
             worker.execute(() -> {
                 blocked.remove(holder, this);
-                for (Ticket ticket : tickets) {
-                    if (unpark(ticket)) {
-                        ticket.call.session.intake.wake(ticket.call);
-                    }
-                }
-                tickets.clear();
+                bystanders.forEach(ParkedCalls.this::wake);
+                alarms.add(new Alarm(place.clock.nowNanos() + pauseNanos, lockers));
             });
         }
     }
@@ -87,8 +101,9 @@ final class ParkedCalls {
     private final Worker worker;
     private final Workplace place;
     private final SequencedSet<Call> parked = new LinkedHashSet<>();
-
     private final Map<LockOwner, Blocked> blocked = new LinkedHashMap<>();
+    private final Queue<Alarm> alarms = new PriorityQueue<>(Comparator.comparingLong(Alarm::atNanos));
+
     /** The reads of this pass that need proof, which they share. */
     private List<Ticket> unasked = new ArrayList<>();
 
@@ -105,8 +120,8 @@ final class ParkedCalls {
             ask();
             unaskedIn = memory;
         }
-        if (park(call)) {
-            unasked.add(new Ticket(call, call.waitNumber));
+        if (park(call, "the lock manager's word")) {
+            unasked.add(new Ticket(call));
         }
     }
 
@@ -123,33 +138,26 @@ final class ParkedCalls {
     }
 
     private void onCurrent(Ticket ticket, MemoryState memory) {
-        if (unpark(ticket)) {
+        if (!ticket.isVoid()) {
             ticket.call.currentIn = memory;
-            ticket.call.session.intake.wake(ticket.call);
+            wake(ticket);
         }
     }
 
-    /** Inside the gate, so that the lock cannot go meanwhile. One that holds locks must not wait here, where it could deadlock. */
     void awaitRelease(Call call, LockOwner holder) {
-        if (call.resting != null || ++call.timesBlocked > MOST_BLOCKS) {
-            call.session.intake.handOver(call, true);
-        } else if (park(call)) {
-            call.awaitsLock = true;
-            Blocked line = blocked.get(holder);
-            if (line == null) {
-                line = new Blocked(holder);
-                blocked.put(holder, line);
-                holder.add(line);
-            }
-            line.add(new Ticket(call, call.waitNumber));
+        if (call.transaction == null && ++call.timesBlocked > MOST_BLOCKS) {
+            call.takesLocks = true;
+            call.session.intake.wake(call);
+        } else if (park(call, LOCK)) {
+            blocked.computeIfAbsent(holder, Blocked::new).add(new Ticket(call));
         }
     }
 
     void awaitRows(Call call, List<Wanted> missed) {
         Fetched fetched = call.fetched != null ? call.fetched : new Fetched();
         call.fetched = fetched;
-        if (park(call)) {
-            Ticket ticket = new Ticket(call, call.waitNumber);
+        if (park(call, "a disk read")) {
+            Ticket ticket = new Ticket(call);
             List<Wanted> wanted = List.copyOf(missed);
             Consumer<List<Found>> done = found -> worker.execute(() -> onRows(ticket, fetched, found));
             place.threads.onLoop(() -> worker.desk.fetch(wanted, fetched, done));
@@ -157,71 +165,157 @@ final class ParkedCalls {
     }
 
     private void onRows(Ticket ticket, Fetched fetched, List<Found> found) {
-        if (unpark(ticket)) {
+        if (!ticket.isVoid()) {
             fetched.addAll(found);
-            if (hasRoomToWait(ticket.call)) {
-                ticket.call.session.intake.wake(ticket.call);
+            if (ticket.call.chargeForWaiting(true)) {
+                wake(ticket);
+            } else {
+                parked.remove(ticket.call);
+                ticket.call.session.intake.refuse(ticket.call, NO_ROOM);
             }
         }
     }
 
-    private boolean park(Call call) {
-        if (!hasRoomToWait(call)) {
+    /** Each of these three returns true if it is the call's turn. Otherwise the call waits for that, or has been refused. */
+    boolean mayRunLarge(Call call) {
+        if (call.runPass == null) {
+            call.runPass = call.session.largeRuns.join(1, call.deadlineNanos, onTurn(call));
+        }
+        return awaitTurn(call, call.runPass, "its turn to run");
+    }
+
+    boolean mayAnswer(Call call, int bytes) {
+        if (call.session.answers.hasShareFor(bytes)) {
+            call.answerPass = Call.leave(call.answerPass);
+            return true;
+        }
+        if (call.answerPass == null) {
+            call.answerPass = call.session.largeAnswers.join(1, call.deadlineNanos, onTurn(call));
+            call.answerBytes = bytes;
+        }
+        return awaitTurnAfterRun(call, call.answerPass, ROOM_FOR_ANSWER);
+    }
+
+    boolean mayCommitOnDisk(Call call, long weight) {
+        if (call.diskPass == null || call.diskPass.weight() < weight / 2) {
+            call.diskPass = Call.leave(call.diskPass);
+            call.diskPass = call.session.diskCommits.join(weight, call.deadlineNanos, onTurn(call));
+        }
+        return awaitTurnAfterRun(call, call.diskPass, "the disk log");
+ }
+
+ private boolean awaitTurnAfterRun(Call call, Line.Pass pass, String what) {
+ if (pass.isAdmitted()) {
+ return true;
+ }
+ call.leaveRunLine();
+ return awaitTurn(call, pass, what) ;
+ }
+
+    private Runnable onTurn(Call call) {
+        Ticket ticket = new Ticket(call);
+        return () -> worker.execute(() -> wake(ticket));
+    }
+
+    
+    private boolean awaitTurn(Call call, Line.Pass pass, String what) {
+        if (pass.isAdmitted()) {
+            return true;
+        }
+        if (pass.isOut()) {
+            refuseAsHopeless(call, what);
+        } else if (call.chargeForWaiting(true)) {
+            call.waitsFor = what;
+            parked.add(call);
+        } else {
+            call.session.intake.refuse(call, NO_ROOM);
+        }
+        return false;
+    }
+
+    private static void refuseAsHopeless(Call call, String what) {
+ call.session.intake.refuse(call, ErrorCode.OVERLOADED.failure("the request would wait for " + what + " past its deadline"));
+ }
+
+ /** Returns false, having refused the call, if there is no room. */
+    private boolean park(Call call, String what) {
+        call.leaveLines();
+        if (!call.chargeForWaiting(!what.equals(LOCK))) {
+            call.session.intake.refuse(call, NO_ROOM);
             return false;
         }
         if (!(place.view() instanceof View.Leading)) {
             call.deadlineNanos = Math.min(call.deadlineNanos, place.clock.nowNanos() + PATIENCE_NANOS);
         }
-        call.awaitsLock = false;
+        call.waitsFor = what;
         return parked.add(call);
     }
 
-    /** Returns false, having refused the call, if there is no room. */
-    private static boolean hasRoomToWait(Call call) {
-        boolean room = call.chargeForWaiting();
-        if (!room) {
-            call.session.intake.refuse(call, NO_ROOM);
+    private void wake(Ticket ticket) {
+        if (!ticket.isVoid()) {
+            wake(ticket.call);
         }
-        return room;
     }
 
-    private boolean unpark(Ticket ticket) {
-        boolean waiting = !ticket.isVoid();
-        if (waiting) {
-            ticket.call.waitNumber++;
-            parked.remove(ticket.call);
+    /** Does nothing unless the call waits. */
+    void wake(Call call) {
+        if (parked.remove(call)) {
+            call.waitNumber++;
+            if (call.stopWaitingInLine()) {
+ call.session.intake.wake(call);
+ } else {
+ refuseAsHopeless(call, call.waitsFor);
+ }
         }
-        return waiting;
     }
 
     /** They were waiting under other rules, so each is run again from the start. */
     void wakeAll() {
         blocked.clear();
-        while (!parked.isEmpty()) {
-            Call call = parked.removeFirst();
-            call.waitNumber++;
-            call.session.intake.wake(call);
+        List.copyOf(parked).forEach(this::wake);
+    }
+
+    /** A session has closed, and others may wait for its locks. */
+ void reviewSoon() {
+ nextExpiryNanos = Math.min(nextExpiryNanos, place.clock.nowNanos() + EXPIRY_PERIOD_NANOS / 4);
+ }
+
+ int count() {
+ return parked.size();
+    }
+
+    /** Wakes the calls whose pause is over, and ends the calls and transactions whose time is up or whose caller is gone. */
+    void poll(long nowNanos) {
+        while (!alarms.isEmpty() && alarms.element().atNanos <= nowNanos) {
+            alarms.remove().tickets.forEach(this::wake);
         }
-    }
-
-    int count() {
-        return parked.size();
-    }
-
-    /** Ends the calls whose time is up or whose caller is gone. Returns the nanoseconds until it has more to do. */
-    long poll(long nowNanos) {
-        if (!parked.isEmpty() && nowNanos >= nextExpiryNanos) {
+        if (hasDeadlines() && nowNanos >= nextExpiryNanos) {
             nextExpiryNanos = nowNanos + EXPIRY_PERIOD_NANOS;
-            for (Iterator<Call> calls = parked.iterator(); calls.hasNext(); ) {
-                Call call = calls.next();
-                if (nowNanos >= call.deadlineNanos || call.isOrphan()) {
-                    calls.remove();
-                    Failure late = call.awaitsLock ? LATE_WRITE : LATE_CALL;
-                    call.session.intake.refuse(call, call.binding == null ? LATE_READ : late);
-                }
-            }
+            List.copyOf(parked).forEach(call -> review(call, nowNanos));
+            worker.transactions.expire(nowNanos);
             blocked.values().forEach(Blocked::dropVoidTickets);
         }
-        return parked.isEmpty() ? Long.MAX_VALUE : nextExpiryNanos - nowNanos;
+    }
+
+    private void review(Call call, long nowNanos) {
+        if (nowNanos >= call.deadlineNanos || call.isOrphan()) {
+            if (parked.remove(call)) {
+                call.session.intake.refuse(call, call.binding == null
+                    ? LATE_READ
+                    : ErrorCode.TIMED_OUT.failure("the request's time ran out while it waited for " + call.waitsFor));
+            }
+        } else if (call.waitsFor.equals(ROOM_FOR_ANSWER) && call.session.answers.hasShareFor(call.answerBytes)) {
+            wake(call);
+        }
+    }
+
+    private boolean hasDeadlines() {
+        return !parked.isEmpty() || !worker.transactions.isEmpty();
+    }
+
+    /** The nanoseconds until {@link #poll} has more to do. */
+    long waitNanos(long nowNanos) {
+        long next = Math.min(hasDeadlines() ? nextExpiryNanos : Long.MAX_VALUE, alarms.isEmpty() ? Long.MAX_VALUE : alarms.element().atNanos);
+        return next == Long.MAX_VALUE ? next : Math.max(0, next - nowNanos);
     }
 }

@@ -1,7 +1,7 @@
 package io.twinlog.core.worker;
 
+import io.twinlog.core.transactions.LockingWorkspace;
 import io.twinlog.core.callers.Pool;
-import io.twinlog.core.callers.RestingTransaction;
 import io.twinlog.core.commit.Gate;
 import io.twinlog.core.commit.Tail;
 import io.twinlog.core.disk.DiskRows;
@@ -42,7 +42,7 @@ final class Runner {
 
     private static final long BATCH_BYTES = 256 << 10;
 
-    /** What a run may read, write or answer without the permit for large runs. */
+    /** What a run may read, write or answer without waiting for its turn among the large ones. */
     private static final long SMALL_RUN_BYTES = 512 << 10;
 
     private static final int MOST_HELD_BATCHES = 256;
@@ -74,6 +74,7 @@ final class Runner {
 
     private Gate.Entry entry = Gate.Entry.REFUSED;
     private int nextFrame;
+ private int loadedFrames;
     private int heldBatches;
     private long allowance;
     private long nowNanos;
@@ -151,7 +152,7 @@ final class Runner {
             return hasSpunEnough() ? Long.MAX_VALUE : 0;
         }
         blockedSinceNanos = NOT_BLOCKED;
-        Bench tools = Bench.of(place.view(), bench, diskRows);
+        Bench tools = Bench.of(worker, place.view(), bench, diskRows);
         bench = tools;
         if (tools != null && tools.writing != null) {
             answers = spareAnswers.isEmpty() ? new Answers(worker) : spareAnswers.pop();
@@ -165,7 +166,8 @@ final class Runner {
         for (int left = calls.size(); left > 0; left--) {
             load(calls.removeFirst(), tools);
         }
-        if (tools != null && !calls.isEmpty()) {
+        loadedFrames = nextFrame;
+ if (tools != null && !calls.isEmpty()) {
             tools.lookahead.warm(frames, nextFrame);
             nextFrame = 0;
         } else {
@@ -189,8 +191,11 @@ final class Runner {
             call.session.intake.refuse(call, NOT_CAUGHT_UP);
         } else if (tools.writing == null && wantsCurrent && !tools.memory.equals(call.currentIn)) {
             worker.parked.awaitCurrent(call, tools.memory);
-        } else {
-            frames[nextFrame++].load(
+        } else if (call.operation != null) {
+ nextFrame++;
+ calls.add(call);
+ } else {
+ frames[nextFrame++].load(
                     Objects.requireNonNull(call.program),
                     tools.reader,
                     encoded.array(),
@@ -210,98 +215,128 @@ final class Runner {
             frame.unload();
             return true;
         }
-        RestingTransaction resting = call.resting;
-        if (resting != null && !resting.isResting()) {
-            frame.unload();
-            intake.handOver(call, true);
-            return true;
-        }
-        Bench.Writing writing = call.binding == null ? null : Objects.requireNonNull(tools.writing);
-        if (writing != null) {
-            writing.workspace().setOwnLocks(resting == null ? null : resting.locks());
-        }
-        Workspace workspace = writing == null ? tools.reader : writing.workspace();
-        Failure failure = run(call, frame, workspace);
-        if (failure == null && writing != null && workspace.isFinished()) {
-            ClientRecord client = Objects.requireNonNull(call.binding).record();
-            failure = writing.room().refusalToCommit(writing.workspace(), client, result.size());
-        }
-        // Only a run shows whether a call can be finished here, or will follow its client's last one to the loop.
-        boolean overtakes = writing != null && workspace.isFinished() && intake.awaitsLoop(call);
-        if (failure != null || overtakes || !workspace.isFinished()) {
-            workspace.discard();
-        }
-        if (workspace.obstacle() == Workspace.Obstacle.LATCH) {
-            calls.addFirst(call);
-            nextFrame--;
-            return false;
-        }
-        long work = WORK_PER_RUN + workspace.work();
-        intake.charge(work);
-        intake.noteSize(call, workspace.hasOutgrownAllowance());
-        groupWork += work;
-        batchWork += work;
-        frame.unload();
-        if (overtakes) {
-            calls.addFirst(call);
-            putBackAll();
-        } else {
-            settle(call, tools, workspace, failure);
-        }
-        return true;
-    }
+        Workspace workspace;
+ try {
+ workspace = workspaceFor(call, frame, tools);
+ } catch (Failure gone) {
+ frame.unload();
+ intake.refuse(call, gone);
+ return true;
+ }
+ Failure failure = run(call, frame, workspace);
+ if (workspace.obstacle() != Workspace.Obstacle.LATCH) {
+ long work = WORK_PER_RUN + workspace.work();
+ intake.charge(work);
+ intake.noteSize(call, workspace.hasOutgrownAllowance());
+ groupWork += work;
+ batchWork += work;
+ }
+ if (!settle(call, frame, tools, workspace, failure)) {
+ calls.addFirst(call);
+ nextFrame--;
+ return false;
+ }
+ frame.unload();
+ result.clear();
+ return true;
+ }
 
-    private @Nullable Failure run(Call call, Frame frame, Workspace workspace) {
+ private Workspace workspaceFor(Call call, Frame frame, Bench tools) {
+ if (call.binding == null) {
+ return tools.reader;
+ }
+ Bench.Writing writing = Objects.requireNonNull(tools.writing);
+ return call.takesLocks || call.isPart() || call.transaction != null || LockingWorkspace.isLikelyFor(frame)
+ ? writing.locking().workspaceFor(call, nowNanos)
+ : writing.workspace();
+ }
+
+ private @Nullable Failure run(Call call, Frame frame, Workspace workspace) {
         try {
             workspace.setAllowance(allowance, call.large);
-            return workspace.run(frame, call.encoded.epoch(), call.fetched, result);
+            return workspace.run(call.operation != null ? call.operation : frame,  call.encoded.epoch(), call.fetched, result);
         } catch (RuntimeException bug) {
             LOG.error("A transaction failed unexpectedly", bug);
             return ErrorCode.INTERNAL.failure("the request failed unexpectedly and was undone: " + bug);
         }
     }
 
-    private void settle(Call call, Bench tools, Workspace workspace, @Nullable Failure failure) {
-        if (!workspace.missed().isEmpty()) {
-            worker.parked.awaitRows(call, workspace.missed());
-            return;
-        }
-        switch (workspace.obstacle()) {
-            case NONE -> answer(call, tools, workspace, failure);
-            case LOCK ->
-                worker.parked.awaitRelease(call, Objects.requireNonNull(((DirectWorkspace) workspace).blocker()));
-            case NEEDS_LOCKS -> call.session.intake.handOver(call, true);
-            case TOO_LARGE -> {
-                call.large = true;
-                calls.addFirst(call);
-                putBackAll();
-            }
-            case LATCH -> throw new IllegalStateException("a call that met a latch must be tried again");
-        }
-    }
+    /** Undoes a run that could not end, and has its call wait or run again. Returns false for at once. */
+ private boolean suspend(Call call, Frame frame, Bench tools, Workspace workspace) {
+ Workspace.Obstacle obstacle = workspace.obstacle();
+ if (obstacle == Workspace.Obstacle.NONE && workspace instanceof LockingWorkspace locking) {
+ Objects.requireNonNull(tools.writing).locking().beforeFetch(call, locking, nowNanos);
+ }
+ workspace.discard();
+ if (obstacle == Workspace.Obstacle.NEEDS_LOCKS) {
+ LockingWorkspace.noteDiskWrite(frame, true);
+ call.takesLocks = true;
+ }
+ if (obstacle == Workspace.Obstacle.LATCH || obstacle == Workspace.Obstacle.NEEDS_LOCKS) {
+ return false;
+ } else if (!workspace.missed().isEmpty()) {
+ worker.parked.awaitRows(call, workspace.missed());
+ } else if (obstacle == Workspace.Obstacle.LOCK) {
+ worker.parked.awaitRelease(call, ((DirectWorkspace) workspace).blocker());
+ } else {
+ call.large = true;
+ calls.addFirst(call);
+ putBackAll();
+ }
+ return true;
+ }
 
-    private void answer(Call call, Bench tools, Workspace workspace, @Nullable Failure failure) {
-        if (failure != null && failure.code() == ErrorCode.OVERLOADED) {
-            call.session.intake.refuse(call, failure);
-        } else if (answers == null) {
-            answerAtOnce(call, tools.memory, failure);
-        } else if (failure != null) {
+ /** Answers the call, or has it wait. Returns false, with the run undone, if it should run again at once. */
+ private boolean settle(Call call, Frame frame, Bench tools, Workspace workspace, @Nullable Failure failure) {
+ try {
+ if (!workspace.isFinished()) {
+ return suspend(call, frame, tools, workspace);
+ } else if (failure != null) {
+ if (call.transaction != null) {
+ call.transaction.checkAlive();
+ }
+ throw failure;
+ }
+ return commit(call, frame, tools, workspace);
+ } catch (Failure refusal) {
+ workspace.discard();
+ if (refusal.code() == ErrorCode.OVERLOADED) {
+ call.session.intake.refuse(call, refusal);
+ } else if (answers == null) {
+ answerAtOnce(call, tools.memory, refusal);
+ } else {
+ answers.addFailed(call, refusal);
+ }
+ return true;
+ }
+ }
 
-            answers.addFailed(call, failure);
-        } else {
-            boolean wrote = call.binding != null
-                    && workspace instanceof DirectWorkspace direct
-                    && direct.commit(call.binding.clientId(), call.encoded.sequence(), result);
-            answers.addDone(call, wrote, result);
-        }
-        result.clear();
-    }
+ private boolean commit(Call call, Frame frame, Bench tools, Workspace workspace) {
+ boolean onDisk = workspace instanceof LockingWorkspace locking && call.commits() && locking.commitsOnDisk();
+ // A disk commit's result is counted with the commit.
+ if (result.size() > allowance && !onDisk && !worker.parked.mayAnswer(call, result.size())) {
+ workspace.discard();
+ } else if (answers == null || tools.writing == null) {
+ answerAtOnce(call, tools.memory, null);
+ } else if (workspace instanceof LockingWorkspace locking) {
+ LockingWorkspace.noteDiskWrite(frame, onDisk);
+ return tools.writing.locking().finish(call, locking, result, answers, nowNanos);
+ } else if (workspace instanceof DirectWorkspace direct && call.binding != null) {
+ tools.writing.manager().room().checkCommit(direct, call.record(), result.size());
+ answers.addDone(call, direct.commit(call.binding.clientId(), call.encoded.sequence(), result), result);
+ } else {
+ answers.addDone(call, false, result);
+ }
+ return true;
+ }
 
-    /** A follower has read only what is committed. */
+ /** A follower has read only what is committed. */
     private void answerAtOnce(Call call, MemoryState memory, @Nullable Failure failure) {
         if (failure == null) {
             place.counters.countReads(1);
             call.session.outbox.sendIfNewer(memory.schema());
+ call.session.outbox.holdBeside(call.answerPass, result.size());
+ call.answerPass = null;
             call.session.outbox.sendDone(
                     call.encoded.sequence(), memory.epoch(), memory.position(), result.array(), 0, result.size());
             worker.recycle(call);
@@ -368,7 +403,7 @@ final class Runner {
                 held.handTo(tools.writing.tail());
             }
         }
-        for (int i = nextFrame; i < CALLS && frames[i].isLoaded(); i++) {
+        for (int i = nextFrame; i < loadedFrames; i++) {
             frames[i].unload();
         }
         answers = null;

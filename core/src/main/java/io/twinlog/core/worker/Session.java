@@ -1,5 +1,7 @@
 package io.twinlog.core.worker;
 
+import io.twinlog.core.port.Access;
+import io.twinlog.core.callers.Line;
 import io.twinlog.core.callers.Budget;
 import io.twinlog.core.callers.Pool;
 import io.twinlog.core.port.Authenticator;
@@ -37,7 +39,7 @@ public final class Session {
     private static final long LATER_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
     private static final long LONGEST_FRAME_NANOS = TimeUnit.SECONDS.toNanos(30);
 
-    // How long a caller may hold memory that others need, by not sending the rest of a frame or by not reading.
+    // How long a caller may hold memory that others need, by not sending more of a frame or by not reading.
     private static final long HURRIED_FRAME_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final long HURRIED_READ_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
@@ -45,7 +47,10 @@ public final class Session {
     final Pool.Account requests;
     final Pool.Account waiting;
     final Pool.Account answers;
-    final Inbox inbox;
+    final Line.Caller largeRuns;
+ final Line.Caller largeAnswers;
+ final Line.Caller diskCommits;
+ final Inbox inbox;
     final Outbox outbox;
     final Intake intake;
     private final Workplace place;
@@ -56,7 +61,10 @@ public final class Session {
     /** The protocol version, or zero until the node has welcomed the caller. */
     private int version;
 
-    private boolean reading = true;
+    /** How far the client's clock is ahead. A transaction's first attempt shows all of that. */
+ private long clockLeadMicros = Long.MIN_VALUE;
+
+ private boolean reading = true;
     private boolean hungUp;
     private boolean closed;
 
@@ -68,10 +76,26 @@ public final class Session {
         requests = place.budget.requests().newAccount();
         waiting = place.budget.waiting().newAccount();
         answers = place.budget.answers().newAccount();
-        inbox = new Inbox(requests, place.budget.largeFrame());
+        inbox = new Inbox(requests, place.budget.requests().beside());
         outbox = new Outbox(place, worker.replies, outlet, answers, () -> worker.attendTo(this));
-        intake = new Intake(this);
-    }
+        largeRuns = place.budget.largeRun().newCaller();
+ largeAnswers = place.budget.largeAnswer().newCaller();
+ diskCommits = place.budget.diskLog().newCaller();
+ intake = new Intake(this);
+ }
+
+ /** For the store's own calls, which need no hello. */
+ Session(Worker worker, Outlet outlet) {
+ this(worker, outlet, Authenticator.OPEN);
+ link = new LoopLink(this, Access.OPEN);
+ outbox.sendNoSchema();
+ }
+
+ /** Puts a transaction's age on this node's clock, so that a client whose own is ahead does not lose every conflict. */
+ long ageHere(long age, long nowMicros) {
+ clockLeadMicros = Math.max(clockLeadMicros, age - nowMicros);
+ return age - clockLeadMicros;
+ }
 
     /** How many bytes to read for it at a time. What is read cannot be refused, so it shrinks with the node's room. */
     public int readLimit() {
@@ -220,7 +244,7 @@ public final class Session {
         offerSchema();
         if (outbox.isCongested()) {
             inbox.leaveLine();
-            intake.leaveLine();
+            intake.standAside();
             return outbox.unreadNanos(nowNanos) < LATER_NANOS ? SOON_NANOS : LATER_NANOS;
         }
         if (inbox.isHeldUp()) {
@@ -233,11 +257,11 @@ public final class Session {
     }
 
     private boolean isHoarding(long nowNanos) {
-        Budget budget = place.budget;
-        boolean holdsRequests = requests.heldBytes() > budget.requests().grainBytes()
-                && (budget.requests().isShort() || budget.largeFrame().hasWaiters());
-        boolean holdsAnswers = outbox.holdsMemory() && budget.answers().isShort();
-        return inbox.unfinishedNanos(nowNanos) > (holdsRequests ? HURRIED_FRAME_NANOS : LONGEST_FRAME_NANOS)
+        Pool pool = place.budget.requests();
+ boolean holdsRequests = (requests.heldBytes() > pool.grainBytes() && pool.isShort())
+ || ((inbox.isBesidePool() || requests.heldBytes() > pool.grainBytes()) && pool.beside().hasWaiters());
+ boolean holdsAnswers = outbox.holdsMemoryInDemand();
+ return inbox.unfinishedNanos(nowNanos) > (holdsRequests ? HURRIED_FRAME_NANOS : LONGEST_FRAME_NANOS)
                 || ((holdsRequests || holdsAnswers) && outbox.unreadNanos(nowNanos) > HURRIED_READ_NANOS);
     }
 

@@ -35,7 +35,8 @@ public final class Worker {
     final Desk desk;
     final FairQueue<Intake> queue = new FairQueue<>();
     final ReplyWriter replies = new ReplyWriter();
-    final ParkedCalls parked;
+    final Transactions transactions = new Transactions();
+ final ParkedCalls parked;
     final Runner runner;
 
     /** For stepping over calls as they arrive. */
@@ -98,7 +99,7 @@ public final class Worker {
         return !runner.isIdle();
     }
 
-    /** From any thread: how many of its calls wait for the disk or for the lock manager's word. */
+    /** From any thread: how many of its calls and transactions wait, for whatever it may be. */
     public int waitingCount() {
         return parkedCount;
     }
@@ -112,8 +113,9 @@ public final class Worker {
         replies.flush();
         long now = place.clock.nowNanos();
         if (now >= attendAtNanos) {
-            attend(now);
-        }
+ attend(now);
+ }
+ parked.poll(now);
         if (runner.isIdle()) {
             fillBatch(now);
         }
@@ -127,10 +129,11 @@ public final class Worker {
             sleep = queue.isEmpty() ? Long.MAX_VALUE : 0;
         }
         parked.ask();
-        sleep = Math.min(sleep, parked.poll(now));
-        if (parkedCount != parked.count()) {
-            parkedCount = parked.count();
-        }
+        sleep = Math.min(sleep, parked.waitNanos(now));
+        int waiting = parked.count() + transactions.idleCount();
+ if (parkedCount != waiting) {
+ parkedCount = waiting;
+ }
         replies.flush();
         return Math.min(sleep, Math.max(0, attendAtNanos - now));
     }
@@ -194,8 +197,10 @@ public final class Worker {
     }
 
     void forget(Session session) {
-        sessions.remove(session);
-        place.sessions.decrementAndGet();
+        if (sessions.remove(session)) {
+ place.sessions.decrementAndGet();
+ }
         unattended.remove(session);
+ parked.reviewSoon();
     }
 }

@@ -1,5 +1,6 @@
 package io.twinlog.core.locks;
 
+import org.jspecify.annotations.Nullable;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.protocol.Keys;
@@ -19,11 +20,11 @@ class LockTableTest {
     void theOlderWoundsAndTheYoungerWaits() {
         LockOwner old = owner(1);
         LockOwner young = owner(2);
-        assertThat(locks.acquire(young, TABLE, prefix(1, 1), false)).isNull();
-        assertThat(locks.acquire(old, TABLE, prefix(1, 2), true)).isNull();
+        assertThat(acquire(locks, young, TABLE, prefix(1, 1), false)).isNull();
+        assertThat(acquire(locks, old, TABLE, prefix(1, 2), true)).isNull();
 
-        assertThat(locks.acquire(young, TABLE, prefix(1, 2), false)).isSameAs(old);
-        assertThat(locks.acquire(old, TABLE, prefix(1, 1), true)).isNull();
+        assertThat(acquire(locks, young, TABLE, prefix(1, 2), false)).isSameAs(old);
+        assertThat(acquire(locks, old, TABLE, prefix(1, 1), true)).isNull();
 
         assertThat(wounded).containsExactly(2L);
         assertThat(locks.count()).isEqualTo(2);
@@ -32,21 +33,21 @@ class LockTableTest {
     @Test
     void theLockThatWoundsARowsOnlyHolderStays() {
         LockOwner old = owner(1);
-        locks.acquire(owner(2), TABLE, prefix(1, 1), true);
+        acquire(locks, owner(2), TABLE, prefix(1, 1), true);
 
-        assertThat(locks.acquire(old, TABLE, prefix(1, 1), true)).isNull();
+        assertThat(acquire(locks, old, TABLE, prefix(1, 1), true)).isNull();
 
-        assertThat(locks.acquire(owner(3), TABLE, prefix(1, 1), false)).isSameAs(old);
+        assertThat(acquire(locks, owner(3), TABLE, prefix(1, 1), false)).isSameAs(old);
         assertThat(wounded).containsExactly(2L);
     }
 
     @Test
     void nothingWoundsACommit() {
         LockOwner young = owner(2);
-        locks.acquire(young, TABLE, prefix(1, 1), true);
-        young.startCommitting();
+        acquire(locks, young, TABLE, prefix(1, 1), true);
+        locks.startCommitting(young);
 
-        assertThat(locks.acquire(owner(1), TABLE, Span.TABLE, false)).isSameAs(young);
+        assertThat(acquire(locks, owner(1), TABLE, Span.TABLE, false)).isSameAs(young);
         assertThat(wounded).isEmpty();
     }
 
@@ -54,10 +55,10 @@ class LockTableTest {
     void aWaiterKeepsYoungerReadersBehindItButNotOneStepWriters() {
         LockOwner reader = owner(1);
         LockOwner dropper = owner(2);
-        locks.acquire(reader, TABLE, prefix(1, 1), false);
-        assertThat(locks.acquire(dropper, TABLE, Span.TABLE, true)).isSameAs(reader);
+        acquire(locks, reader, TABLE, prefix(1, 1), false);
+        assertThat(acquire(locks, dropper, TABLE, Span.TABLE, true)).isSameAs(reader);
 
-        assertThat(locks.acquire(owner(3), TABLE, prefix(2, 2), false)).isSameAs(dropper);
+        assertThat(acquire(locks, owner(3), TABLE, prefix(2, 2), false)).isSameAs(dropper);
         assertThat(locks.newProbe().holderOf(TABLE, key(2, 2), key(2, 2).length))
                 .isNull();
         assertThat(locks.newProbe().holderOf(TABLE, key(1, 1), key(1, 1).length))
@@ -81,13 +82,13 @@ class LockTableTest {
         for (Span held : spans) {
             for (Span wanted : spans) {
                 LockTable table = new LockTable();
-                table.acquire(owner(1), TABLE, held, false);
+                acquire(table, owner(1), TABLE, held, false);
                 for (int i = 0; i < 16; i++) {
                     byte[] row = key(i / 4, i % 4);
                     assertThat(table.newProbe().holderOf(TABLE, row, row.length) != null)
                             .isEqualTo(contains(held, row));
                 }
-                assertThat(table.acquire(owner(2), TABLE, wanted, true) != null).isEqualTo(shareAKey(held, wanted));
+                assertThat(acquire(table, owner(2), TABLE, wanted, true) != null).isEqualTo(shareAKey(held, wanted));
                 assertThat(held.covers(wanted)).isEqualTo(boundsWithin(wanted, held));
             }
         }
@@ -119,8 +120,12 @@ class LockTableTest {
                         || (endOf(inner) != null && Arrays.compareUnsigned(endOf(inner), endOf(outer)) <= 0));
     }
 
-    private LockOwner owner(long age) {
-        return new LockOwner(age, age, () -> wounded.add(age));
+    private static @Nullable LockOwner acquire(LockTable locks, LockOwner owner, int tableId, Span span, boolean exclusive) {
+ return locks.acquire(owner, List.of(new LockTable.Need(tableId, span, exclusive)), 0, Long.MAX_VALUE);
+ }
+
+ private LockOwner owner(long age) {
+        return locks.newOwner(age, () -> wounded.add(age));
     }
 
     private static Span prefix(long... columns) {

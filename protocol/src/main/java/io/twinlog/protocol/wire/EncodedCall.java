@@ -29,7 +29,8 @@ public final class EncodedCall {
     private int commandAt;
     private boolean stale;
     private long transactionId;
-    private boolean firstPart;
+    private long age;
+ private boolean firstPart;
     private Command.@Nullable Ending ending;
     private int preparedId;
     private int programAt;
@@ -55,7 +56,7 @@ public final class EncodedCall {
         ending = null;
         if (tag == Tags.PART) {
             transactionId = in.readVarLong();
-            in.readVarLong();
+ age = in.readVarLong();
             firstPart = in.readBoolean();
             ending = in.readEnum(ENDINGS);
         }
@@ -121,7 +122,12 @@ public final class EncodedCall {
         return transactionId;
     }
 
-    public boolean isStaleRead() {
+    /** For a part. */
+ public long age() {
+ return age;
+ }
+
+ public boolean isStaleRead() {
         return stale;
     }
 
@@ -129,7 +135,12 @@ public final class EncodedCall {
         return tag == Tags.RENEW_LEASE;
     }
 
-    /** Whether its command is a {@link Command.Local}. */
+    /** Whether it grants, renews or ends a lease. */
+ public boolean isAboutLease() {
+ return tag == Tags.GRANT_LEASE || tag == Tags.RENEW_LEASE || tag == Tags.END_LEASE;
+ }
+
+ /** Whether its command is a {@link Command.Local}. */
     public boolean isLocal() {
         return tag == Tags.READ || tag == Tags.WATCH || tag == Tags.ADMIN;
     }

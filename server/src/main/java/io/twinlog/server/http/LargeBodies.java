@@ -1,5 +1,6 @@
 package io.twinlog.server.http;
 
+import io.twinlog.core.callers.Line;
 import io.twinlog.core.callers.Permit;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -9,17 +10,17 @@ import java.util.concurrent.locks.LockSupport;
 
 /**
  * Parses large bodies on a thread of their own, so that they hold up no small request. Parsing one takes several times
- * its size for a moment, so it needs the node's permit for large runs.
+ * its size for a moment, so it waits for its turn among the node's large runs.
  */
 final class LargeBodies implements AutoCloseable {
     private static final int SMALL_BYTES = 64 << 10;
 
-    private final Permit.Place line;
+    private final Line.Caller line;
     private final ExecutorService thread = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("http-parser").daemon().factory());
 
-    LargeBodies(Permit largeRun) {
-        this.line = largeRun.newPlace();
+    LargeBodies(Line largeRun) {
+        this.line = largeRun.newCaller();
     }
 
     Executor parserFor(byte[] body) {
@@ -27,13 +28,14 @@ final class LargeBodies implements AutoCloseable {
     }
 
     private void runInTurn(Runnable task) {
-        try {
-            while (!line.ask() && !thread.isShutdown()) {
+        Line.Pass pass = line.join(1, Long.MAX_VALUE, () -> {});
+ try {
+ while (!pass.isAdmitted() && !thread.isShutdown()) {
                 LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(1));
             }
             task.run();
         } finally {
-            line.leave();
+            pass.leave();
         }
     }
 

@@ -116,8 +116,5 @@ class BackupSourceTest implements ClientConnection {
         throw new UnsupportedOperationException();
     }
 
-    @Override
-    public Pool.Account waiting() {
-        throw new UnsupportedOperationException();
-    }
+    
 }

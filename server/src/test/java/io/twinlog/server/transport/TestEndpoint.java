@@ -49,7 +49,7 @@ final class TestEndpoint implements PeerNetwork.Listener, Desk, AutoCloseable {
     final BlockingQueue<String> events = new LinkedBlockingQueue<>();
     final List<Throwable> bugs = new CopyOnWriteArrayList<>();
     final Loop loop = new Loop("loop", bugs::add);
-    final Budget budget = new Budget(EngineSettings.DEFAULT.pendingBytes());
+    final Budget budget = new Budget(new SystemClock(), EngineSettings.DEFAULT.pendingBytes());
     final int port;
     volatile String lockManager = "";
     /** Gets the calls that are handed to the loop. The tables are never fit to be read. */

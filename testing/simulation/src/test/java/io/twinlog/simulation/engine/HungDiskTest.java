@@ -114,8 +114,9 @@ class HungDiskTest extends EngineScenario {
             }));
         });
 
-        assertFails(commits.getLast(), ErrorCode.OVERLOADED, "disk");
-        assertThat(commits.getFirst()).isNotDone();
         await(increment(client, "a", MEMORY));
+ assertThat(manager().node().engine().inspect().locks(1000)).filteredOn(lock -> lock.committing() && lock.exclusive()).hasSizeBetween(1, 16);
+ assertThat(commits.getFirst()).isNotDone();
+ assertFails(commits.getLast(), ErrorCode.TIMED_OUT, "disk log");
     }
 }

@@ -1,0 +1,181 @@
+package io.twinlog.core.callers;
+
+import io.twinlog.core.port.Clock;
+import java.util.Comparator;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+/**
+ * The way into a stage that holds only so much at a time, such as the disk log. It has two rules. A call waits only if it
+ * can still be answered by its deadline. And callers take turns by the weight that they ask for, so neither many calls nor
+ * large ones keep another caller out. Safe on any thread.
+ */
+public final class Line {
+    /** A forecast is trusted to within half of itself. */
+    private static final double MARGIN = 1.5;
+
+    private static final int PASSAGES_AVERAGED = 8;
+
+    private enum State {
+        WAITING,
+        ADMITTED,
+        OUT
+    }
+
+    private final Clock clock;
+    private final long capacity;
+    private final NavigableSet<Pass> waiting = new TreeSet<>(
+            Comparator.<Pass>comparingLong(pass -> pass.place).thenComparingLong(pass -> pass.arrival));
+
+    private long arrivals;
+    /** The place of the last one admitted. */
+    private long front;
+
+    private long admittedWeight;
+    /** How long the last few stayed once they were admitted. */
+    private long passageNanos;
+
+    private boolean open = true;
+
+    /** @param capacity in any unit of weight. What is heavier than that passes alone. */
+    public Line(Clock clock, long capacity) {
+        this.clock = clock;
+        this.capacity = capacity;
+    }
+
+    public long capacity() {
+        return capacity;
+    }
+
+    public Caller newCaller() {
+        return new Caller();
+    }
+
+    public synchronized boolean hasWaiters() {
+        return !waiting.isEmpty();
+    }
+
+    /** While it is not open, nobody is admitted. */
+    public synchronized void setOpen(boolean isOpen) {
+        if (open != isOpen) {
+            open = isOpen;
+            advance(clock.nowNanos());
+        }
+    }
+
+    private boolean hasRoomFor(Pass pass) {
+        return open && (admittedWeight == 0 || admittedWeight + pass.weight <= capacity);
+    }
+
+    private boolean isInTime(Pass pass, long waitNanos, long nowNanos) {
+        return MARGIN * (waitNanos + passageNanos) < pass.deadlineNanos - nowNanos;
+    }
+
+    private void advance(long nowNanos) {
+        while (!waiting.isEmpty() && hasRoomFor(waiting.getFirst())) {
+            Pass next = waiting.removeFirst();
+            next.caller.inLine--;
+            next.caller.nanosPerCall = (nowNanos - next.sinceNanos) / (next.ownAhead + 1);
+            next.state = State.OUT;
+            if (admittedWeight == 0 || isInTime(next, 0, nowNanos)) {
+                next.admit(nowNanos);
+            }
+            next.onTurn.run();
+        }
+    }
+
+    /** One caller's record in the line. */
+    public final class Caller {
+        /** Where its last call's share of the line ends. */
+        private long end;
+
+        private int inLine;
+        /** How long its last call waited, for each of its own that was ahead. */
+        private long nanosPerCall;
+
+        private Caller() {}
+
+        /**
+         * Gives a pass that is admitted at once, or waits, or neither if it would come too late.
+         *
+         * @param onTurn is run on any thread when a pass that waited is admitted, or has become too late. It must not block.
+         */
+        public Pass join(long weight, long deadlineNanos, Runnable onTurn) {
+            long now = clock.nowNanos();
+            synchronized (Line.this) {
+                Pass pass = new Pass(this, weight, now, deadlineNanos, onTurn);
+                if (hasRoomFor(pass) && (waiting.isEmpty() || pass.place < waiting.getFirst().place)) {
+                    pass.admit(now);
+                } else if (inLine == 0 || isInTime(pass, inLine * nanosPerCall, now)) {
+                    pass.state = State.WAITING;
+                    waiting.add(pass);
+                    inLine++;
+                } else {
+                    return pass;
+                }
+                end = pass.place + weight;
+                return pass;
+            }
+        }
+    }
+
+    /** One call's place in the line, and then in the stage. */
+    public final class Pass {
+        private final Caller caller;
+        private final long weight;
+        private final long place;
+        private final long arrival = ++arrivals;
+        private final int ownAhead;
+        private final long deadlineNanos;
+        private final Runnable onTurn;
+        private long sinceNanos;
+        private volatile State state = State.OUT;
+
+        private Pass(Caller caller, long weight, long nowNanos, long deadlineNanos, Runnable onTurn) {
+            this.caller = caller;
+            this.weight = weight;
+            this.place = Math.max(front, caller.end);
+            this.ownAhead = caller.inLine;
+            this.sinceNanos = nowNanos;
+            this.deadlineNanos = deadlineNanos;
+            this.onTurn = onTurn;
+        }
+
+        private void admit(long nowNanos) {
+            front = Math.max(front, place);
+            admittedWeight += weight;
+            sinceNanos = nowNanos;
+            state = State.ADMITTED;
+        }
+
+        public long weight() {
+            return weight;
+        }
+
+        public boolean isAdmitted() {
+            return state == State.ADMITTED;
+        }
+
+        /** Whether it has left, or was found to be too late. */
+        public boolean isOut() {
+            synchronized (Line.this) {
+                return state == State.OUT;
+            }
+        }
+
+        /** Gives up the place, wherever it is. */
+        public void leave() {
+            long now = clock.nowNanos();
+            synchronized (Line.this) {
+                if (state == State.ADMITTED) {
+                    admittedWeight -= weight;
+                    passageNanos += (now - sinceNanos - passageNanos) / PASSAGES_AVERAGED;
+                } else if (state == State.WAITING) {
+                    waiting.remove(this);
+                    caller.inLine--;
+                }
+                state = State.OUT;
+                advance(now);
+            }
+        }
+    }
+}

@@ -1,0 +1,25 @@
+package io.twinlog.core.worker;
+
+import io.twinlog.core.state.CallId;
+import java.util.function.Consumer;
+import io.twinlog.core.callers.Line;
+import io.twinlog.core.locks.LockOwner;
+import org.jspecify.annotations.Nullable;
+import io.twinlog.protocol.Reply;
+import io.twinlog.core.state.SchemaChange;
+/** Where workers send the transactions that commit on disk. */
+public interface DiskLog {
+    /**
+     * A transaction that has run and holds all its locks. Nothing wounds it, times it out or refuses it any more.
+     *
+     * @param growthBytes what has been reserved for it in the memory tables
+     * @param pass its room in the disk log
+     */
+    record Commit(CallId call, byte[] result, @Nullable SchemaChange schemaChange, byte[] writes, LockOwner locks, long growthBytes, Line.Pass pass, Consumer<Reply> caller) {}
+
+    /** From any thread: whether one more result can be kept until its client confirms it. */
+    boolean hasRoomForResult(int bytes);
+
+    /** On the loop, once the entries of the memory log hold all that the transaction read. */
+    void submit(Commit commit);
+}

@@ -1,0 +1,164 @@
+package io.twinlog.core.worker;
+
+import org.jspecify.annotations.Nullable;
+import io.twinlog.protocol.ByteSink;
+import io.twinlog.core.state.CallId;
+import io.twinlog.protocol.Command;
+import io.twinlog.core.transactions.DirectWorkspace;
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Failure;
+import io.twinlog.core.locks.LockOwner;
+import io.twinlog.core.transactions.LockingWorkspace;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import io.twinlog.core.transactions.Workspace;
+/**
+ * Takes a run that kept its writes private from its last step to its commit point: it takes the locks, and commits in
+ * memory or sends the transaction to the disk log. All of it happens while the run's latches are still held.
+ */
+final class LockingRuns {
+    /** The disk log holds this many small commits. More would only wait where no deadline can drop them. */
+    private static final int MOST_DISK_COMMITS = 1024;
+
+    private static final Failure TOO_MANY_RESULTS =
+            ErrorCode.OVERLOADED.failure("too many results of disk commits wait for their clients to confirm them");
+
+    private final Worker worker;
+    private final Workplace place;
+    private final Bench tools;
+    private final DirectWorkspace direct;
+    private final View.Leading manager;
+    private final ByteSink noResult = new ByteSink(0);
+
+    LockingRuns(Worker worker, Bench tools, DirectWorkspace direct, View.Leading manager) {
+        this.worker = worker;
+        this.place = worker.place;
+        this.tools = tools;
+        this.direct = direct;
+        this.manager = manager;
+    }
+
+    /** Throws a {@link Failure} for a part whose transaction is gone. */
+    LockingWorkspace workspaceFor(Call call, long nowNanos) {
+        if (!call.isPart()) {
+            return tools.newLockingWorkspace();
+        }
+        Transaction transaction = worker.transactions.of(call, tools, nowNanos);
+        transaction.checkAlive();
+        return Objects.requireNonNull(transaction.workspace);
+    }
+
+    /**
+     * Answers the call, sends it to the disk log or parks it, and returns true. Returns false, with the run undone, if it
+     * met a latch or was wounded at the last moment. Throws a {@link Failure} to refuse it.
+     */
+    boolean finish(Call call, LockingWorkspace run, ByteSink result, Answers answers, long nowNanos) {
+        boolean onDisk = call.commits() && run.commitsOnDisk();
+        if (call.commits()) {
+            manager.room().checkCommit(run, call.record(), result.size());
+        }
+        boolean goesOn = (!onDisk || hasRoomOnDisk(call, run, result.size()))
+                && (!(onDisk || call.takesLocks || call.transaction != null) || hasLocks(call, run, nowNanos));
+        if (!goesOn) {
+            return true;
+        } else if (call.encoded.ending() == Command.Ending.CONTINUE) {
+            worker.transactions.awaitNextPart(Objects.requireNonNull(call.transaction), nowNanos);
+            answers.addDone(call, false, result);
+            return true;
+        }
+        return onDisk ? commitOnDisk(call, run, result, answers) : commitInMemory(call, run, result, answers);
+    }
+
+    private boolean hasRoomOnDisk(Call call, LockingWorkspace run, int resultBytes) {
+        if (!manager.diskLog().hasRoomForResult(resultBytes)) {
+            throw TOO_MANY_RESULTS;
+        }
+        long weight = place.budget.diskLog().capacity() / MOST_DISK_COMMITS + run.commitBytes() + resultBytes;
+        boolean room = worker.parked.mayCommitOnDisk(call, weight);
+        if (!room) {
+            run.discard();
+        }
+        return room;
+    }
+
+    /** A one-shot transaction takes its place before it waits for disk rows, or its client's next write would overtake it. */
+ void beforeFetch(Call call, LockingWorkspace run, long nowNanos) {
+ if (!call.isPart()) {
+ var _ = takeLocks(call, run, nowNanos);
+ 
+ }
+ }
+
+ private boolean hasLocks(Call call, LockingWorkspace run, long nowNanos) {
+ LockOwner blocker = takeLocks(call, run, nowNanos);
+ if (blocker != null) {
+ run.discard();
+ 
+ worker.parked.awaitRelease(call, blocker);
+ }
+ return blocker == null;
+ }
+
+ private @Nullable LockOwner takeLocks(Call call, LockingWorkspace run, long nowNanos) {
+ Transaction transaction = call.transaction;
+        if (transaction == null || (!call.isPart() && transaction.owner.isReleased())) {
+            call.age = call.age != 0 ? call.age : TimeUnit.NANOSECONDS.toMicros(nowNanos);
+            transaction = new Transaction(call, manager.locks(), call.age, null, null);
+            call.transaction = transaction;
+        }
+        return run.takeLocks(manager.locks(), transaction.owner, nowNanos, call.deadlineNanos);
+    }
+
+    private boolean commitOnDisk(Call call, LockingWorkspace run, ByteSink result, Answers answers) {
+        Transaction transaction = Objects.requireNonNull(call.transaction);
+        if (!manager.locks().startCommitting(transaction.owner)) {
+            run.discard();
+            return false;
+        }
+        long growth = Math.max(0, run.growthBytes());
+        manager.room().reserve(growth);
+        answers.addDiskCommit(
+                manager.diskLog(),
+                new DiskLog.Commit(
+                        new CallId(Objects.requireNonNull(call.binding).clientId(), call.encoded.sequence()),
+                        result.toByteArray(),
+                        run.schemaChange(),
+                        run.takeWrites(),
+                        transaction.handOver(),
+                        growth,
+                        Objects.requireNonNull(call.diskPass),
+                        call.session.link()::send));
+        call.transaction = null;
+        call.diskPass = null;
+        worker.recycle(call);
+        return true;
+    }
+
+    /** One that was expected to write a disk table and has not may have no locks, and so may still meet one here. */
+    private boolean commitInMemory(Call call, LockingWorkspace run, ByteSink result, Answers answers) {
+        Transaction transaction = call.transaction;
+        LockOwner owner = transaction == null ? null : transaction.owner;
+        Failure failure = direct.runAs(owner, (workspace, _) -> {
+            if (call.commits()) {
+                run.copyWritesTo(workspace);
+            }
+        }, noResult);
+        if (failure != null || !direct.isFinished() || (owner != null && !manager.locks().startCommitting(owner))) {
+            direct.discard();
+            run.discard();
+            if (failure != null) {
+                throw failure;
+            } else if (direct.obstacle() != Workspace.Obstacle.LOCK) {
+                return false;
+            }
+            worker.parked.awaitRelease(call, direct.blocker());
+            return true;
+        }
+        if (transaction != null) {
+            answers.releaseOncePlaced(manager.locks(), transaction.handOver());
+            call.transaction = null;
+        }
+        answers.addDone(call, direct.commit(Objects.requireNonNull(call.binding).clientId(), call.encoded.sequence(), result), result);
+        return true;
+    }
+}
