@@ -1,9 +1,16 @@
 package io.twinlog.bench.measure;
 
+import static io.twinlog.client.Columns.with;
+import static io.twinlog.client.TableBuilder.memoryTable;
+
 import io.twinlog.bench.load.Figures;
+import io.twinlog.client.Twinlog;
 import io.twinlog.launcher.Waiting;
+import io.twinlog.protocol.ColumnType;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -20,6 +27,7 @@ final class Storms {
     private static final int OVERLOAD = 5;
     private static final int STORM_ATTEMPTS = 3;
     private static final int BURST_CALLS = 150_000;
+    private static final int HOT_ROW_THREADS = 1_000;
     private static final long PACE_NANOS = 1_000_000;
 
     private final Trial trial;
@@ -31,20 +39,63 @@ final class Storms {
     }
 
     /** New calls come at five times the peak, and each is tried up to three times. */
-    static Figures retryStorm(Trial trial) {
-        return beside(trial, Storms::storm);
+    static Figures retryStorm(Trial trial, Crowd.Kind kind) {
+        return beside(trial, kind, Storms::storm);
     }
 
     /** Calls come all at once, and each is tried until it is answered: first with a short timeout, then with a long one. */
     static Figures burst(Trial trial) {
-        return beside(trial, storms -> {
+        return beside(trial, Crowd.Kind.MEMORY, storms -> {
             storms.burst(HASTY, "");
             storms.burst(PATIENT, "Patient");
         });
     }
 
-    private static Figures beside(Trial trial, Consumer<Storms> scenario) {
-        try (Crowd crowd = new Crowd(trial::client)) {
+    /** A thousand threads each read one row and write it back with one more, again and again. */
+    static Figures hotRow(Trial trial) {
+        return trial.during(MARGIN, () -> {
+            try (Twinlog db = trial.client().timeout(PATIENT).connect()) {
+                db.tables()
+                        .create(memoryTable("hot").key("id", ColumnType.INT64).column("count", ColumnType.INT64));
+                db.put("hot", with("id", 0).and("count", 0));
+                long rewrites = rewrite(db, trial.run.length());
+                long start = System.nanoTime();
+                long timed = rewrite(db, trial.run.length());
+                trial.note("rewritesPerSecond", timed * 1e9 / (System.nanoTime() - start));
+                long count = db.get("hot", with("id", 0)).orElseThrow().getLong("count");
+                if (count != rewrites + timed) {
+                    trial.workload()
+                            .wrongAnswers()
+                            .add("%d rewrites have counted to %d".formatted(rewrites + timed, count));
+                }
+            }
+        });
+    }
+
+    private static long rewrite(Twinlog db, Duration length) {
+        long end = System.nanoTime() + length.toNanos();
+        AtomicLong rewrites = new AtomicLong();
+        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            for (int i = 0; i < HOT_ROW_THREADS; i++) {
+                threads.execute(() -> {
+                    while (System.nanoTime() - end < 0) {
+                        db.transact(tx -> {
+                            long count = tx.getForUpdate("hot", with("id", 0))
+                                    .orElseThrow()
+                                    .getLong("count");
+                            tx.put("hot", with("id", 0).and("count", count + 1));
+                            return count;
+                        });
+                        rewrites.incrementAndGet();
+                    }
+                });
+            }
+        }
+        return rewrites.get();
+    }
+
+    private static Figures beside(Trial trial, Crowd.Kind kind, Consumer<Storms> scenario) {
+        try (Crowd crowd = new Crowd(trial::client, kind)) {
             Storms storms = new Storms(trial, crowd);
             trial.progress.accept("warm-up %,.0f calls/s".formatted(storms.peak()));
             return trial.during(MARGIN, () -> scenario.accept(storms));

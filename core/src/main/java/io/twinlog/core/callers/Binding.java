@@ -1,9 +1,6 @@
 package io.twinlog.core.callers;
 
 import io.twinlog.core.state.ClientRecord;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The lock manager's leave for one connection to run a client's calls. It ends only while the gate is shut, so a worker
@@ -13,7 +10,7 @@ public final class Binding {
     private final long clientId;
     private final ClientRecord record;
     private final long highestRecorded;
-    
+
     private volatile boolean live = true;
     private volatile boolean heard;
 
@@ -43,8 +40,6 @@ public final class Binding {
     public void end() {
         live = false;
     }
-
-    
 
     public void noteHeard() {
         if (!heard) {

@@ -19,7 +19,14 @@ import java.util.TreeMap;
  * @param http the stages before and after a session, for callers that speak JSON
  */
 public record Budget(
-        Pool requests, Pool waiting, Pool answers, Pool programs, Line largeAnswer, Line largeRun, Line diskLog, Http http) {
+        Pool requests,
+        Pool waiting,
+        Pool answers,
+        Pool programs,
+        Line largeAnswer,
+        Line largeRun,
+        Line diskLog,
+        Http http) {
     /**
      * @param bodies requests from their first byte until they are answered, with what they have been parsed to
      * @param results answers and watched changes that have yet to be written out
@@ -42,7 +49,10 @@ public record Budget(
                 new Pool(stageBytes),
                 new Pool(stageBytes),
                 new Pool(Limits.PREPARED_BYTES_PER_NODE),
-                new Line(clock, 1), new Line(clock, 1), new Line(clock, stageBytes), new Http());
+                new Line(clock, 1),
+                new Line(clock, 1),
+                new Line(clock, stageBytes),
+                new Http());
     }
 
     public record Use(long usedBytes, long limitBytes) {

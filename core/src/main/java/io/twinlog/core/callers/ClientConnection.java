@@ -13,8 +13,6 @@ public interface ClientConnection {
     /** True while the client is not taking its replies, or the node has no room for more. */
     boolean congested();
 
-    
-
     /** Who authenticated, or empty when no credentials are needed. Clients' records and leases belong to it. */
     String principal();
 

@@ -1,6 +1,7 @@
 package io.twinlog.core.callers;
 
 import org.jspecify.annotations.Nullable;
+
 /**
  * What one call or transaction holds of a pool while it waits. One that is too large for the pool is kept beside it, if no
  * other is, and so takes nothing from anybody else. One thread uses it.

@@ -4,6 +4,7 @@ import io.twinlog.core.port.Clock;
 import java.util.Comparator;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+
 /**
  * The way into a stage that holds only so much at a time, such as the disk log. It has two rules. A call waits only if it
  * can still be answered by its deadline. And callers take turns by the weight that they ask for, so neither many calls nor
@@ -23,8 +24,8 @@ public final class Line {
 
     private final Clock clock;
     private final long capacity;
-    private final NavigableSet<Pass> waiting = new TreeSet<>(
-            Comparator.<Pass>comparingLong(pass -> pass.place).thenComparingLong(pass -> pass.arrival));
+    private final NavigableSet<Pass> waiting =
+            new TreeSet<>(Comparator.<Pass>comparingLong(pass -> pass.place).thenComparingLong(pass -> pass.arrival));
 
     private long arrivals;
     /** The place of the last one admitted. */

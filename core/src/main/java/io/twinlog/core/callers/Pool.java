@@ -15,7 +15,7 @@ public final class Pool {
     private final int grainBits;
 
     private final AtomicLong used = new AtomicLong();
- private final Permit beside = new Permit();
+    private final Permit beside = new Permit();
 
     public Pool(long capacity) {
         this.capacity = capacity;
@@ -40,11 +40,11 @@ public final class Pool {
     }
 
     /** Lets one thing at a time, which does not fit in the pool, be held beside it. */
- public Permit beside() {
- return beside;
- }
+    public Permit beside() {
+        return beside;
+    }
 
- public long capacityBytes() {
+    public long capacityBytes() {
         return capacity;
     }
 
@@ -81,20 +81,20 @@ public final class Pool {
         }
 
         /** Whether the rule would still hold afterwards. So nobody gets over half of the pool in this way. */
- public boolean hasShareFor(long bytes) {
- return held.get() + bytes <= Math.max(grainBytes(), freeBytes() - bytes);
- }
+        public boolean hasShareFor(long bytes) {
+            return held.get() + bytes <= Math.max(grainBytes(), freeBytes() - bytes);
+        }
 
- /** Returns false, having taken nothing, unless it {@link #hasShareFor} the bytes. */
- public boolean takeShare(long bytes) {
- boolean room = hasShareFor(bytes);
- if (room) {
- add(bytes);
- }
- return room;
- }
+        /** Returns false, having taken nothing, unless it {@link #hasShareFor} the bytes. */
+        public boolean takeShare(long bytes) {
+            boolean room = hasShareFor(bytes);
+            if (room) {
+                add(bytes);
+            }
+            return room;
+        }
 
- /** Returns false, having taken nothing, if the rule refuses it. */
+        /** Returns false, having taken nothing, if the rule refuses it. */
         public boolean take(long bytes) {
             boolean room = hasRoomFor(bytes);
             if (room) {

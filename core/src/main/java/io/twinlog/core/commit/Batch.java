@@ -15,8 +15,8 @@ public final class Batch {
     public interface Holder {
         void onCommitted();
 
- /** Comes before either, once the entries so far hold all that the batch wrote or read. */
- default void onGathered() {}
+        /** Comes before either, once the entries so far hold all that the batch wrote or read. */
+        default void onGathered() {}
 
         /** The registration has ended. The batch may still commit under the next, which will answer for it. */
         void onAbandoned();

@@ -51,8 +51,8 @@ public final class Counters {
     }
 
     /** From any thread. */
- public void countWound() {
- wounds.increment();
+    public void countWound() {
+        wounds.increment();
     }
 
     /** From any thread. */
@@ -66,6 +66,12 @@ public final class Counters {
             byCode.put(code.label(), failures.get(code.ordinal()).sum());
         }
         return new Totals(
-                memoryCommits, diskCommits, reads.sum(), wounds.sum(), byCode, memoryLatency.totals(), diskLatency.totals());
+                memoryCommits,
+                diskCommits,
+                reads.sum(),
+                wounds.sum(),
+                byCode,
+                memoryLatency.totals(),
+                diskLatency.totals());
     }
 }

@@ -83,8 +83,19 @@ public final class Engine implements MemoryMachine, Desk, AutoCloseable {
         workplace = new Workplace(clock, threads, gate, budget, diskRows, counters);
         MemoryState memory = new MemoryState(gate, 0, 0, diskRows);
         EngineContext context = new EngineContext(
-settings, clock, threads, gate, logs, memory, disk, diskRows, diskRows.newReader(), budget.diskLog(), workers, counters);
- applier = new Applier(context, this::announce, onMark, watches);
+                settings,
+                clock,
+                threads,
+                gate,
+                logs,
+                memory,
+                disk,
+                diskRows,
+                diskRows.newReader(),
+                budget.diskLog(),
+                workers,
+                counters);
+        applier = new Applier(context, this::announce, onMark, watches);
         watchStarts = new WatchStarts(applier, watches, this::whenCurrent);
         roles = new Roles(logs, disk, applier, links);
         shares = new MemoryShares(settings, logs, applier, diskRows, watches);
@@ -173,14 +184,14 @@ settings, clock, threads, gate, logs, memory, disk, diskRows, diskRows.newReader
         shares.poll(now);
         roles.poll();
         long wait = Math.min(fetcher.poll(now), watchStarts.poll(now));
-        
+
         if (roles.current() instanceof Role.Leading(Registrar _, LockManager manager)) {
             manager.limitTables(shares.tableLimitBytes());
             wait = Math.min(wait, manager.poll(now));
             wait = Math.min(wait, tendDiskRows(now));
             letWorkersIn();
             manager.propose(now);
-            
+
         } else {
             wait = Math.min(wait, tendDiskRows(now));
         }

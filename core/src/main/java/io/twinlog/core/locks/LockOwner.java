@@ -3,6 +3,7 @@ package io.twinlog.core.locks;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+
 /** One attempt's locks, and those who wait for them. Once they are released, it never gets another. */
 public final class LockOwner {
     private static final long SHORTEST_PAUSE_NANOS = 200_000;
@@ -30,7 +31,9 @@ public final class LockOwner {
     long bytes;
     long searched;
     boolean committing;
-    @Nullable Lock wanted;
+
+    @Nullable
+    Lock wanted;
 
     /** When it joined the line for a lock, and behind how many. */
     long joinedNanos;

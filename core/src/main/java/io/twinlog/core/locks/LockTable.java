@@ -1,12 +1,12 @@
 package io.twinlog.core.locks;
 
-import java.util.concurrent.atomic.AtomicIntegerArray;
-import java.util.concurrent.atomic.AtomicLong;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Limits;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.concurrent.atomic.AtomicLong;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -27,84 +27,87 @@ public final class LockTable {
     private static final int FEW_LOCKS = 16;
 
     /** A shorter line says too little about how fast it moves. */
- private static final int FEWEST_FORECAST = 8;
+    private static final int FEWEST_FORECAST = 8;
 
- private static final int MOST_SEARCHED = 10_000_000;
+    private static final int MOST_SEARCHED = 10_000_000;
 
- private static final int MARKS = 1 << 14;
- private static final int ANY_KEY = 1;
+    private static final int MARKS = 1 << 14;
+    private static final int ANY_KEY = 1;
 
- /** A lock that a run needs. */
- public record Need(int tableId, Span span, boolean exclusive) {}
+    /** A lock that a run needs. */
+    public record Need(int tableId, Span span, boolean exclusive) {}
 
- /**
- * Counts the locks by a hash of their table, and again by one of their table and first key column. So a write to a
- * row that is not locked seldom has to wait for this table's monitor.
- */
- private final AtomicIntegerArray marks = new AtomicIntegerArray(MARKS);
+    /**
+     * Counts the locks by a hash of their table, and again by one of their table and first key column. So a write to a
+     * row that is not locked seldom has to wait for this table's monitor.
+     */
+    private final AtomicIntegerArray marks = new AtomicIntegerArray(MARKS);
 
- private final AtomicLong serials = new AtomicLong();
- private final Int2ObjectHashMap<LockTree> tables = new Int2ObjectHashMap<>();
+    private final AtomicLong serials = new AtomicLong();
+    private final Int2ObjectHashMap<LockTree> tables = new Int2ObjectHashMap<>();
     /** What the last search found. It is empty between calls. */
     private final List<Lock> overlapping = new ArrayList<>();
 
     private int count;
 
- public synchronized int count() {
- return count;
- }
+    public synchronized int count() {
+        return count;
+    }
 
- /**
- * @param age lower is older
- * @param onWound told, on any thread, after an older transaction has taken all its locks away. It must not block.
- */
- public LockOwner newOwner(long age, Runnable onWound) {
- return new LockOwner(age, serials.incrementAndGet(), onWound);
- }
+    /**
+     * @param age lower is older
+     * @param onWound told, on any thread, after an older transaction has taken all its locks away. It must not block.
+     */
+    public LockOwner newOwner(long age, Runnable onWound) {
+        return new LockOwner(age, serials.incrementAndGet(), onWound);
+    }
 
- /** Each row of a long run may have to be checked against thousands of ranges, or of holders of one lock. */
- public static void checkSearch(long searched) {
- if (searched > MOST_SEARCHED) {
- throw ErrorCode.OVERLOADED.failure("too many locks are held on this request's tables for a request this long");
- }
- }
+    /** Each row of a long run may have to be checked against thousands of ranges, or of holders of one lock. */
+    public static void checkSearch(long searched) {
+        if (searched > MOST_SEARCHED) {
+            throw ErrorCode.OVERLOADED.failure(
+                    "too many locks are held on this request's tables for a request this long");
+        }
+    }
 
- /**
- * Returns null if all are granted. Otherwise it returns the owner to wait for before trying again, which is the asker
- * itself if that has been wounded. Throws a {@link Failure} if the wait would outlast the deadline.
- */
- public synchronized @Nullable LockOwner acquire(LockOwner owner, List<Need> needs, long nowNanos, long deadlineNanos) {
- if (owner.isReleased()) {
- return owner;
- }
- boolean waited = owner.wanted != null;
- stopWaiting(owner);
- owner.searched = 0;
- long patienceNanos = waited ? Long.MAX_VALUE : deadlineNanos - nowNanos;
- // Exclusive ones first, or all who wait to rewrite a row would be given it to read, and then wound each other.
- LockOwner blocker = acquire(owner, needs, true, patienceNanos);
- blocker = blocker != null ? blocker : acquire(owner, needs, false, patienceNanos);
- if (!waited) {
- owner.joinedNanos = nowNanos;
- } else if (blocker == null) {
- owner.nanosPerWaiter = (nowNanos - owner.joinedNanos) / (owner.aheadAtJoin + 1);
- }
- return blocker;
- }
+    /**
+     * Returns null if all are granted. Otherwise it returns the owner to wait for before trying again, which is the asker
+     * itself if that has been wounded. Throws a {@link Failure} if the wait would outlast the deadline.
+     */
+    public synchronized @Nullable LockOwner acquire(
+            LockOwner owner, List<Need> needs, long nowNanos, long deadlineNanos) {
+        if (owner.isReleased()) {
+            return owner;
+        }
+        boolean waited = owner.wanted != null;
+        stopWaiting(owner);
+        owner.searched = 0;
+        long patienceNanos = waited ? Long.MAX_VALUE : deadlineNanos - nowNanos;
+        // Exclusive ones first, or all who wait to rewrite a row would be given it to read, and then wound each other.
+        LockOwner blocker = acquire(owner, needs, true, patienceNanos);
+        blocker = blocker != null ? blocker : acquire(owner, needs, false, patienceNanos);
+        if (!waited) {
+            owner.joinedNanos = nowNanos;
+        } else if (blocker == null) {
+            owner.nanosPerWaiter = (nowNanos - owner.joinedNanos) / (owner.aheadAtJoin + 1);
+        }
+        return blocker;
+    }
 
- private @Nullable LockOwner acquire(LockOwner owner, List<Need> needs, boolean exclusive, long patienceNanos) {
- LockOwner blocker = null;
- for (int i = 0; blocker == null && i < needs.size(); i++) {
- Need need = needs.get(i);
- if (need.exclusive == exclusive) {
- checkSearch(owner.searched);
- blocker = acquire(owner, need.tableId, need.span, exclusive, patienceNanos);
- }
- }
- return blocker;
- }
+    private @Nullable LockOwner acquire(LockOwner owner, List<Need> needs, boolean exclusive, long patienceNanos) {
+        LockOwner blocker = null;
+        for (int i = 0; blocker == null && i < needs.size(); i++) {
+            Need need = needs.get(i);
+            if (need.exclusive == exclusive) {
+                checkSearch(owner.searched);
+                blocker = acquire(owner, need.tableId, need.span, exclusive, patienceNanos);
+            }
+        }
+        return blocker;
+    }
 
- private @Nullable LockOwner acquire(LockOwner owner, int tableId, Span span, boolean exclusive, long patienceNanos) {
+    private @Nullable LockOwner acquire(
+            LockOwner owner, int tableId, Span span, boolean exclusive, long patienceNanos) {
         LockTree node =
                 tables.computeIfAbsent(tableId, (int _) -> new LockTree()).nodeFor(span);
         try {
@@ -114,26 +117,30 @@ public final class LockTable {
             }
             owner.searched += node.findAround(span, !amongOwn, overlapping);
             boolean held = !amongOwn && holds(owner, overlapping, tableId, span, exclusive);
-            return held ? null : add(owner, tableId, span, exclusive, node, patienceNanos); } finally {
+            return held ? null : add(owner, tableId, span, exclusive, node, patienceNanos);
+        } finally {
             overlapping.clear();
             prune(tableId, node);
         }
     }
 
-    private @Nullable LockOwner add(LockOwner owner, int tableId, Span span, boolean exclusive, LockTree node, long patienceNanos) { checkRoom(owner, span);
+    private @Nullable LockOwner add(
+            LockOwner owner, int tableId, Span span, boolean exclusive, LockTree node, long patienceNanos) {
+        checkRoom(owner, span);
         LockOwner blocker = null;
         int waitersAhead = 0;
- long nanosPerWaiter = 0;
+        long nanosPerWaiter = 0;
         for (Lock lock : overlapping) {
             LockOwner other = lock.owner();
             if (conflicts(lock, owner, exclusive) && goesFirst(other, owner)) {
                 // Behind the youngest, so that the waiters for a hot row form a chain and each release wakes one.
                 blocker = blocker == null || blocker.isOlderThan(other) ? other : blocker;
                 waitersAhead += lock.granted() ? 0 : 1;
- nanosPerWaiter = lock.granted() ? other.nanosPerWaiter : nanosPerWaiter;
+                nanosPerWaiter = lock.granted() ? other.nanosPerWaiter : nanosPerWaiter;
             }
         }
-        if (waitersAhead >= WAITERS_AHEAD || (waitersAhead >= FEWEST_FORECAST && waitersAhead * nanosPerWaiter > patienceNanos / 2)) {
+        if (waitersAhead >= WAITERS_AHEAD
+                || (waitersAhead >= FEWEST_FORECAST && waitersAhead * nanosPerWaiter > patienceNanos / 2)) {
             throw ErrorCode.OVERLOADED.failure(waitersAhead + " transactions already wait for the same lock");
         }
         Lock added = new Lock(owner, tableId, span, exclusive, blocker == null, node);
@@ -141,12 +148,12 @@ public final class LockTable {
         count++;
         if (blocker == null) {
             mark(added, 1);
- owner.held.add(added);
+            owner.held.add(added);
             owner.bytes += span.lockBytes();
             owner.ranges += span.isPrefix() ? 0 : 1;
         } else {
             owner.wanted = added;
- owner.aheadAtJoin = Math.max(owner.aheadAtJoin, waitersAhead);
+            owner.aheadAtJoin = Math.max(owner.aheadAtJoin, waitersAhead);
         }
         // Only now, or the last victim would take the node with it.
         for (Lock lock : overlapping) {
@@ -191,20 +198,24 @@ public final class LockTable {
     }
 
     private void mark(Lock lock, int change) {
- Span span = lock.span();
- marks.addAndGet(markOf(lock.tableId(), 0), change);
- marks.addAndGet(markOf(lock.tableId(), span.sharedPrefixLength() == 0 ? ANY_KEY : LockTree.hashOfFirstColumn(span.from())), change);
- }
+        Span span = lock.span();
+        marks.addAndGet(markOf(lock.tableId(), 0), change);
+        marks.addAndGet(
+                markOf(
+                        lock.tableId(),
+                        span.sharedPrefixLength() == 0 ? ANY_KEY : LockTree.hashOfFirstColumn(span.from())),
+                change);
+    }
 
- private static int markOf(int tableId, int hash) {
- return (tableId * 0x9E37 + hash) & (MARKS - 1);
- }
+    private static int markOf(int tableId, int hash) {
+        return (tableId * 0x9E37 + hash) & (MARKS - 1);
+    }
 
- private boolean isMarked(int tableId, int hash) {
- return marks.get(markOf(tableId, hash)) != 0;
- }
+    private boolean isMarked(int tableId, int hash) {
+        return marks.get(markOf(tableId, hash)) != 0;
+    }
 
- public Probe newProbe() {
+    public Probe newProbe() {
         return new Probe();
     }
 
@@ -220,26 +231,27 @@ public final class LockTable {
         }
 
         /**
- * For a write that takes no locks because it happens in one step: who holds any lock on this row, if anyone. The
- * row must be latched already, or a lock could be granted between the answer and the write.
- */
- public @Nullable LockOwner holderOf(int tableId, byte[] key, int keyLength) {
- looked = 0;
- if (!isMarked(tableId, 0) || !(isMarked(tableId, ANY_KEY) || isMarked(tableId, LockTree.hashOfFirstColumn(key)))) {
- return null;
- }
- synchronized (LockTable.this) {
- LockTree root = tables.get(tableId);
- looked = root == null ? 0 : root.findOnRow(key, keyLength, found);
- }
- LockOwner holder = null;
- for (int i = 0; holder == null && i < found.size(); i++) {
- Lock lock = found.get(i);
- holder = lock.granted() && !lock.owner().equals(own) ? lock.owner() : null;
- }
- found.clear();
- return holder;
- }
+         * For a write that takes no locks because it happens in one step: who holds any lock on this row, if anyone. The
+         * row must be latched already, or a lock could be granted between the answer and the write.
+         */
+        public @Nullable LockOwner holderOf(int tableId, byte[] key, int keyLength) {
+            looked = 0;
+            if (!isMarked(tableId, 0)
+                    || !(isMarked(tableId, ANY_KEY) || isMarked(tableId, LockTree.hashOfFirstColumn(key)))) {
+                return null;
+            }
+            synchronized (LockTable.this) {
+                LockTree root = tables.get(tableId);
+                looked = root == null ? 0 : root.findOnRow(key, keyLength, found);
+            }
+            LockOwner holder = null;
+            for (int i = 0; holder == null && i < found.size(); i++) {
+                Lock lock = found.get(i);
+                holder = lock.granted() && !lock.owner().equals(own) ? lock.owner() : null;
+            }
+            found.clear();
+            return holder;
+        }
 
         /** How many locks the last search had to look at. */
         public int searched() {
@@ -248,12 +260,12 @@ public final class LockTable {
     }
 
     /** From now on nothing wounds the owner. Returns false if it is too late for that. */
- public synchronized boolean startCommitting(LockOwner owner) {
- owner.committing = !owner.isReleased();
- return owner.committing;
- }
+    public synchronized boolean startCommitting(LockOwner owner) {
+        owner.committing = !owner.isReleased();
+        return owner.committing;
+    }
 
- private void stopWaiting(LockOwner owner) {
+    private void stopWaiting(LockOwner owner) {
         if (owner.wanted != null) {
             remove(owner.wanted);
             owner.wanted = null;
@@ -276,9 +288,9 @@ public final class LockTable {
 
     private void remove(Lock lock) {
         if (lock.granted()) {
- mark(lock, -1);
- }
- lock.node.remove(lock);
+            mark(lock, -1);
+        }
+        lock.node.remove(lock);
         count--;
 
         prune(lock.tableId(), lock.node);

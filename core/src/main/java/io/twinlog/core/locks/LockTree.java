@@ -67,10 +67,10 @@ final class LockTree {
     }
 
     static int hashOfFirstColumn(byte[] key) {
- return Column.at(key, 0).hash;
- }
+        return Column.at(key, 0).hash;
+    }
 
- private boolean isEmpty() {
+    private boolean isEmpty() {
         return !hasLocks() && (children == null || children.isEmpty());
     }
 

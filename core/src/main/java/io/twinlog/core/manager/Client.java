@@ -2,16 +2,11 @@ package io.twinlog.core.manager;
 
 import io.twinlog.core.callers.Binding;
 import io.twinlog.core.state.ClientRecord;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
-import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** What the lock manager keeps, for its own registration only, beside a client's replicated {@link ClientRecord}. */
 final class Client {
     final long id;
-    
 
     long attempt;
     /** Whether it has attached since the last sweep. Its binding knows of its other messages. */
@@ -29,6 +24,6 @@ final class Client {
     Binding binding;
 
     Client(long id) {
- this.id = id;
- }
+        this.id = id;
+    }
 }

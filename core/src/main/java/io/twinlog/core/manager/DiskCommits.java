@@ -1,13 +1,11 @@
 package io.twinlog.core.manager;
 
-import io.twinlog.core.worker.DiskLog;
-import io.twinlog.core.locks.LockOwner;
 import io.twinlog.core.locks.LockTable;
 import io.twinlog.core.state.CallId;
 import io.twinlog.core.state.DiskCommand;
 import io.twinlog.core.state.DiskState;
-import io.twinlog.core.transactions.LockingWorkspace;
 import io.twinlog.core.transactions.Room;
+import io.twinlog.core.worker.DiskLog;
 import io.twinlog.protocol.Reply;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -38,16 +36,16 @@ final class DiskCommits implements DiskLog {
     private static final int OUTCOME_BYTES = 128;
 
     private static final class Pending {
- final Commit commit;
- final long submittedNanos;
- Consumer<Reply> caller;
+        final Commit commit;
+        final long submittedNanos;
+        Consumer<Reply> caller;
 
- Pending(Commit commit, long nowNanos) {
- this.commit = commit;
- this.submittedNanos = nowNanos;
- this.caller = commit.caller();
- }
- }
+        Pending(Commit commit, long nowNanos) {
+            this.commit = commit;
+            this.submittedNanos = nowNanos;
+            this.caller = commit.caller();
+        }
+    }
 
     private final EngineContext context;
     private final long registration;
@@ -91,25 +89,27 @@ final class DiskCommits implements DiskLog {
     }
 
     @Override
- public boolean hasRoomForResult(int bytes) {
- return outcomeBytes <= context.settings().pendingBytes() + (bytes <= SMALL_RESULT_BYTES ? SMALL_RESULTS_BYTES : 0);
- }
+    public boolean hasRoomForResult(int bytes) {
+        return outcomeBytes
+                <= context.settings().pendingBytes() + (bytes <= SMALL_RESULT_BYTES ? SMALL_RESULTS_BYTES : 0);
+    }
 
- /** Tells the workers what room the stages after the publish have. */
- void noteRoom() {
- DiskState disk = context.disk();
- outcomeBytes = disk.outcomeBytes() + (long) OUTCOME_BYTES * disk.outcomes().size();
- context.diskLine()
- .setOpen(disk.outboxBytes() <= context.settings().pendingBytes() / 2
- && disk.outbox().size() <= MAX_UNSETTLED
- && !context.diskRows().isBacklogged());
- }
+    /** Tells the workers what room the stages after the publish have. */
+    void noteRoom() {
+        DiskState disk = context.disk();
+        outcomeBytes =
+                disk.outcomeBytes() + (long) OUTCOME_BYTES * disk.outcomes().size();
+        context.diskLine()
+                .setOpen(disk.outboxBytes() <= context.settings().pendingBytes() / 2
+                        && disk.outbox().size() <= MAX_UNSETTLED
+                        && !context.diskRows().isBacklogged());
+    }
 
- @Override
- public void submit(Commit commit) {
- Pending pending = new Pending(commit, context.clock().nowNanos());
- unanswered.put(commit.call(), pending);
- noteSequence(commit.call());
+    @Override
+    public void submit(Commit commit) {
+        Pending pending = new Pending(commit, context.clock().nowNanos());
+        unanswered.put(commit.call(), pending);
+        noteSequence(commit.call());
         if (sequencer.isAllCommitted()) {
             toPropose.add(pending);
         } else {
@@ -132,10 +132,11 @@ final class DiskCommits implements DiskLog {
         }
         while (!toPropose.isEmpty()) {
             Pending pending = toPropose.removeFirst();
- Commit commit = pending.commit;
- var command = new DiskCommand.Commit(registration, commit.call(), commit.result(), commit.schemaChange(), commit.writes());
- byIndex.put(context.logs().proposeDisk(command.encode()), pending);
- }
+            Commit commit = pending.commit;
+            var command = new DiskCommand.Commit(
+                    registration, commit.call(), commit.result(), commit.schemaChange(), commit.writes());
+            byIndex.put(context.logs().proposeDisk(command.encode()), pending);
+        }
     }
 
     boolean hasWork() {
@@ -150,8 +151,8 @@ final class DiskCommits implements DiskLog {
             Pending pending = byIndex.remove(index.longValue());
             if (pending != null) {
                 locks.release(pending.commit.locks());
- room.reserve(-pending.commit.growthBytes());
- pending.commit.pass().leave();
+                room.reserve(-pending.commit.growthBytes());
+                pending.commit.pass().leave();
                 sequencer.afterCommit(() -> answer(pending, position));
             }
             sequencer.proposeIfLarge();
@@ -159,12 +160,12 @@ final class DiskCommits implements DiskLog {
     }
 
     /** At the end of the registration. */
- void stop() {
- unanswered.values().forEach(pending -> pending.commit.pass().leave());
- context.diskLine().setOpen(true);
- }
+    void stop() {
+        unanswered.values().forEach(pending -> pending.commit.pass().leave());
+        context.diskLine().setOpen(true);
+    }
 
- private void answer(Pending pending, long position) {
+    private void answer(Pending pending, long position) {
         CallId id = pending.commit.call();
         unanswered.remove(id, pending);
         context.counters().countDiskCommit(context.clock().nowNanos() - pending.submittedNanos);

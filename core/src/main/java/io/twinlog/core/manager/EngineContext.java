@@ -1,17 +1,16 @@
 package io.twinlog.core.manager;
 
 import io.twinlog.core.callers.Line;
-import java.util.List;
-import io.twinlog.core.worker.Worker;
 import io.twinlog.core.cluster.Logs;
 import io.twinlog.core.commit.Counters;
 import io.twinlog.core.commit.Gate;
 import io.twinlog.core.disk.DiskRows;
-import io.twinlog.core.disk.Fetcher;
 import io.twinlog.core.port.Clock;
 import io.twinlog.core.port.Threads;
 import io.twinlog.core.state.DiskState;
 import io.twinlog.core.state.MemoryState;
+import io.twinlog.core.worker.Worker;
+import java.util.List;
 
 /** What the parts of a lock manager share with the rest of the node. */
 public record EngineContext(
@@ -23,9 +22,23 @@ public record EngineContext(
         MemoryState memory,
         DiskState disk,
         DiskRows diskRows,
-        DiskRows.Reader diskReader, Line diskLine, List<Worker> workers, Counters counters) {
+        DiskRows.Reader diskReader,
+        Line diskLine,
+        List<Worker> workers,
+        Counters counters) {
     public EngineContext with(MemoryState newMemory) {
         return new EngineContext(
-                settings, clock, threads, gate, logs, newMemory, disk, diskRows, diskReader, diskLine, workers, counters);
+                settings,
+                clock,
+                threads,
+                gate,
+                logs,
+                newMemory,
+                disk,
+                diskRows,
+                diskReader,
+                diskLine,
+                workers,
+                counters);
     }
 }

@@ -1,9 +1,9 @@
 package io.twinlog.core.manager;
 
-import io.twinlog.core.worker.OwnCalls;
 import io.twinlog.core.port.NodeLog;
 import io.twinlog.core.transactions.IndexBackfill;
 import io.twinlog.core.transactions.SchemaChanges;
+import io.twinlog.core.worker.OwnCalls;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Index;
 import io.twinlog.protocol.Reply;

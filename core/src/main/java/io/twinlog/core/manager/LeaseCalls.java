@@ -1,33 +1,40 @@
 package io.twinlog.core.manager;
 
-import java.util.ArrayDeque;
 import io.twinlog.core.callers.Binding;
-import io.twinlog.protocol.ByteSink;
-import io.twinlog.protocol.Command;
-import java.util.function.Consumer;
-import java.util.Deque;
-import io.twinlog.protocol.ErrorCode;
-import io.twinlog.protocol.Failure;
-import io.twinlog.core.worker.HandedCall;
-import io.twinlog.core.transactions.Lease;
-import io.twinlog.protocol.LeaseId;
-import io.twinlog.core.transactions.LeaseOperations;
-import java.util.List;
 import io.twinlog.core.locks.LockOwner;
 import io.twinlog.core.locks.LockTable;
 import io.twinlog.core.state.MemoryState;
-import org.jspecify.annotations.Nullable;
+import io.twinlog.core.transactions.Lease;
+import io.twinlog.core.transactions.LeaseOperations;
 import io.twinlog.core.transactions.OpenLeases;
 import io.twinlog.core.transactions.Operation;
-import io.twinlog.protocol.Reply;
-import java.util.concurrent.TimeUnit;
 import io.twinlog.core.transactions.Workspace;
+import io.twinlog.core.worker.HandedCall;
+import io.twinlog.protocol.ByteSink;
+import io.twinlog.protocol.Command;
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Failure;
+import io.twinlog.protocol.LeaseId;
+import io.twinlog.protocol.Reply;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
 /** Grants, renews and closes leases. Only the loop writes their rows, at the gate, so workers can rely on what they have seen of them. */
 final class LeaseCalls {
     private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
     /** A close that waits in line for the transactions which write under the lease. */
-    private record Closing(long number, Operation close, LockOwner owner, long sinceNanos, @Nullable HandedCall call, Consumer<Reply> caller) {}
+    private record Closing(
+            long number,
+            Operation close,
+            LockOwner owner,
+            long sinceNanos,
+            @Nullable HandedCall call,
+            Consumer<Reply> caller) {}
 
     private final EngineContext context;
     private final Sequencer sequencer;
@@ -49,14 +56,18 @@ final class LeaseCalls {
     void take(Link link, HandedCall call) {
         String principal = link.connection().principal();
         switch (call.request().command()) {
-            case Command.GrantLease grant -> run(call, keeper.onGrant(grant.ttlMs(), link), LeaseOperations.grant(grant.ttlMs(), principal));
+            case Command.GrantLease grant ->
+                run(call, keeper.onGrant(grant.ttlMs(), link), LeaseOperations.grant(grant.ttlMs(), principal));
             case Command.RenewLease renew -> renew(link, call, renew.lease(), principal);
             case Command.EndLease end -> {
                 long number = end.lease().granted().position();
-                Operation close = LeaseOperations.close(end.lease(), link.connection().isAdmin() ? null : principal);
+                Operation close =
+                        LeaseOperations.close(end.lease(), link.connection().isAdmin() ? null : principal);
                 close(number, close, call, keeper.onClose(number, link));
             }
-            default -> throw new IllegalArgumentException("a worker runs " + call.request().command());
+            default ->
+                throw new IllegalArgumentException(
+                        "a worker runs " + call.request().command());
         }
     }
 
@@ -64,14 +75,20 @@ final class LeaseCalls {
     private void renew(Link link, HandedCall call, LeaseId id, String principal) {
         Lease lease = openLeases.find(id.granted());
         long epoch = context.memory().epoch();
-        if (lease == null || !lease.principal().equals(principal) || (call.request().epoch() != 0 && call.request().epoch() != epoch) || context.clock().nowNanos() >= call.deadlineNanos()) {
+        if (lease == null
+                || !lease.principal().equals(principal)
+                || (call.request().epoch() != 0 && call.request().epoch() != epoch)
+                || context.clock().nowNanos() >= call.deadlineNanos()) {
             run(call, link, LeaseOperations.renew(id, principal, keeper::renewed));
             return;
         }
         keeper.renewed(lease);
         context.counters().countReads(1);
         byte[] ttl = new ByteSink().writeVarLong(lease.ttlMs()).toByteArray();
-        sequencer.hold(link, new Reply.Done(call.request().sequence(), epoch, context.memory().position(), ttl));
+        sequencer.hold(
+                link,
+                new Reply.Done(
+                        call.request().sequence(), epoch, context.memory().position(), ttl));
         call.onTaken().run();
     }
 
@@ -120,7 +137,8 @@ final class LeaseCalls {
     }
 
     /** Returns false if it has met a lock. Otherwise the caller gets its answer, unless it has moved on and will ask again. */
-    private boolean attempt(@Nullable HandedCall call, Consumer<Reply> caller, @Nullable LockOwner owner, Operation operation) {
+    private boolean attempt(
+            @Nullable HandedCall call, Consumer<Reply> caller, @Nullable LockOwner owner, Operation operation) {
         Binding binding = call == null ? null : call.binding();
         long sequence = call == null ? 0 : call.request().sequence();
         MemoryState memory = context.memory();
@@ -131,7 +149,8 @@ final class LeaseCalls {
             if (call != null) {
                 Workspace.checkEpoch(call.request().epoch(), memory.epoch());
                 if (context.clock().nowNanos() >= call.deadlineNanos()) {
-                    throw ErrorCode.TIMED_OUT.failure("its time ran out before it could run, or while it waited for a lock");
+                    throw ErrorCode.TIMED_OUT.failure(
+                            "its time ran out before it could run, or while it waited for a lock");
                 }
             }
             if (sequencer.runAtGate(operation, owner, binding, sequence, result) != null) {

@@ -1,18 +1,16 @@
 package io.twinlog.core.manager;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
-import org.jspecify.annotations.Nullable;
-import io.twinlog.core.worker.OwnCalls;
 import io.twinlog.core.transactions.Lease;
 import io.twinlog.core.transactions.LeaseOperations;
 import io.twinlog.core.transactions.Operation;
+import io.twinlog.core.worker.OwnCalls;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.LeaseId;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Version;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +18,7 @@ import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Ends the leases that are not renewed. Deadlines are this lock manager's alone, and err on the late side. After a failover
@@ -34,16 +33,16 @@ final class LeaseKeeper {
     private static final long SLOW_ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
 
     /** A lease that has had a grace gets no more once it is this far overdue. */
- private static final long MOST_OVERDUE_NANOS = TimeUnit.SECONDS.toNanos(4);
+    private static final long MOST_OVERDUE_NANOS = TimeUnit.SECONDS.toNanos(4);
 
     private static final int CLOSED_PER_TICK = 500;
 
     /** @param dueNanos the deadline before any grace */
- private record Deadline(long atNanos, long number, long dueNanos) {}
+    private record Deadline(long atNanos, long number, long dueNanos) {}
 
     private final EngineContext context;
     private final Sequencer sequencer;
-    
+
     private final LeaseSweeper sweeper;
     private final Silences silences;
     /** Of every open lease, by its number. */
@@ -56,13 +55,13 @@ final class LeaseKeeper {
     private final long startNanos;
     private long lastTickNanos;
 
- /** Until when the renewals that waited through the last stall may still be on their way. */
- private long recoveredNanos = Long.MIN_VALUE;
+    /** Until when the renewals that waited through the last stall may still be on their way. */
+    private long recoveredNanos = Long.MIN_VALUE;
 
     LeaseKeeper(EngineContext context, Sequencer sequencer, OwnCalls ownCalls) {
         this.context = context;
         this.sequencer = sequencer;
-        
+
         this.sweeper = new LeaseSweeper(context, sequencer, ownCalls);
         this.startNanos = this.lastTickNanos = context.clock().nowNanos();
         List<Lease> leases = Lease.all(context.memory());
@@ -112,20 +111,22 @@ final class LeaseKeeper {
 
     private long remainingNanos(long number) {
         Deadline deadline = deadlines.get(number);
-        return deadline == null ? 0 : Math.max(0, deadline.atNanos - context.clock().nowNanos());
+        return deadline == null
+                ? 0
+                : Math.max(0, deadline.atNanos - context.clock().nowNanos());
     }
 
     private void extend(long number, long nanos) {
         long at = context.clock().nowNanos() + Math.max(2 * TICK_NANOS + nanos, remainingNanos(number));
- lastTickNanos = deadlines.isEmpty() ? context.clock().nowNanos() : lastTickNanos;
- set(new Deadline(at, number, at));
- }
+        lastTickNanos = deadlines.isEmpty() ? context.clock().nowNanos() : lastTickNanos;
+        set(new Deadline(at, number, at));
+    }
 
- private void set(Deadline later) {
- forget(later.number);
- deadlines.put(later.number, later);
- upcoming.add(later);
- }
+    private void set(Deadline later) {
+        forget(later.number);
+        deadlines.put(later.number, later);
+        upcoming.add(later);
+    }
 
     private void forget(long number) {
         Deadline deadline = deadlines.remove(number);
@@ -148,8 +149,8 @@ final class LeaseKeeper {
     long poll(long nowNanos) {
         if (nowNanos - lastTickNanos >= TICK_NANOS) {
             if (nowNanos - lastTickNanos > 2 * TICK_NANOS && !deadlines.isEmpty()) {
- recoveredNanos = Math.max(recoveredNanos, nowNanos + Math.min(nowNanos - lastTickNanos, GRACE_NANOS));
- }
+                recoveredNanos = Math.max(recoveredNanos, nowNanos + Math.min(nowNanos - lastTickNanos, GRACE_NANOS));
+            }
             lastTickNanos = nowNanos;
             for (int due = 0;
                     due < CLOSED_PER_TICK && !upcoming.isEmpty() && upcoming.getFirst().atNanos <= nowNanos;
@@ -158,7 +159,7 @@ final class LeaseKeeper {
                 sequencer.afterCommit(() -> confirmed(passed, nowNanos));
             }
         }
-        
+
         long sweepNanos = sweeper.poll(nowNanos);
         silences.poll(nowNanos - startNanos);
         return Math.min(sweepNanos, deadlines.isEmpty() ? Long.MAX_VALUE : lastTickNanos + TICK_NANOS - nowNanos);
@@ -169,35 +170,37 @@ final class LeaseKeeper {
             return;
         }
         long now = context.clock().nowNanos();
- long until = now - askedNanos > SLOW_ROUND_NANOS ? now + GRACE_NANOS : recoveredNanos;
- if (until > now && (passed.atNanos == passed.dueNanos || now - passed.dueNanos < MOST_OVERDUE_NANOS)) {
- set(new Deadline(until, passed.number, passed.dueNanos));
- } else {
- toClose.add(passed.number);
- }
- }
+        long until = now - askedNanos > SLOW_ROUND_NANOS ? now + GRACE_NANOS : recoveredNanos;
+        if (until > now && (passed.atNanos == passed.dueNanos || now - passed.dueNanos < MOST_OVERDUE_NANOS)) {
+            set(new Deadline(until, passed.number, passed.dueNanos));
+        } else {
+            toClose.add(passed.number);
+        }
+    }
 
- /** The number of a lease that has expired, if there is one. Each is given once. */
- @Nullable Long nextToClose() {
- return toClose.pollFirst();
- }
+    /** The number of a lease that has expired, if there is one. Each is given once. */
+    @Nullable
+    Long nextToClose() {
+        return toClose.pollFirst();
+    }
 
- Operation closeUnlessRenewed(long number) {
- Operation close = LeaseOperations.close(new LeaseId(new Version(context.memory().epoch(), number)), null);
- return (workspace, result) -> {
- if (remainingNanos(number) > 0) {
- throw ErrorCode.CONFLICT.failure("the lease was renewed");
- }
- close.run(workspace, result);
- };
- }
+    Operation closeUnlessRenewed(long number) {
+        Operation close =
+                LeaseOperations.close(new LeaseId(new Version(context.memory().epoch(), number)), null);
+        return (workspace, result) -> {
+            if (remainingNanos(number) > 0) {
+                throw ErrorCode.CONFLICT.failure("the lease was renewed");
+            }
+            close.run(workspace, result);
+        };
+    }
 
- Consumer<Reply> onExpiry(long number) {
- return onClose(number, _ -> {
- Deadline deadline = deadlines.get(number);
- if (deadline != null) {
- upcoming.add(deadline);
- }
- });
- }
+    Consumer<Reply> onExpiry(long number) {
+        return onClose(number, _ -> {
+            Deadline deadline = deadlines.get(number);
+            if (deadline != null) {
+                upcoming.add(deadline);
+            }
+        });
+    }
 }

@@ -1,12 +1,12 @@
 package io.twinlog.core.manager;
 
-import io.twinlog.protocol.ByteSink;
-import io.twinlog.core.worker.OwnCalls;
 import io.twinlog.core.memory.LeasedRowVisitor;
 import io.twinlog.core.memory.MemoryStore;
 import io.twinlog.core.memory.MemoryTable;
 import io.twinlog.core.state.MemoryTables;
 import io.twinlog.core.transactions.LeaseOperations;
+import io.twinlog.core.worker.OwnCalls;
+import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.Table;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -47,7 +47,7 @@ final class LeaseSweeper {
 
     private final EngineContext context;
     private final Sequencer sequencer;
- private final OwnCalls ownCalls;
+    private final OwnCalls ownCalls;
     private final Deque<Long> toList = new ArrayDeque<>();
     private final List<Long> toSearch = new ArrayList<>();
     private final Deque<Long> emptied = new ArrayDeque<>();
@@ -59,7 +59,7 @@ final class LeaseSweeper {
     LeaseSweeper(EngineContext context, Sequencer sequencer, OwnCalls ownCalls) {
         this.context = context;
         this.sequencer = sequencer;
- this.ownCalls = ownCalls;
+        this.ownCalls = ownCalls;
         this.notBeforeNanos = context.clock().nowNanos();
     }
 
@@ -173,8 +173,9 @@ final class LeaseSweeper {
         while (some.size() < 2 * LEASES_PER_STEP && !emptied.isEmpty()) {
             some.add(emptied.removeFirst());
         }
-        if (!some.isEmpty() && sequencer.runAtGate(LeaseOperations.remove(some), null, null, 0, new ByteSink(0)) != null) {
- emptied.addAll(some);
- }
+        if (!some.isEmpty()
+                && sequencer.runAtGate(LeaseOperations.remove(some), null, null, 0, new ByteSink(0)) != null) {
+            emptied.addAll(some);
+        }
     }
 }

@@ -1,36 +1,20 @@
 package io.twinlog.core.manager;
 
-import io.twinlog.core.worker.OwnCalls;
-import io.twinlog.core.callers.Binding;
 import io.twinlog.core.locks.LockTable;
-import io.twinlog.core.state.CallId;
 import io.twinlog.core.state.MemoryEntry;
-import io.twinlog.core.state.MemoryState;
-import io.twinlog.core.transactions.Frame;
 import io.twinlog.core.transactions.Lease;
-import io.twinlog.core.transactions.LeaseOperations;
-import io.twinlog.core.transactions.OpenLeases;
-import io.twinlog.core.transactions.Operation;
 import io.twinlog.core.transactions.Room;
-import io.twinlog.core.transactions.SchemaChanges;
-import io.twinlog.core.transactions.Workspace;
 import io.twinlog.core.worker.HandedCall;
+import io.twinlog.core.worker.OwnCalls;
 import io.twinlog.core.worker.View;
-import io.twinlog.protocol.ByteSink;
-import io.twinlog.protocol.Command;
-import io.twinlog.protocol.Failure;
-import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Request;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** The lock manager, from the moment that both logs have committed its registration until it loses either. */
 public final class LockManager {
-    
 
     /** Told of a committed entry before its answers go. */
     public interface CommitListener {
@@ -40,7 +24,7 @@ public final class LockManager {
     private final EngineContext context;
     private final long registration;
     private final LockTable locks = new LockTable();
-    
+
     private final Room room;
     private final Sequencer sequencer;
     private final DiskCommits diskCommits;
@@ -51,9 +35,8 @@ public final class LockManager {
     private final LeaseKeeper leases;
     private final LeaseCalls leaseCalls;
     private final IndexBuilder indexes;
-    
+
     private final List<Supplier<Runnable>> tailReaders = new ArrayList<>();
-    
 
     /** Publishes what earlier registrations committed on disk and left unpublished, before it grants any lock. */
     public LockManager(EngineContext context, long registration) {
@@ -113,15 +96,13 @@ public final class LockManager {
     }
 
     /** For a call about a lease. One from an earlier binding is dropped, since it will be sent again. */
- public void call(Link link, HandedCall handed) {
- if (Objects.requireNonNull(handed.binding()).isLive()) {
- leaseCalls.take(link, handed);
- } else {
- handed.onTaken().run();
- }
- }
-
- 
+    public void call(Link link, HandedCall handed) {
+        if (Objects.requireNonNull(handed.binding()).isLive()) {
+            leaseCalls.take(link, handed);
+        } else {
+            handed.onTaken().run();
+        }
+    }
 
     /** Runs the action once all that is in the tables now is committed and this lock manager is confirmed, or never. */
     public void afterCommit(Runnable action) {
@@ -171,20 +152,20 @@ public final class LockManager {
 
     /** The nanoseconds until work that commits have made possible since the last {@link #poll} can be done. */
     public long waitNanos(long nowNanos) {
-        boolean now =  diskCommits.hasWork() || leases.hasWork() || !tailReaders.isEmpty();
-        
+        boolean now = diskCommits.hasWork() || leases.hasWork() || !tailReaders.isEmpty();
+
         return now ? 0 : Math.min(indexes.waitNanos(nowNanos), sequencer.waitNanos(nowNanos));
     }
 
     /** Undoes all that is not committed and answers nobody: clients ask the next lock manager. */
     public void stop() {
         sequencer.rollBack();
-        
+
         sessions.dropAll();
         ownCalls.close();
- leaseCalls.stop();
- diskCommits.stop();
- }
+        leaseCalls.stop();
+        diskCommits.stop();
+    }
 
     public LockTable locks() {
         return locks;

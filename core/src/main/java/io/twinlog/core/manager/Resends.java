@@ -1,20 +1,17 @@
 package io.twinlog.core.manager;
 
-import io.twinlog.protocol.Failure;
-import java.util.function.Consumer;
-import io.twinlog.core.worker.ResentCall;
 import io.twinlog.core.port.NodeLog;
 import io.twinlog.core.state.CallId;
 import io.twinlog.core.state.ClientRecord;
 import io.twinlog.core.state.DiskState;
-import io.twinlog.core.worker.HandedCall;
-import io.twinlog.protocol.Command;
+import io.twinlog.core.worker.ResentCall;
 import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Request;
-import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.Version;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 
 /** Finds out what became of a call that may have reached a lock manager before. */
@@ -32,21 +29,23 @@ final class Resends implements ResentCall.Judge {
     }
 
     @Override
- public boolean neverRan(ResentCall call, Consumer<Reply> caller) {
- try {
- return call.binding().isLive() && !call.binding().record().isConfirmed(call.sequence()) && !answer(caller, call);
- } catch (Failure failure) {
- sequencer.refuse(caller, call.sequence(), failure);
- return false;
- }
- }
+    public boolean neverRan(ResentCall call, Consumer<Reply> caller) {
+        try {
+            return call.binding().isLive()
+                    && !call.binding().record().isConfirmed(call.sequence())
+                    && !answer(caller, call);
+        } catch (Failure failure) {
+            sequencer.refuse(caller, call.sequence(), failure);
+            return false;
+        }
+    }
 
- /** Returns whether the call committed, and so is or will be answered. Throws a {@link Failure} if that cannot be said. */
- private boolean answer(Consumer<Reply> caller, ResentCall call) {
- ClientRecord session = call.binding().record();
- CallId id = new CallId(call.binding().clientId(), call.sequence());
- Request.FirstSent firstSent = call.firstSent();
- long epoch = context.memory().epoch();
+    /** Returns whether the call committed, and so is or will be answered. Throws a {@link Failure} if that cannot be said. */
+    private boolean answer(Consumer<Reply> caller, ResentCall call) {
+        ClientRecord session = call.binding().record();
+        CallId id = new CallId(call.binding().clientId(), call.sequence());
+        Request.FirstSent firstSent = call.firstSent();
+        long epoch = context.memory().epoch();
         ClientRecord.Committed inMemory = session.outcome(id.sequence());
         DiskState.Committed onDisk = context.disk().outcomes().get(id);
         if (diskCommits.redirect(id, caller)) {
@@ -78,12 +77,15 @@ final class Resends implements ResentCall.Judge {
             throw ErrorCode.UNKNOWN_OUTCOME.failure("the client was away so long that its records were dropped");
         }
         // A table that is on disk now may have been in memory when the call ran.
-        if (call.mayCommitInMemory() || (call.isRun() && context.disk().droppedMemoryTableAfter(firstSent.diskPosition(), context.memory().schema()))) {
+        if (call.mayCommitInMemory()
+                || (call.isRun()
+                        && context.disk()
+                                .droppedMemoryTableAfter(
+                                        firstSent.diskPosition(),
+                                        context.memory().schema()))) {
             LOG.debug("A resent call was erased");
             throw ErrorCode.ERASED.failure(
                     "the memory tables were reset while the request was on its way; nothing of it is left");
         }
     }
-
-    
 }

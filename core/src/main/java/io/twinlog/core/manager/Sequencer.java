@@ -1,17 +1,11 @@
 package io.twinlog.core.manager;
 
-import io.twinlog.core.cluster.LogFlow;
-import java.util.ArrayList;
-import io.twinlog.core.commit.Batch;
 import io.twinlog.core.callers.Binding;
-import io.twinlog.protocol.Failure;
-import java.util.List;
-import io.twinlog.core.locks.LockOwner;
-import org.jspecify.annotations.Nullable;
-import io.twinlog.core.transactions.Operation;
-import io.twinlog.core.transactions.Room;
+import io.twinlog.core.cluster.LogFlow;
+import io.twinlog.core.commit.Batch;
 import io.twinlog.core.commit.Gate;
 import io.twinlog.core.commit.Tail;
+import io.twinlog.core.locks.LockOwner;
 import io.twinlog.core.locks.LockTable;
 import io.twinlog.core.state.Cut;
 import io.twinlog.core.state.DiskCommand;
@@ -19,12 +13,18 @@ import io.twinlog.core.state.MemoryEntry;
 import io.twinlog.core.state.MemoryState;
 import io.twinlog.core.state.Writes;
 import io.twinlog.core.transactions.DirectWorkspace;
+import io.twinlog.core.transactions.Operation;
+import io.twinlog.core.transactions.Room;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
+import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Reply;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The tail of the memory log. The workers' batches and the loop's own records go into an open entry, in the order of their positions. Every
@@ -48,8 +48,8 @@ final class Sequencer {
     private final ByteSink entry = new ByteSink(4096);
     private final Tail tail;
     private final DirectWorkspace direct;
- private final Room room;
- private final List<Batch> gathered = new ArrayList<>();
+    private final Room room;
+    private final List<Batch> gathered = new ArrayList<>();
 
     /** Sinks for old rows, kept from entries that have committed. */
     private final Deque<ByteSink> spareUndo = new ArrayDeque<>();
@@ -60,9 +60,8 @@ final class Sequencer {
     private int emptySize;
     private long proposedBytes;
 
-
     Sequencer(EngineContext context, long registration, LockTable locks, Room room) {
- this.room = room;
+        this.room = room;
         this.context = context;
         this.flow = context.logs().flow();
         this.memory = context.memory();
@@ -85,42 +84,44 @@ final class Sequencer {
     }
 
     /**
- * Runs and commits an operation that needs no disk, in one step at the gate. Returns null, or whose lock it has met.
- * Throws the {@link Failure} of the operation.
- *
- * @param owner whose locks do not hold it up
- * @param binding null for the store's own work
- */
- @Nullable LockOwner runAtGate(Operation operation, @Nullable LockOwner owner, @Nullable Binding binding, long sequence, ByteSink result) {
- Gate.Shut shut = context.gate().shut();
- try {
- Failure failure = direct.runAs(owner, operation, result);
- if (failure != null) {
- throw failure;
- } else if (!direct.isFinished()) {
- direct.discard();
- return direct.blocker();
- }
- room.checkCommit(direct, binding == null ? null : binding.record(), result.size());
- } catch (Failure failure) {
- direct.discard();
- throw failure;
- }
- if (direct.commit(binding == null ? 0 : binding.clientId(), sequence, result)) {
- takePosition(shut);
- context.counters().countMemoryCommits(1);
- }
- return null;
- }
+     * Runs and commits an operation that needs no disk, in one step at the gate. Returns null, or whose lock it has met.
+     * Throws the {@link Failure} of the operation.
+     *
+     * @param owner whose locks do not hold it up
+     * @param binding null for the store's own work
+     */
+    @Nullable
+    LockOwner runAtGate(
+            Operation operation, @Nullable LockOwner owner, @Nullable Binding binding, long sequence, ByteSink result) {
+        Gate.Shut shut = context.gate().shut();
+        try {
+            Failure failure = direct.runAs(owner, operation, result);
+            if (failure != null) {
+                throw failure;
+            } else if (!direct.isFinished()) {
+                direct.discard();
+                return direct.blocker();
+            }
+            room.checkCommit(direct, binding == null ? null : binding.record(), result.size());
+        } catch (Failure failure) {
+            direct.discard();
+            throw failure;
+        }
+        if (direct.commit(binding == null ? 0 : binding.clientId(), sequence, result)) {
+            takePosition(shut);
+            context.counters().countMemoryCommits(1);
+        }
+        return null;
+    }
 
- /** A failure that says something about the data is a read, and is held like one. Others go at once. */
- void refuse(Consumer<Reply> caller, long sequence, Failure failure) {
- Reply reply = new Reply.Failed(sequence, memory.epoch(), failure.code(), failure.getMessage());
- switch (failure.code()) {
- case OVERLOADED, TIMED_OUT -> caller.accept(reply);
- default -> hold(caller, reply);
- }
- }
+    /** A failure that says something about the data is a read, and is held like one. Others go at once. */
+    void refuse(Consumer<Reply> caller, long sequence, Failure failure) {
+        Reply reply = new Reply.Failed(sequence, memory.epoch(), failure.code(), failure.getMessage());
+        switch (failure.code()) {
+            case OVERLOADED, TIMED_OUT -> caller.accept(reply);
+            default -> hold(caller, reply);
+        }
+    }
 
     /** Whether new transactions should wait until some have committed. */
     boolean isFull() {
@@ -145,15 +146,15 @@ final class Sequencer {
 
     private void gather(int enoughBytes) {
         memory.advanceTo(tail.gather(memory.position(), entry, undo, enoughBytes, gathered::add));
- for (Batch batch : gathered) {
- batch.holder().onGathered();
- if (batch.answers() > 0) {
- open.add(batch);
- } else {
- batch.holder().onCommitted();
- }
- }
- gathered.clear();
+        for (Batch batch : gathered) {
+            batch.holder().onGathered();
+            if (batch.answers() > 0) {
+                open.add(batch);
+            } else {
+                batch.holder().onCommitted();
+            }
+        }
+        gathered.clear();
     }
 
     /** Gives the next position to a record that has just been put in the open entry. */
@@ -176,12 +177,12 @@ final class Sequencer {
     }
 
     /** Makes writes of the store's own, to rows that nobody locks. */
- void commit(byte[] writes) {
+    void commit(byte[] writes) {
         Gate.Shut shut = context.gate().shut();
         int writesStart = MemoryEntry.beginCommit(entry);
         MemoryEntry.endCommit(entry.writeRaw(writes), writesStart, 0, 0, new ByteSink(0));
- memory.write(shut, new Writes(new ByteSource(writes)), undo);
- takePosition(shut);
+        memory.write(shut, new Writes(new ByteSource(writes)), undo);
+        takePosition(shut);
     }
 
     /** Makes both parts of a disk commit visible together, and returns its position. */

@@ -34,7 +34,7 @@ final class SessionKeeper {
     private final EngineContext context;
     private final long registration;
     private final Sequencer sequencer;
-    
+
     private final Map<Long, Client> clients = new LinkedHashMap<>();
     private final DiskCommits diskCommits;
     private final Room room;
@@ -49,19 +49,14 @@ final class SessionKeeper {
     private final long startNanos;
     private long nextSweepNanos;
 
-    SessionKeeper(
-            EngineContext context,
-            long registration,
-            Sequencer sequencer,
-            
-            DiskCommits diskCommits,
-            Room room) {
+    SessionKeeper(EngineContext context, long registration, Sequencer sequencer, DiskCommits diskCommits, Room room) {
+
         this.diskCommits = diskCommits;
         this.room = room;
         this.context = context;
         this.registration = registration;
         this.sequencer = sequencer;
-        
+
         context.memory().outcomes().clientIds().forEach(id -> clients.put(id, new Client(id)));
         this.silences = new Silences(new Notes(context, sequencer, Notes.Topic.SESSION_SILENCE), clients.keySet());
         this.startNanos = context.clock().nowNanos();
@@ -132,7 +127,7 @@ final class SessionKeeper {
     void unbind(Link link) {
         Client client = link.client;
         if (client != null) {
-            
+
             separate(client, link);
             unboundSince.put(client, context.clock().nowNanos());
         }
@@ -152,10 +147,10 @@ final class SessionKeeper {
     void close(Client client) {
         Link link = client.link;
         if (link != null) {
- // Any call of its that is running must reach the logs before its record goes.
- context.gate().shut();
- unbind(link);
- link.connection().close();
+            // Any call of its that is running must reach the logs before its record goes.
+            context.gate().shut();
+            unbind(link);
+            link.connection().close();
         }
         clients.remove(client.id);
         unlogged.remove(client.id);

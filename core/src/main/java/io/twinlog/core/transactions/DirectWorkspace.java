@@ -1,7 +1,5 @@
 package io.twinlog.core.transactions;
 
-import io.twinlog.protocol.Failure;
-import java.util.Objects;
 import io.twinlog.core.disk.DiskRows;
 import io.twinlog.core.locks.LockOwner;
 import io.twinlog.core.locks.LockTable;
@@ -14,7 +12,9 @@ import io.twinlog.core.state.TableRef;
 import io.twinlog.core.state.Writes;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
+import io.twinlog.protocol.Failure;
 import java.util.List;
+import java.util.Objects;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +27,7 @@ public final class DirectWorkspace extends WritingWorkspace {
     private static final int REMEMBERED_LEASES = 4096;
 
     private final LockTable.Probe probe;
- private @Nullable LockOwner blocker;
+    private @Nullable LockOwner blocker;
 
     private ByteSink records = new ByteSink(0);
     private ByteSink undo = records;
@@ -52,25 +52,25 @@ public final class DirectWorkspace extends WritingWorkspace {
     }
 
     /** Whose lock the last run met, if it met one. */
- public LockOwner blocker() {
- return Objects.requireNonNull(blocker);
- }
+    public LockOwner blocker() {
+        return Objects.requireNonNull(blocker);
+    }
 
- /** Runs an operation of a transaction that holds locks, which must not hold it up. */
- public @Nullable Failure runAs(@Nullable LockOwner owner, Operation operation, ByteSink result) {
- probe.setOwn(owner);
- setAllowance(Long.MAX_VALUE, true);
- try {
- return run(operation, 0, null, result);
- } finally {
- probe.setOwn(null);
- }
- }
+    /** Runs an operation of a transaction that holds locks, which must not hold it up. */
+    public @Nullable Failure runAs(@Nullable LockOwner owner, Operation operation, ByteSink result) {
+        probe.setOwn(owner);
+        setAllowance(Long.MAX_VALUE, true);
+        try {
+            return run(operation, 0, null, result);
+        } finally {
+            probe.setOwn(null);
+        }
+    }
 
     @Override
     void begin() {
         super.begin();
- blocker = null;
+        blocker = null;
         ranWriteStep = false;
         writeCount = 0;
         writeBytes = 0;
@@ -97,7 +97,7 @@ public final class DirectWorkspace extends WritingWorkspace {
         } else if (oldLength == TableAccess.BUSY || value == null) {
             undo.truncate(imageAt);
             checkUnlocked(table, key.array(), key.length());
- return unlatched(oldLength);
+            return unlatched(oldLength);
         }
         if (writeCount == 0) {
             undoStart = imageAt;
@@ -106,8 +106,8 @@ public final class DirectWorkspace extends WritingWorkspace {
         }
         Writes.appendMemory(records, table.id(), key, bytes, valueLength);
         countWrite(table, key.length(), valueLength, oldLength);
- checkUnlocked(table, key.array(), key.length());
- return oldLength;
+        checkUnlocked(table, key.array(), key.length());
+        return oldLength;
     }
 
     /** The table has changed the entry already, and so will every node's. */
@@ -124,7 +124,7 @@ public final class DirectWorkspace extends WritingWorkspace {
         locksSearched += probe.searched();
         if (holder != null) {
             blocker = holder;
- throw Suspended.LOCK;
+            throw Suspended.LOCK;
         }
     }
 

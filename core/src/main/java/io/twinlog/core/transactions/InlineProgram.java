@@ -33,6 +33,4 @@ final class InlineProgram extends ProgramSource {
     public boolean mayWrite() {
         return program.mayWrite();
     }
-
-    
 }

@@ -53,11 +53,11 @@ public final class LeaseOperations {
     }
 
     /** What a close must hold if others have locks on the lease. */
- public static LockTable.Need lockToClose(long number) {
- return new LockTable.Need(TableRef.LEASES.id(), Span.prefix(Lease.key(number)), true);
- }
+    public static LockTable.Need lockToClose(long number) {
+        return new LockTable.Need(TableRef.LEASES.id(), Span.prefix(Lease.key(number)), true);
+    }
 
- /** Deletes those of these rows that still belong to a closed lease: a reconnect may have taken some over. */
+    /** Deletes those of these rows that still belong to a closed lease: a reconnect may have taken some over. */
     public static Operation deleteRows(Map<Table, List<byte[]>> keys, LongPredicate isClosed) {
         return (workspace, _) -> keys.forEach((table, ofTable) -> deleteRows(workspace, table, ofTable, isClosed));
     }

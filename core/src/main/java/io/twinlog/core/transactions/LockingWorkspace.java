@@ -1,19 +1,18 @@
 package io.twinlog.core.transactions;
 
-import io.twinlog.protocol.ByteSource;
-import io.twinlog.core.memory.TableAccess;
-import io.twinlog.core.commit.Gate;
 import io.twinlog.core.disk.DiskRows;
 import io.twinlog.core.disk.RowChanges;
 import io.twinlog.core.locks.LockOwner;
 import io.twinlog.core.locks.LockTable;
 import io.twinlog.core.locks.Span;
 import io.twinlog.core.memory.RowKey;
+import io.twinlog.core.memory.TableAccess;
 import io.twinlog.core.state.MemoryState;
 import io.twinlog.core.state.SchemaChange;
 import io.twinlog.core.state.TableRef;
 import io.twinlog.core.state.Writes;
 import io.twinlog.protocol.ByteSink;
+import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.Keys;
 import io.twinlog.protocol.StoredRow;
 import java.util.ArrayList;
@@ -54,36 +53,37 @@ public final class LockingWorkspace extends WritingWorkspace {
     private long earlierGrowthBytes;
 
     public LockingWorkspace(MemoryState state, TableAccess access, DiskRows.Reader diskRows) {
- super(state, access, diskRows);
- }
+        super(state, access, diskRows);
+    }
 
- /** Whether the call will probably write a disk table, and so should run here from the start. */
- public static boolean isLikelyFor(Frame call) {
- Plan plan = call.plan();
- return plan != null && plan.wroteDisk().get();
- }
+    /** Whether the call will probably write a disk table, and so should run here from the start. */
+    public static boolean isLikelyFor(Frame call) {
+        Plan plan = call.plan();
+        return plan != null && plan.wroteDisk().get();
+    }
 
- public static void noteDiskWrite(Frame call, boolean wrote) {
- Plan plan = call.plan();
- if (plan != null && plan.wroteDisk().get() != wrote) {
- plan.wroteDisk().set(wrote);
- }
- }
+    public static void noteDiskWrite(Frame call, boolean wrote) {
+        Plan plan = call.plan();
+        if (plan != null && plan.wroteDisk().get() != wrote) {
+            plan.wroteDisk().set(wrote);
+        }
+    }
 
- /** About what its private rows and the locks that the last run needs take of the heap, with the copies that a commit makes. */
- public long commitBytes() {
- return 2 * writeBytes + needs.stream().mapToLong(need -> need.span().lockBytes()).sum();
- }
+    /** About what its private rows and the locks that the last run needs take of the heap, with the copies that a commit makes. */
+    public long commitBytes() {
+        return 2 * writeBytes
+                + needs.stream().mapToLong(need -> need.span().lockBytes()).sum();
+    }
 
- /** Those of the last run. See {@link LockTable#acquire}. */
- public @Nullable LockOwner takeLocks(LockTable locks, LockOwner owner, long nowNanos, long deadlineNanos) {
- try {
- return locks.acquire(owner, needs, nowNanos, deadlineNanos);
- } finally {
- locksSearched = owner.searched();
- needs.clear();
- }
- }
+    /** Those of the last run. See {@link LockTable#acquire}. */
+    public @Nullable LockOwner takeLocks(LockTable locks, LockOwner owner, long nowNanos, long deadlineNanos) {
+        try {
+            return locks.acquire(owner, needs, nowNanos, deadlineNanos);
+        } finally {
+            locksSearched = owner.searched();
+            needs.clear();
+        }
+    }
 
     @Override
     void begin() {
@@ -109,7 +109,7 @@ public final class LockingWorkspace extends WritingWorkspace {
         writeBytes = earlierWriteBytes;
         growthBytes = earlierGrowthBytes;
         schemaChange = null;
- needs.clear();
+        needs.clear();
     }
 
     private void lock(TableRef table, Span span, boolean exclusive) {
@@ -178,17 +178,20 @@ public final class LockingWorkspace extends WritingWorkspace {
             TableRef table, Map<byte[], Pending> own, RowChanges.Source source, Predicate<StoredRow> consumer) {
         own.values().forEach(this::read);
         ByteSink undo = new ByteSink();
- ByteSink images = new ByteSink();
- try {
- own.forEach((key, write) -> {
- byte[] value = write.value == null ? key : write.value;
- unlatched(tables.write(access, table.id(), new RowKey(key), value, 0, lengthOf(write.value), undo));
- Writes.append(images, table, key, null, null);
- });
- return source.scan(consumer);
- } finally {
- tables.undo(access, List.of(new Writes(new ByteSource(images.toByteArray()))), new ByteSource(undo.toByteArray()));
- }
+        ByteSink images = new ByteSink();
+        try {
+            own.forEach((key, write) -> {
+                byte[] value = write.value == null ? key : write.value;
+                unlatched(tables.write(access, table.id(), new RowKey(key), value, 0, lengthOf(write.value), undo));
+                Writes.append(images, table, key, null, null);
+            });
+            return source.scan(consumer);
+        } finally {
+            tables.undo(
+                    access,
+                    List.of(new Writes(new ByteSource(images.toByteArray()))),
+                    new ByteSource(undo.toByteArray()));
+        }
     }
 
     @Override
@@ -262,14 +265,14 @@ public final class LockingWorkspace extends WritingWorkspace {
     }
 
     /** Makes the private writes in another workspace, for a transaction that does not commit on disk. */
- public void copyWritesTo(Workspace direct) {
- if (hasWritten()) {
- direct.noteWriteStep();
- }
- pending.forEach((table, own) -> own.forEach((key, write) -> direct.overwrite(table, key, write.value)));
- }
+    public void copyWritesTo(Workspace direct) {
+        if (hasWritten()) {
+            direct.noteWriteStep();
+        }
+        pending.forEach((table, own) -> own.forEach((key, write) -> direct.overwrite(table, key, write.value)));
+    }
 
- /** Gives up the private rows, as {@link Writes}. */
+    /** Gives up the private rows, as {@link Writes}. */
     public byte[] takeWrites() {
         ByteSink out = new ByteSink(Math.toIntExact(Math.max(writeBytes, 0) + 16L * writeCount + 16));
         pending.forEach((table, own) ->

@@ -62,6 +62,4 @@ public final class PreparedProgram extends ProgramSource {
     public boolean mayWrite() {
         return mayWrite;
     }
-
-    
 }

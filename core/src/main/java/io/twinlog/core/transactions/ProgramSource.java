@@ -1,11 +1,10 @@
 package io.twinlog.core.transactions;
 
-import io.twinlog.protocol.Failure;
 import io.twinlog.core.state.TableRef;
+import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.program.Footprint;
 import io.twinlog.protocol.program.Program;
-import io.twinlog.protocol.program.Step;
 import org.jspecify.annotations.Nullable;
 
 /** Where a call's plan comes from. It is safe on any thread that may use the tables. */
@@ -22,17 +21,19 @@ public abstract sealed class ProgramSource permits PreparedProgram, InlineProgra
     /** Whether any step, on any branch, writes. */
     public abstract boolean mayWrite();
 
-    
-
     /** Whether it could commit with writes to memory tables alone, and so leave no trace in the disk log. */
     public final boolean mayCommitInMemory(Schema schema) {
         Verdict known = verdict;
- if (known == null || known.revision != schema.revision()) {
- known = new Verdict(schema.revision(), new Footprint()
- .add(program())
- .mayCommitInMemory(name -> schema.find(name).filter(table -> TableRef.of(table).onDisk()).isPresent()));
- verdict = known;
- }
- return known.inMemory;
+        if (known == null || known.revision != schema.revision()) {
+            known = new Verdict(
+                    schema.revision(),
+                    new Footprint()
+                            .add(program())
+                            .mayCommitInMemory(name -> schema.find(name)
+                                    .filter(table -> TableRef.of(table).onDisk())
+                                    .isPresent()));
+            verdict = known;
+        }
+        return known.inMemory;
     }
 }

@@ -1,12 +1,12 @@
 package io.twinlog.core.transactions;
 
-import java.util.concurrent.atomic.AtomicLong;
 import io.twinlog.core.callers.Pool;
 import io.twinlog.core.memory.SharedStore;
 import io.twinlog.core.state.ClientRecord;
 import io.twinlog.core.state.MemoryState;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** Says whether the state that every node keeps has room for one more commit. Workers ask from inside the gate. */
@@ -53,19 +53,18 @@ public final class Room {
     }
 
     /**
- * Throws a {@link Failure} if there is no room.
- *
- * @param client null for the store's own work
- */
- public void checkCommit(
-            WritingWorkspace workspace, @Nullable ClientRecord client, int resultBytes) {
+     * Throws a {@link Failure} if there is no room.
+     *
+     * @param client null for the store's own work
+     */
+    public void checkCommit(WritingWorkspace workspace, @Nullable ClientRecord client, int resultBytes) {
         if (lacksRoomInTables(workspace)) {
             throw ErrorCode.MEMORY_FULL.failure(
                     "the memory tables are at their limit of " + tableBytes + " bytes; deletes still work");
         }
         if (client != null && workspace.hasWritten() && !hasRoomForOutcome(client, resultBytes)) {
- throw TOO_MANY_OUTCOMES;
- }
+            throw TOO_MANY_OUTCOMES;
+        }
     }
 
     /**

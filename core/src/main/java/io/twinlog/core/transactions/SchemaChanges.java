@@ -1,8 +1,8 @@
 package io.twinlog.core.transactions;
 
-import io.twinlog.protocol.Command;
 import io.twinlog.core.state.SchemaChange;
 import io.twinlog.core.state.TableRef;
+import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Index;
@@ -24,18 +24,19 @@ public final class SchemaChanges {
     private SchemaChanges() {}
 
     /** For a command that reads or changes the schema. */
- public static Operation of(Command command) {
- return switch (command) {
- case Command.CreateTable create -> createTable(create.definition());
- case Command.DropTable drop -> dropTable(drop.table());
- case Command.CreateIndex create -> createIndex(create.table(), create.definition());
- case Command.DropIndex drop -> dropIndex(drop.table(), drop.index());
- case Command.ReadSchema _ -> (workspace, result) -> workspace.schema().withoutRowData().write(result);
- default -> throw new IllegalArgumentException(command + " is not about the schema");
- };
- }
+    public static Operation of(Command command) {
+        return switch (command) {
+            case Command.CreateTable create -> createTable(create.definition());
+            case Command.DropTable drop -> dropTable(drop.table());
+            case Command.CreateIndex create -> createIndex(create.table(), create.definition());
+            case Command.DropIndex drop -> dropIndex(drop.table(), drop.index());
+            case Command.ReadSchema _ ->
+                (workspace, result) -> workspace.schema().withoutRowData().write(result);
+            default -> throw new IllegalArgumentException(command + " is not about the schema");
+        };
+    }
 
- private static Operation createTable(TableDefinition definition) {
+    private static Operation createTable(TableDefinition definition) {
         return (workspace, _) -> {
             definition.validate();
             Schema schema = workspace.schema();

@@ -1,31 +1,24 @@
 package io.twinlog.core.transactions;
 
 import io.twinlog.core.disk.DiskRows;
-import io.twinlog.core.locks.LockOwner;
-import io.twinlog.core.locks.LockTable;
 import io.twinlog.core.memory.TableAccess;
 import io.twinlog.core.state.MemoryState;
 import io.twinlog.core.state.TableRef;
 import io.twinlog.core.state.Writes;
-import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.Schema;
-import org.jspecify.annotations.Nullable;
 
 /** A workspace on the lock manager, where a run may write and may have to wait. */
 public abstract sealed class WritingWorkspace extends Workspace permits DirectWorkspace, LockingWorkspace {
     /** What a memory table spends on a row beside its key and value. */
     private static final int ROW_OVERHEAD = 16;
 
-    
     private static final int LOCKS_PER_ROW_OF_WORK = 16;
 
-    
     /** How many locks the last run has had to look at. */
     long locksSearched;
 
-    
     boolean ranWriteStep;
     int writeCount;
     long writeBytes;
@@ -34,12 +27,11 @@ public abstract sealed class WritingWorkspace extends Workspace permits DirectWo
 
     WritingWorkspace(MemoryState state, TableAccess access, DiskRows.Reader diskRows) {
         super(state, access, diskRows);
-        
     }
 
     @Override
     void begin() {
-        
+
         locksSearched = 0;
     }
 
@@ -50,8 +42,6 @@ public abstract sealed class WritingWorkspace extends Workspace permits DirectWo
                 + writeBytes / BYTES_PER_ROW_OF_WORK
                 + locksSearched / LOCKS_PER_ROW_OF_WORK;
     }
-
-    
 
     @Override
     final boolean keepsWritesPrivate() {
@@ -72,8 +62,6 @@ public abstract sealed class WritingWorkspace extends Workspace permits DirectWo
         ranWriteStep = true;
     }
 
-    
-
     /** Whether the writes put a row in a user's memory table. Deletes, and the upkeep of leases, do not count. */
     public final boolean putsUsersRows() {
         return putsUsersRows && writeCount > 0;
@@ -83,8 +71,6 @@ public abstract sealed class WritingWorkspace extends Workspace permits DirectWo
     public final long growthBytes() {
         return growthBytes;
     }
-
-    
 
     final void countWrite(TableRef table, int keyLength, int valueLength, int oldLength) {
         putsUsersRows = putsUsersRows();

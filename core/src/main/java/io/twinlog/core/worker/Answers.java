@@ -1,18 +1,18 @@
 package io.twinlog.core.worker;
 
-import java.util.ArrayList;
 import io.twinlog.core.callers.Line;
-import java.util.List;
-import io.twinlog.core.locks.LockOwner;
-import io.twinlog.core.locks.LockTable;
 import io.twinlog.core.commit.Batch;
 import io.twinlog.core.commit.Tail;
+import io.twinlog.core.locks.LockOwner;
+import io.twinlog.core.locks.LockTable;
 import io.twinlog.core.state.MemoryState;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Schema;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +30,7 @@ final class Answers implements Batch.Holder {
     private final @Nullable Session[] sessions = new Session[Runner.CALLS];
     private final @Nullable Failure[] failures = new Failure[Runner.CALLS];
     private final Line.@Nullable Pass[] passes = new Line.Pass[Runner.CALLS];
- private final boolean[] reads = new boolean[Runner.CALLS];
+    private final boolean[] reads = new boolean[Runner.CALLS];
 
     /** A stale read needs no lock manager, so it is kept, and starts over if this one is deposed. */
     private final @Nullable Call[] staleReads = new Call[Runner.CALLS];
@@ -40,10 +40,10 @@ final class Answers implements Batch.Holder {
     private final int[] resultEnds = new int[Runner.CALLS];
     private final ByteSink results = new ByteSink(1 << 10);
     /** The locks of the transactions that have committed since the last {@link #place}. */
- private final List<Runnable> afterPlacing = new ArrayList<>();
+    private final List<Runnable> afterPlacing = new ArrayList<>();
 
- private final List<Runnable> diskCommits = new ArrayList<>();
- private Schema schema = Schema.EMPTY;
+    private final List<Runnable> diskCommits = new ArrayList<>();
+    private Schema schema = Schema.EMPTY;
     private long epoch;
     private int count;
     private int placed;
@@ -71,38 +71,38 @@ final class Answers implements Batch.Holder {
     }
 
     /** Its locks must stay until it has its position, or a writer of a row that it read could come before it. */
- void releaseOncePlaced(LockTable locks, LockOwner owner) {
- afterPlacing.add(() -> locks.release(owner));
- }
+    void releaseOncePlaced(LockTable locks, LockOwner owner) {
+        afterPlacing.add(() -> locks.release(owner));
+    }
 
- /** The commit travels with the batch, so it reaches the loop after all that it read and before its client's next attach. */
- void addDiskCommit(DiskLog log, DiskLog.Commit commit) {
- diskCommits.add(() -> log.submit(commit));
- }
+    /** The commit travels with the batch, so it reaches the loop after all that it read and before its client's next attach. */
+    void addDiskCommit(DiskLog log, DiskLog.Commit commit) {
+        diskCommits.add(() -> log.submit(commit));
+    }
 
- @Override
- public void onGathered() {
- diskCommits.forEach(Runnable::run);
- diskCommits.clear();
- }
+    @Override
+    public void onGathered() {
+        diskCommits.forEach(Runnable::run);
+        diskCommits.clear();
+    }
 
- void addFailed(Call call, Failure failure) {
+    void addFailed(Call call, Failure failure) {
         add(call, failure);
     }
 
     private void add(Call call, @Nullable Failure failure) {
         sessions[count] = call.session;
         failures[count] = failure;
- if (failure == null) {
- passes[count] = call.answerPass;
- call.answerPass = null;
- }
+        if (failure == null) {
+            passes[count] = call.answerPass;
+            call.answerPass = null;
+        }
         reads[count] = call.binding == null;
         sequences[count] = call.encoded.sequence();
         positions[count] = unplacedCommits;
         if (call.encoded.isStaleRead()) {
             staleReads[count] = call;
- call.leaveLines();
+            call.leaveLines();
         } else {
             worker.recycle(call);
         }
@@ -117,9 +117,9 @@ final class Answers implements Batch.Holder {
                 positions[placed] += before;
             }
             unplacedCommits = 0;
- afterPlacing.forEach(Runnable::run);
- afterPlacing.clear();
- } else if (count == 0) {
+            afterPlacing.forEach(Runnable::run);
+            afterPlacing.clear();
+        } else if (count == 0) {
             // A run that was undone has left its room behind.
             batch.shrink();
         }
@@ -154,8 +154,8 @@ final class Answers implements Batch.Holder {
                 outbox.send(new Reply.Failed(sequences[i], epoch, failure.code(), failure.getMessage()));
             } else {
                 outbox.sendIfNewer(schema);
- outbox.holdBeside(passes[i], resultLength(i));
- passes[i] = null;
+                outbox.holdBeside(passes[i], resultLength(i));
+                passes[i] = null;
                 outbox.sendDone(sequences[i], epoch, positions[i], results.array(), resultAt(i), resultLength(i));
             }
         }
@@ -169,9 +169,9 @@ final class Answers implements Batch.Holder {
             for (int i = 0; i < count; i++) {
                 Call stale = staleReads[i];
                 staleReads[i] = null;
- passes[i] = Call.leave(passes[i]);
- if (stale != null) {
- stale.session.intake.wake(stale);
+                passes[i] = Call.leave(passes[i]);
+                if (stale != null) {
+                    stale.session.intake.wake(stale);
                 } else if (reads[i]) {
                     Objects.requireNonNull(sessions[i])
                             .outbox

@@ -1,13 +1,12 @@
 package io.twinlog.core.worker;
 
-import io.twinlog.core.transactions.LockingWorkspace;
 import io.twinlog.core.commit.Tail;
 import io.twinlog.core.disk.DiskRows;
 import io.twinlog.core.memory.TableAccess;
 import io.twinlog.core.state.MemoryState;
 import io.twinlog.core.transactions.DirectWorkspace;
+import io.twinlog.core.transactions.LockingWorkspace;
 import io.twinlog.core.transactions.Lookahead;
-import io.twinlog.core.transactions.Room;
 import io.twinlog.core.transactions.Workspace;
 import org.jspecify.annotations.Nullable;
 
@@ -18,38 +17,38 @@ final class Bench {
     final TableAccess tables;
     final Workspace reader;
     final Lookahead lookahead;
- private final DiskRows.Reader diskRows;
+    private final DiskRows.Reader diskRows;
 
     /** Null on a follower. */
     final @Nullable Writing writing;
 
     record Writing(DirectWorkspace workspace, LockingRuns locking, View.Leading manager) {
- Tail tail() {
- return manager.tail();
- }
- }
+        Tail tail() {
+            return manager.tail();
+        }
+    }
 
     private Bench(Worker worker, View view, MemoryState memory, DiskRows.Reader diskRows) {
         this.view = view;
         this.memory = memory;
- this.diskRows = diskRows;
+        this.diskRows = diskRows;
         TableAccess.Mode mode = view instanceof View.Leading ? TableAccess.Mode.LATCHING : TableAccess.Mode.READING;
         tables = memory.tables().store().newAccess(mode);
         reader = new Workspace(memory, tables, diskRows);
         lookahead = new Lookahead(memory, tables, diskRows);
         if (view instanceof View.Leading leading) {
- DirectWorkspace direct = new DirectWorkspace(memory, tables, diskRows, leading.locks());
- writing = new Writing(direct, new LockingRuns(worker, this, direct, leading), leading);
- } else {
- writing = null;
- }
+            DirectWorkspace direct = new DirectWorkspace(memory, tables, diskRows, leading.locks());
+            writing = new Writing(direct, new LockingRuns(worker, this, direct, leading), leading);
+        } else {
+            writing = null;
+        }
     }
 
     LockingWorkspace newLockingWorkspace() {
- return new LockingWorkspace(memory, tables, diskRows);
- }
+        return new LockingWorkspace(memory, tables, diskRows);
+    }
 
- /** The tools for a view, which may be those at hand. Null if its tables are not fit to be used. */
+    /** The tools for a view, which may be those at hand. Null if its tables are not fit to be used. */
     static @Nullable Bench of(Worker worker, View view, @Nullable Bench last, DiskRows.Reader diskRows) {
         if (last != null && last.view.equals(view)) {
             return last;

@@ -1,17 +1,15 @@
 package io.twinlog.core.worker;
 
-import io.twinlog.core.state.ClientRecord;
-import io.twinlog.protocol.Command;
-import io.twinlog.core.transactions.Frame;
+import io.twinlog.core.callers.Binding;
 import io.twinlog.core.callers.Holding;
 import io.twinlog.core.callers.Line;
-import io.twinlog.core.callers.Binding;
-import io.twinlog.core.callers.Pool;
 import io.twinlog.core.disk.Fetched;
+import io.twinlog.core.state.ClientRecord;
 import io.twinlog.core.state.MemoryState;
 import io.twinlog.core.transactions.Operation;
 import io.twinlog.core.transactions.ProgramSource;
 import io.twinlog.protocol.ByteSource;
+import io.twinlog.protocol.Command;
 import io.twinlog.protocol.wire.EncodedCall;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -19,12 +17,12 @@ import org.jspecify.annotations.Nullable;
 /** A call on its way through a worker. The object is used again once the call has {@link #release ended} there. */
 final class Call {
     /** About what it takes to keep a call that waits, beside its own bytes. */
- static final long WAITING_BYTES = 512;
+    static final long WAITING_BYTES = 512;
 
- /** A longer message may decode to many megabytes, and needs its turn for a large run. */
- static final int SMALL_BYTES = 64 << 10;
+    /** A longer message may decode to many megabytes, and needs its turn for a large run. */
+    static final int SMALL_BYTES = 64 << 10;
 
- final EncodedCall encoded = new EncodedCall();
+    final EncodedCall encoded = new EncodedCall();
 
     Session session;
 
@@ -48,27 +46,30 @@ final class Call {
     SessionPrograms.@Nullable Slot prepared;
 
     /** What it does if it has no program. One that was decoded is dropped like a program. */
- @Nullable Operation operation;
+    @Nullable
+    Operation operation;
 
- @Nullable Fetched fetched;
+    @Nullable
+    Fetched fetched;
 
- /** Whether it runs with private writes and takes locks, whatever its program suggests. */
- boolean takesLocks;
+    /** Whether it runs with private writes and takes locks, whatever its program suggests. */
+    boolean takesLocks;
 
- /** When it first asked for locks, in microseconds, or zero. */
- long age;
+    /** When it first asked for locks, in microseconds, or zero. */
+    long age;
 
- /** Null until it asks for locks. It ends with the call, unless the call has let go of it. */
- @Nullable Transaction transaction;
+    /** Null until it asks for locks. It ends with the call, unless the call has let go of it. */
+    @Nullable
+    Transaction transaction;
 
- /** Its places in the lines for a large run, a large answer and the disk log. */
- Line.@Nullable Pass runPass;
+    /** Its places in the lines for a large run, a large answer and the disk log. */
+    Line.@Nullable Pass runPass;
 
- Line.@Nullable Pass answerPass;
- Line.@Nullable Pass diskPass;
+    Line.@Nullable Pass answerPass;
+    Line.@Nullable Pass diskPass;
 
- /** The size of the answer that it had no room for. */
- int answerBytes;
+    /** The size of the answer that it had no room for. */
+    int answerBytes;
 
     /** For a read on a follower: the tables that have been proved to hold all that was acknowledged before it. */
     @Nullable
@@ -81,19 +82,19 @@ final class Call {
     int waitNumber;
 
     /** How often it has met a lock. */
- int timesBlocked;
+    int timesBlocked;
 
- /** What it waits for, in the words of an error. */
- String waitsFor = "";
+    /** What it waits for, in the words of an error. */
+    String waitsFor = "";
 
- /** What it is charged while it waits. Until it first does, it is paid for with its frame. */
- private final Holding room;
+    /** What it is charged while it waits. Until it first does, it is paid for with its frame. */
+    private final Holding room;
 
     private Inbox.@Nullable Frame frame;
 
     Call(Session session) {
- this.session = session;
- this.room = new Holding(session.worker.place.budget.waiting());
+        this.session = session;
+        this.room = new Holding(session.worker.place.budget.waiting());
     }
 
     void read(Session owner, Inbox.@Nullable Frame from, ByteSource in, long sentAtNanos) {
@@ -104,102 +105,105 @@ final class Call {
     }
 
     /**
- * Makes it independent of its frame. Returns false if there is no room for it to wait.
- *
- * @param briefly whether a large call may stay in its frame instead, so that its caller is slowed and not refused
- */
- boolean chargeForWaiting(boolean briefly) {
- dropDecoded();
- long bytes = WAITING_BYTES + (fetched == null ? 0 : fetched.bytes()) + (transaction == null ? 0 : transaction.heapBytes());
- Holding payer = room;
- if (transaction != null && isPart()) {
- room.release();
- payer = transaction.room;
- }
- if (!payer.resize(session.waiting, bytes + encoded.bytes())) {
- return briefly && frame != null && encoded.bytes() > SMALL_BYTES && payer.resize(session.waiting, bytes);
- }
- if (frame != null) {
- encoded.detach();
- frame.release();
- frame = null;
- }
- return true;
- }
+     * Makes it independent of its frame. Returns false if there is no room for it to wait.
+     *
+     * @param briefly whether a large call may stay in its frame instead, so that its caller is slowed and not refused
+     */
+    boolean chargeForWaiting(boolean briefly) {
+        dropDecoded();
+        long bytes = WAITING_BYTES
+                + (fetched == null ? 0 : fetched.bytes())
+                + (transaction == null ? 0 : transaction.heapBytes());
+        Holding payer = room;
+        if (transaction != null && isPart()) {
+            room.release();
+            payer = transaction.room;
+        }
+        if (!payer.resize(session.waiting, bytes + encoded.bytes())) {
+            return briefly && frame != null && encoded.bytes() > SMALL_BYTES && payer.resize(session.waiting, bytes);
+        }
+        if (frame != null) {
+            encoded.detach();
+            frame.release();
+            frame = null;
+        }
+        return true;
+    }
 
-/** Decoded, it can be many times the size that the call is charged. */
- void dropDecoded() {
- program = prepared == null ? null : program;
- operation = isOwn() ? operation : null;
- }
+    /** Decoded, it can be many times the size that the call is charged. */
+    void dropDecoded() {
+        program = prepared == null ? null : program;
+        operation = isOwn() ? operation : null;
+    }
 
- /** Whether it is the store's own work. */
- boolean isOwn() {
- return binding != null && binding.clientId() == 0;
- }
+    /** Whether it is the store's own work. */
+    boolean isOwn() {
+        return binding != null && binding.clientId() == 0;
+    }
 
- /** Null for the store's own work, whose outcomes nobody keeps. */
- @Nullable ClientRecord record() {
- return binding == null || isOwn() ? null : binding.record();
- }
+    /** Null for the store's own work, whose outcomes nobody keeps. */
+    @Nullable
+    ClientRecord record() {
+        return binding == null || isOwn() ? null : binding.record();
+    }
 
- boolean isPart() {
- return encoded.ending() != null;
- }
+    boolean isPart() {
+        return encoded.ending() != null;
+    }
 
- boolean commits() {
- return !isPart() || encoded.ending() == Command.Ending.COMMIT;
- }
+    boolean commits() {
+        return !isPart() || encoded.ending() == Command.Ending.COMMIT;
+    }
 
- /** Whether others may be waiting behind it. */
- boolean holdsAPlace() {
- return transaction != null || runPass != null || answerPass != null || diskPass != null;
- }
+    /** Whether others may be waiting behind it. */
+    boolean holdsAPlace() {
+        return transaction != null || runPass != null || answerPass != null || diskPass != null;
+    }
 
- void leaveRunLine() {
- runPass = leave(runPass);
- }
+    void leaveRunLine() {
+        runPass = leave(runPass);
+    }
 
- void leaveLines() {
- leaveRunLine();
- answerPass = leave(answerPass);
- diskPass = leave(diskPass);
- }
+    void leaveLines() {
+        leaveRunLine();
+        answerPass = leave(answerPass);
+        diskPass = leave(diskPass);
+    }
 
- /** Returns false if a line has turned it away. Otherwise it keeps only the passes that have been admitted. */
- boolean stopWaitingInLine() {
- if (isOut(runPass) || isOut(answerPass) || isOut(diskPass)) {
- return false;
- }
- runPass = leaveUnlessAdmitted(runPass);
- answerPass = leaveUnlessAdmitted(answerPass);
- diskPass = leaveUnlessAdmitted(diskPass);
- return true;
- }
+    /** Returns false if a line has turned it away. Otherwise it keeps only the passes that have been admitted. */
+    boolean stopWaitingInLine() {
+        if (isOut(runPass) || isOut(answerPass) || isOut(diskPass)) {
+            return false;
+        }
+        runPass = leaveUnlessAdmitted(runPass);
+        answerPass = leaveUnlessAdmitted(answerPass);
+        diskPass = leaveUnlessAdmitted(diskPass);
+        return true;
+    }
 
- private static boolean isOut(Line.@Nullable Pass pass) {
- return pass != null && pass.isOut();
- }
+    private static boolean isOut(Line.@Nullable Pass pass) {
+        return pass != null && pass.isOut();
+    }
 
- private static Line.@Nullable Pass leaveUnlessAdmitted(Line.@Nullable Pass pass) {
- return pass != null && pass.isAdmitted() ? pass : leave(pass);
- }
+    private static Line.@Nullable Pass leaveUnlessAdmitted(Line.@Nullable Pass pass) {
+        return pass != null && pass.isAdmitted() ? pass : leave(pass);
+    }
 
- static Line.@Nullable Pass leave(Line.@Nullable Pass pass) {
- if (pass != null) {
- pass.leave();
- }
- return null;
- }
+    static Line.@Nullable Pass leave(Line.@Nullable Pass pass) {
+        if (pass != null) {
+            pass.leave();
+        }
+        return null;
+    }
 
- /** Gives up all that it can get again. An interactive transaction's locks have time limits instead. */
- void standAside() {
- leaveLines();
- if (transaction != null && !isPart()) {
- transaction.end();
- transaction = null;
- }
- }
+    /** Gives up all that it can get again. An interactive transaction's locks have time limits instead. */
+    void standAside() {
+        leaveLines();
+        if (transaction != null && !isPart()) {
+            transaction.end();
+            transaction = null;
+        }
+    }
 
     /** Whether nobody can take its answer any more. If it has a client, that will send it again. */
     boolean isOrphan() {
@@ -211,20 +215,20 @@ final class Call {
             frame.release();
             frame = null;
         }
- room.release();
- leaveLines();
+        room.release();
+        leaveLines();
         if (fetched != null) {
             fetched.abandon();
             fetched = null;
         }
         if (transaction != null) {
- transaction.end();
- transaction = null;
- }
+            transaction.end();
+            transaction = null;
+        }
         encoded.clear();
         waitNumber++;
         age = timesBlocked = 0;
- operation = null;
+        operation = null;
         binding = null;
         program = null;
         prepared = null;

@@ -1,12 +1,13 @@
 package io.twinlog.core.worker;
 
-import io.twinlog.core.state.CallId;
-import java.util.function.Consumer;
 import io.twinlog.core.callers.Line;
 import io.twinlog.core.locks.LockOwner;
-import org.jspecify.annotations.Nullable;
-import io.twinlog.protocol.Reply;
+import io.twinlog.core.state.CallId;
 import io.twinlog.core.state.SchemaChange;
+import io.twinlog.protocol.Reply;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
 /** Where workers send the transactions that commit on disk. */
 public interface DiskLog {
     /**
@@ -15,7 +16,15 @@ public interface DiskLog {
      * @param growthBytes what has been reserved for it in the memory tables
      * @param pass its room in the disk log
      */
-    record Commit(CallId call, byte[] result, @Nullable SchemaChange schemaChange, byte[] writes, LockOwner locks, long growthBytes, Line.Pass pass, Consumer<Reply> caller) {}
+    record Commit(
+            CallId call,
+            byte[] result,
+            @Nullable SchemaChange schemaChange,
+            byte[] writes,
+            LockOwner locks,
+            long growthBytes,
+            Line.Pass pass,
+            Consumer<Reply> caller) {}
 
     /** From any thread: whether one more result can be kept until its client confirms it. */
     boolean hasRoomForResult(int bytes);

@@ -1,8 +1,9 @@
 package io.twinlog.core.worker;
 
 import io.twinlog.core.callers.Binding;
-import org.jspecify.annotations.Nullable;
 import io.twinlog.protocol.Request;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A call that is about the loop's own state, and that the loop answers: a watch, an operator's request or a lease's.
  *

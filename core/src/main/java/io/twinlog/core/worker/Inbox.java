@@ -18,18 +18,18 @@ final class Inbox {
     private static final int MOST_STASHED_BYTES = 1 << 20;
 
     /** A frame that has grown by this much is still making progress. */
- private static final int PROGRESS_BYTES = 1 << 20;
+    private static final int PROGRESS_BYTES = 1 << 20;
 
- final class Frame {
+    final class Frame {
         final byte[] bytes;
         final long arrivedNanos;
         private int users = 1;
- private long progressNanos;
+        private long progressNanos;
 
         private Frame(int length, long arrivedNanos) {
             this.bytes = new byte[length];
             this.arrivedNanos = arrivedNanos;
- this.progressNanos = arrivedNanos;
+            this.progressNanos = arrivedNanos;
         }
 
         Frame retain() {
@@ -39,14 +39,14 @@ final class Inbox {
 
         void release() {
             if (--users > 0) {
- return;
- }
- if (equals(overdraft)) {
- overdraft = null;
- line.leave();
- } else {
- account.add(-(long) FRAME_BYTES - bytes.length);
- }
+                return;
+            }
+            if (equals(overdraft)) {
+                overdraft = null;
+                line.leave();
+            } else {
+                account.add(-(long) FRAME_BYTES - bytes.length);
+            }
         }
     }
 
@@ -116,9 +116,9 @@ final class Inbox {
         int count = Math.min(in.remaining(), length - filled);
         in.get(frame.bytes, filled, count);
         if ((filled + count) / PROGRESS_BYTES > filled / PROGRESS_BYTES) {
- frame.progressNanos = nowNanos;
- }
- filled += count;
+            frame.progressNanos = nowNanos;
+        }
+        filled += count;
         if (filled < length) {
             return null;
         }
@@ -160,10 +160,10 @@ final class Inbox {
     }
 
     boolean isBesidePool() {
- return overdraft != null;
- }
+        return overdraft != null;
+    }
 
- /** For how long the frame that is arriving has made no progress. */
+    /** For how long the frame that is arriving has made no progress. */
     long unfinishedNanos(long nowNanos) {
         return unfinished == null ? 0 : nowNanos - unfinished.progressNanos;
     }

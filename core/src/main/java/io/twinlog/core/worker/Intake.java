@@ -1,11 +1,10 @@
 package io.twinlog.core.worker;
 
+import io.twinlog.core.callers.Binding;
+import io.twinlog.core.callers.FairQueue;
 import io.twinlog.core.callers.Line;
 import io.twinlog.core.transactions.ProgramSource;
 import io.twinlog.core.transactions.SchemaChanges;
-import io.twinlog.core.callers.Binding;
-import io.twinlog.core.callers.FairQueue;
-import io.twinlog.core.callers.Permit;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;
@@ -29,7 +28,6 @@ import org.jspecify.annotations.Nullable;
  * room, or given to the worker to run. This is the one place where a call is shed, and it happens before any work on it.
  */
 final class Intake {
-    
 
     /** A turn ends after this many messages that gave the worker nothing to run. */
     private static final int MOST_PASSED = 1024;
@@ -42,15 +40,14 @@ final class Intake {
     private final Worker worker;
     private final Workplace place;
     private final FairQueue<Intake>.Share share;
-    
+
     private final SessionPrograms programs;
 
     /** Calls that were taken and must be taken again, before any new one. */
     private final ArrayDeque<Call> returned = new ArrayDeque<>(2);
 
     /** The same, for those that others wait behind. They go first. */
- private final ArrayDeque<Call> awaited = new ArrayDeque<>(0);
-
+    private final ArrayDeque<Call> awaited = new ArrayDeque<>(0);
 
     private @Nullable Binding binding;
     private Version boundRecord = Version.ZERO;
@@ -62,9 +59,9 @@ final class Intake {
     private long sentAtNanos = Long.MAX_VALUE;
 
     private boolean stalled;
-    
-/** Its place in the line for large runs, while a large program is next to be prepared. */
- private Line.@Nullable Pass preparing;
+
+    /** Its place in the line for large runs, while a large program is next to be prepared. */
+    private Line.@Nullable Pass preparing;
 
     private long largeProgram = NO_PROGRAM;
 
@@ -73,7 +70,7 @@ final class Intake {
         this.worker = session.worker;
         this.place = worker.place;
         this.share = worker.queue.newShare(this);
-        
+
         this.programs =
                 new SessionPrograms(place.programs, place.budget.programs().newAccount());
     }
@@ -104,7 +101,9 @@ final class Intake {
             Call call = worker.newCall(session);
             call.read(session, frame, new ByteSource(frame.bytes, start, in.position() - start), frame.arrivedNanos);
             call.binding = binding;
-            handOver(call); } worker.screened.clear();
+            handOver(call);
+        }
+        worker.screened.clear();
     }
 
     void onFrame() {
@@ -148,13 +147,13 @@ final class Intake {
             if ((first || passed > 0)
                     && (!session.outbox.hasRoom() || session.link().isFull())) {
                 stall();
- if (!session.outbox.hasRoom()) {
- standAside();
- }
- break;
- }
- Call call = awaited.isEmpty() ? returned.pollFirst() : awaited.pollFirst();
- boolean isNew = call == null;
+                if (!session.outbox.hasRoom()) {
+                    standAside();
+                }
+                break;
+            }
+            Call call = awaited.isEmpty() ? returned.pollFirst() : awaited.pollFirst();
+            boolean isNew = call == null;
             if (call == null) {
                 ByteSource in = session.inbox.unread();
                 if (in == null) {
@@ -167,13 +166,13 @@ final class Intake {
             }
             if (call != null && !isShed(call, nowNanos)) {
                 if (isNew && !call.mayHaveRun && session.link().hasLookUps()) {
- // It would overtake the calls that were sent again before it.
- putBack(call);
- stall();
- } else if (!first && (call.large || !runsHere(call))) {
- putBack(call);
- break;
- } else if (admit(call, first)) {
+                    // It would overtake the calls that were sent again before it.
+                    putBack(call);
+                    stall();
+                } else if (!first && (call.large || !runsHere(call))) {
+                    putBack(call);
+                    break;
+                } else if (admit(call, first)) {
                     return call;
                 }
             }
@@ -187,10 +186,10 @@ final class Intake {
         int start = in.position();
         if (EncodedProgram.comesNext(in)) {
             if (in.remaining() > 2 * Call.SMALL_BYTES && !mayPrepareLarge()) {
- return false;
- }
- prepare(EncodedProgram.read(in));
- preparing = Call.leave(preparing);
+                return false;
+            }
+            prepare(EncodedProgram.read(in));
+            preparing = Call.leave(preparing);
             share.charge((in.position() - start) / 8);
             return in.position() - start <= Call.SMALL_BYTES;
         }
@@ -230,10 +229,8 @@ final class Intake {
             call.mayHaveRun = firstSent != null
                     && (sequence <= binding.highestRecorded()
                             || !firstSent.session().equals(boundRecord));
-            
         }
-        call.large =
-                encoded.bytes() > Call.SMALL_BYTES || (encoded.hasProgram() && programOf(encoded) == largeProgram);
+        call.large = encoded.bytes() > Call.SMALL_BYTES || (encoded.hasProgram() && programOf(encoded) == largeProgram);
         if (encoded.hasProgram() && encoded.preparedId() >= 0) {
             SessionPrograms.Slot slot = programs.get(encoded.preparedId());
             call.prepared = slot;
@@ -265,22 +262,22 @@ final class Intake {
     /** Returns true if the call is ready to run here. Otherwise it has been dealt with, or the session is stalled. */
     private boolean admit(Call call, boolean first) {
         if (first && (call.binding != null || call.encoded.isRead()) && !worker.runner.hasRoom()) {
- putBack(call);
- stall();
- return false;
- }
- if (call.large && !worker.parked.mayRunLarge(call)) {
- return false;
- }
- if (!runsHere(call)) {
- share.charge(call.encoded.bytes() / 8);
- handOver(call);
- return false;
- }
- try {
- check(call);
- return true;
- } catch (Failure failure) {
+            putBack(call);
+            stall();
+            return false;
+        }
+        if (call.large && !worker.parked.mayRunLarge(call)) {
+            return false;
+        }
+        if (!runsHere(call)) {
+            share.charge(call.encoded.bytes() / 8);
+            handOver(call);
+            return false;
+        }
+        try {
+            check(call);
+            return true;
+        } catch (Failure failure) {
             refuse(call, failure);
             return false;
         } catch (MalformedException e) {
@@ -305,14 +302,14 @@ final class Intake {
     }
 
     private boolean mayPrepareLarge() {
- if (preparing == null) {
- preparing = session.largeRuns.join(1, Long.MAX_VALUE, () -> worker.execute(this::resume));
- }
- if (!preparing.isAdmitted()) {
- stall();
- }
- return !stalled;
- }
+        if (preparing == null) {
+            preparing = session.largeRuns.join(1, Long.MAX_VALUE, () -> worker.execute(this::resume));
+        }
+        if (!preparing.isAdmitted()) {
+            stall();
+        }
+        return !stalled;
+    }
 
     private void stall() {
         stalled = true;
@@ -322,8 +319,8 @@ final class Intake {
     /** Checks its bytes and its rights, and finds its program. */
     private void check(Call call) {
         if (call.program != null || call.operation != null) {
- return;
- }
+            return;
+        }
         call.encoded.check();
         if (call.prepared != null) {
             call.program = call.prepared.usable();
@@ -331,29 +328,29 @@ final class Intake {
             Program inline = call.encoded.inlineProgram();
             session.link().access().check(inline);
             call.program = place.programs.inline(inline);
- } else if (!call.encoded.isLocal() && !call.encoded.isAboutLease()) {
- Command command = call.encoded.decode(null).command();
- session.link().access().check(command);
- call.operation = SchemaChanges.of(command);
- call.takesLocks = !(command instanceof Command.ReadSchema);
- }
+        } else if (!call.encoded.isLocal() && !call.encoded.isAboutLease()) {
+            Command command = call.encoded.decode(null).command();
+            session.link().access().check(command);
+            call.operation = SchemaChanges.of(command);
+            call.takesLocks = !(command instanceof Command.ReadSchema);
+        }
     }
 
     /** Has the loop look up a call that may have run, or else answer it. */
- private void handOver(Call call) {
- try {
- check(call);
- if (call.mayHaveRun) {
- session.link().lookUp(call, asResent(call));
- call.dropDecoded();
- call.leaveRunLine();
- return;
- }
- Request.Call request = call.encoded.decode(null);
- session.link().access().check(request.command());
- session.link().hand(call, request);
- worker.recycle(call);
- } catch (Failure failure) {
+    private void handOver(Call call) {
+        try {
+            check(call);
+            if (call.mayHaveRun) {
+                session.link().lookUp(call, asResent(call));
+                call.dropDecoded();
+                call.leaveRunLine();
+                return;
+            }
+            Request.Call request = call.encoded.decode(null);
+            session.link().access().check(request.command());
+            session.link().hand(call, request);
+            worker.recycle(call);
+        } catch (Failure failure) {
             refuse(call, failure);
         } catch (MalformedException e) {
             worker.recycle(call);
@@ -362,34 +359,37 @@ final class Intake {
     }
 
     private ResentCall asResent(Call call) {
- ProgramSource program = call.encoded.isRun() ? call.program : null;
- boolean mayWrite = program != null ? program.mayWrite() : call.commits() && (call.operation == null || call.takesLocks);
- return new ResentCall(
- Objects.requireNonNull(call.binding),
- call.encoded.sequence(),
- Objects.requireNonNull(call.encoded.firstSent()), program != null, mayWrite,
- program != null ? program.mayCommitInMemory(place.schema()) : call.operation == null);
- }
+        ProgramSource program = call.encoded.isRun() ? call.program : null;
+        boolean mayWrite =
+                program != null ? program.mayWrite() : call.commits() && (call.operation == null || call.takesLocks);
+        return new ResentCall(
+                Objects.requireNonNull(call.binding),
+                call.encoded.sequence(),
+                Objects.requireNonNull(call.encoded.firstSent()),
+                program != null,
+                mayWrite,
+                program != null ? program.mayCommitInMemory(place.schema()) : call.operation == null);
+    }
 
- void onLookedUp(Call call, boolean neverRan) {
- call.mayHaveRun = false;
- if (neverRan && !session.isClosed()) {
- awaited.addLast(call);
- share.join();
- } else {
- worker.recycle(call);
- }
- resume();
- }
+    void onLookedUp(Call call, boolean neverRan) {
+        call.mayHaveRun = false;
+        if (neverRan && !session.isClosed()) {
+            awaited.addLast(call);
+            share.join();
+        } else {
+            worker.recycle(call);
+        }
+        resume();
+    }
 
- /** For a refusal that says nothing about the data, and so need not wait for the log. */
+    /** For a refusal that says nothing about the data, and so need not wait for the log. */
     void refuse(Call call, Failure failure) {
         ErrorCode code = call.mayHaveRun ? ErrorCode.UNKNOWN_OUTCOME : failure.code();
 
         if (call.isPart()) {
- worker.transactions.onRefused(call);
- }
- if (!call.isOrphan()) {
+            worker.transactions.onRefused(call);
+        }
+        if (!call.isOrphan()) {
             session.outbox.send(
                     new Reply.Failed(call.encoded.sequence(), place.pong().epoch(), code, failure.getMessage()));
         }
@@ -402,7 +402,7 @@ final class Intake {
             worker.recycle(call);
         } else {
             call.dropDecoded();
- (call.holdsAPlace() ? awaited : returned).addFirst(call);
+            (call.holdsAPlace() ? awaited : returned).addFirst(call);
         }
     }
 
@@ -411,11 +411,11 @@ final class Intake {
         if (session.isClosed()) {
             worker.recycle(call);
         } else if (call.holdsAPlace()) {
- awaited.addLast(call);
- stalled = false;
- share.join();
- } else {
- returned.addLast(call);
+            awaited.addLast(call);
+            stalled = false;
+            share.join();
+        } else {
+            returned.addLast(call);
             if (!stalled) {
                 share.join();
             }
@@ -428,22 +428,22 @@ final class Intake {
 
     /** After the calls of its turn have run. */
     void endTurn() {
-        
+
         if (!stalled && (!awaited.isEmpty() || !returned.isEmpty() || session.inbox.unread() != null)) {
             share.join();
         }
     }
 
     /** While it has no room for replies, it must hold up nobody else. */
- void standAside() {
- awaited.forEach(Call::standAside);
- preparing = Call.leave(preparing);
- }
+    void standAside() {
+        awaited.forEach(Call::standAside);
+        preparing = Call.leave(preparing);
+    }
 
     void close() {
         awaited.forEach(worker::recycle);
- awaited.clear();
- returned.forEach(worker::recycle);
+        awaited.clear();
+        returned.forEach(worker::recycle);
         returned.clear();
         programs.close();
         session.waiting.add(-(long) Long.BYTES * unconfirmed.length);

@@ -39,7 +39,7 @@ public final class LocalCaller {
     }
 
     /** A session writes only whole frames. */
-    record Decoder( Consumer<Reply> replies) implements Outlet {
+    record Decoder(Consumer<Reply> replies) implements Outlet {
         @Override
         public void write(byte[] bytes, int offset, int length) {
             for (ByteSource in = new ByteSource(bytes, offset, length); in.hasRemaining(); ) {

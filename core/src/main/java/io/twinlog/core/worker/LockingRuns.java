@@ -1,17 +1,18 @@
 package io.twinlog.core.worker;
 
-import org.jspecify.annotations.Nullable;
-import io.twinlog.protocol.ByteSink;
+import io.twinlog.core.locks.LockOwner;
 import io.twinlog.core.state.CallId;
-import io.twinlog.protocol.Command;
 import io.twinlog.core.transactions.DirectWorkspace;
+import io.twinlog.core.transactions.LockingWorkspace;
+import io.twinlog.core.transactions.Workspace;
+import io.twinlog.protocol.ByteSink;
+import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
-import io.twinlog.core.locks.LockOwner;
-import io.twinlog.core.transactions.LockingWorkspace;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
-import io.twinlog.core.transactions.Workspace;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Takes a run that kept its writes private from its last step to its commit point: it takes the locks, and commits in
  * memory or sends the transaction to the disk log. All of it happens while the run's latches are still held.
@@ -82,25 +83,24 @@ final class LockingRuns {
     }
 
     /** A one-shot transaction takes its place before it waits for disk rows, or its client's next write would overtake it. */
- void beforeFetch(Call call, LockingWorkspace run, long nowNanos) {
- if (!call.isPart()) {
- var _ = takeLocks(call, run, nowNanos);
- 
- }
- }
+    void beforeFetch(Call call, LockingWorkspace run, long nowNanos) {
+        if (!call.isPart()) {
+            var _ = takeLocks(call, run, nowNanos);
+        }
+    }
 
- private boolean hasLocks(Call call, LockingWorkspace run, long nowNanos) {
- LockOwner blocker = takeLocks(call, run, nowNanos);
- if (blocker != null) {
- run.discard();
- 
- worker.parked.awaitRelease(call, blocker);
- }
- return blocker == null;
- }
+    private boolean hasLocks(Call call, LockingWorkspace run, long nowNanos) {
+        LockOwner blocker = takeLocks(call, run, nowNanos);
+        if (blocker != null) {
+            run.discard();
 
- private @Nullable LockOwner takeLocks(Call call, LockingWorkspace run, long nowNanos) {
- Transaction transaction = call.transaction;
+            worker.parked.awaitRelease(call, blocker);
+        }
+        return blocker == null;
+    }
+
+    private @Nullable LockOwner takeLocks(Call call, LockingWorkspace run, long nowNanos) {
+        Transaction transaction = call.transaction;
         if (transaction == null || (!call.isPart() && transaction.owner.isReleased())) {
             call.age = call.age != 0 ? call.age : TimeUnit.NANOSECONDS.toMicros(nowNanos);
             transaction = new Transaction(call, manager.locks(), call.age, null, null);
@@ -138,12 +138,17 @@ final class LockingRuns {
     private boolean commitInMemory(Call call, LockingWorkspace run, ByteSink result, Answers answers) {
         Transaction transaction = call.transaction;
         LockOwner owner = transaction == null ? null : transaction.owner;
-        Failure failure = direct.runAs(owner, (workspace, _) -> {
-            if (call.commits()) {
-                run.copyWritesTo(workspace);
-            }
-        }, noResult);
-        if (failure != null || !direct.isFinished() || (owner != null && !manager.locks().startCommitting(owner))) {
+        Failure failure = direct.runAs(
+                owner,
+                (workspace, _) -> {
+                    if (call.commits()) {
+                        run.copyWritesTo(workspace);
+                    }
+                },
+                noResult);
+        if (failure != null
+                || !direct.isFinished()
+                || (owner != null && !manager.locks().startCommitting(owner))) {
             direct.discard();
             run.discard();
             if (failure != null) {
@@ -158,7 +163,10 @@ final class LockingRuns {
             answers.releaseOncePlaced(manager.locks(), transaction.handOver());
             call.transaction = null;
         }
-        answers.addDone(call, direct.commit(Objects.requireNonNull(call.binding).clientId(), call.encoded.sequence(), result), result);
+        answers.addDone(
+                call,
+                direct.commit(Objects.requireNonNull(call.binding).clientId(), call.encoded.sequence(), result),
+                result);
         return true;
     }
 }

@@ -2,17 +2,11 @@ package io.twinlog.core.worker;
 
 import io.twinlog.core.callers.Binding;
 import io.twinlog.core.callers.ClientConnection;
-import io.twinlog.core.callers.Pool;
-import io.twinlog.core.disk.Fetched;
 import io.twinlog.core.port.Access;
-import io.twinlog.core.transactions.ProgramSource;
-import io.twinlog.protocol.Command;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Request;
 import io.twinlog.protocol.Schema;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicReference;
-import org.jspecify.annotations.Nullable;
 
 /** Carries a session's requests to the loop, and the loop's replies back. Both are charged to it on the way. */
 final class LoopLink implements ClientConnection {
@@ -26,9 +20,9 @@ final class LoopLink implements ClientConnection {
     private final Workplace place;
     private final Access access;
     private final AtomicInteger inTransit = new AtomicInteger();
-    
-/** The resent calls that the loop is looking up. Only the worker uses it. */
- private int lookUps;
+
+    /** The resent calls that the loop is looking up. Only the worker uses it. */
+    private int lookUps;
 
     LoopLink(Session session, Access access) {
         this.session = session;
@@ -46,22 +40,23 @@ final class LoopLink implements ClientConnection {
     }
 
     boolean hasLookUps() {
- return lookUps > 0;
- }
+        return lookUps > 0;
+    }
 
- /** Asks the loop whether a resent call has run before. If it has not, it comes back to the intake. */
- void lookUp(Call call, ResentCall resent) {
- lookUps++;
- Runnable onTaken = charge(0);
- place.threads.onLoop(() -> {
- boolean neverRan = place.view() instanceof View.Leading leading && leading.resends().neverRan(resent, this::send);
- worker.execute(() -> {
- lookUps--;
- onTaken.run();
- session.intake.onLookedUp(call, neverRan);
- });
- });
- }
+    /** Asks the loop whether a resent call has run before. If it has not, it comes back to the intake. */
+    void lookUp(Call call, ResentCall resent) {
+        lookUps++;
+        Runnable onTaken = charge(0);
+        place.threads.onLoop(() -> {
+            boolean neverRan = place.view() instanceof View.Leading leading
+                    && leading.resends().neverRan(resent, this::send);
+            worker.execute(() -> {
+                lookUps--;
+                onTaken.run();
+                session.intake.onLookedUp(call, neverRan);
+            });
+        });
+    }
 
     void hand(Request request, int bytes) {
         Runnable onTaken = charge(bytes);
@@ -72,13 +67,13 @@ final class LoopLink implements ClientConnection {
     }
 
     void hand(Call call, Request.Call request) {
- HandedCall handed = new HandedCall(request, call.binding, call.deadlineNanos, charge(call.encoded.bytes()));
- place.threads.onLoop(() -> {
- if (!worker.desk.onCall(this, handed)) {
- handed.onTaken().run();
- }
- });
- }
+        HandedCall handed = new HandedCall(request, call.binding, call.deadlineNanos, charge(call.encoded.bytes()));
+        place.threads.onLoop(() -> {
+            if (!worker.desk.onCall(this, handed)) {
+                handed.onTaken().run();
+            }
+        });
+    }
 
     private Runnable charge(long bytes) {
         inTransit.incrementAndGet();
@@ -134,8 +129,6 @@ final class LoopLink implements ClientConnection {
         return held >= session.outbox.congestedBytes
                 || held > place.budget.answers().freeBytes();
     }
-
-    
 
     @Override
     public String principal() {

@@ -2,11 +2,11 @@ package io.twinlog.core.worker;
 
 import io.twinlog.core.callers.Budget;
 import io.twinlog.core.callers.Line;
-import org.jspecify.annotations.Nullable;
 import io.twinlog.core.callers.Pool;
 import io.twinlog.core.port.Outlet;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Schema;
+import org.jspecify.annotations.Nullable;
 
 /** A session's replies, from their encoding until they have left the process. */
 final class Outbox {
@@ -25,12 +25,12 @@ final class Outbox {
     private boolean awaitsFlush;
     private boolean closed;
     private long unsentBytes;
- private long chargedBytes;
+    private long chargedBytes;
 
- /** The place of an answer that is held beside the pool, and how much of that is still to be sent. */
- private Line.@Nullable Pass largeAnswer;
+    /** The place of an answer that is held beside the pool, and how much of that is still to be sent. */
+    private Line.@Nullable Pass largeAnswer;
 
- private long besideBytes;
+    private long besideBytes;
 
     private long sentSinceProgress;
     private long progressNanos;
@@ -83,30 +83,30 @@ final class Outbox {
     }
 
     /** Comes just before an answer, which takes nothing from the pool if it has a pass. The pass is given up once that has left. */
- void holdBeside(Line.@Nullable Pass pass, int bytes) {
- if (pass != null) {
- largeAnswer = pass;
- besideBytes = bytes;
- charge(0);
- }
- }
+    void holdBeside(Line.@Nullable Pass pass, int bytes) {
+        if (pass != null) {
+            largeAnswer = pass;
+            besideBytes = bytes;
+            charge(0);
+        }
+    }
 
- private void charge(long bytes) {
- unsentBytes += bytes;
- besideBytes = closed ? 0 : besideBytes + Math.min(0, bytes);
- if (largeAnswer != null && besideBytes <= 0) {
- largeAnswer.leave();
- largeAnswer = null;
- }
- long owed = unsentBytes - (largeAnswer == null ? 0 : Math.min(unsentBytes, besideBytes));
- account.add(owed - chargedBytes);
- chargedBytes = owed;
- }
+    private void charge(long bytes) {
+        unsentBytes += bytes;
+        besideBytes = closed ? 0 : besideBytes + Math.min(0, bytes);
+        if (largeAnswer != null && besideBytes <= 0) {
+            largeAnswer.leave();
+            largeAnswer = null;
+        }
+        long owed = unsentBytes - (largeAnswer == null ? 0 : Math.min(unsentBytes, besideBytes));
+        account.add(owed - chargedBytes);
+        chargedBytes = owed;
+    }
 
- /** For a session that needs no schema. */
- void sendNoSchema() {
- schemaRevision = Long.MAX_VALUE;
- }
+    /** For a session that needs no schema. */
+    void sendNoSchema() {
+        schemaRevision = Long.MAX_VALUE;
+    }
 
     /** Returns true for the first call since the last flush. */
     boolean awaitFlush() {
@@ -152,11 +152,12 @@ final class Outbox {
     }
 
     /** Whether it holds memory that others wait for: more than any session may, a shared frame, or the one large answer. */
- boolean holdsMemoryInDemand() {
- Budget budget = place.budget;
- return ((account.heldBytes() > budget.answers().grainBytes() || !queue.isEmpty()) && budget.answers().isShort())
- || (largeAnswer != null && budget.largeAnswer().hasWaiters());
- }
+    boolean holdsMemoryInDemand() {
+        Budget budget = place.budget;
+        return ((account.heldBytes() > budget.answers().grainBytes() || !queue.isEmpty())
+                        && budget.answers().isShort())
+                || (largeAnswer != null && budget.largeAnswer().hasWaiters());
+    }
 
     boolean hasBacklog() {
         return unsentBytes > 0;
@@ -186,8 +187,8 @@ final class Outbox {
         }
         closed = true;
         queue.clear();
- review();
- charge(0);
+        review();
+        charge(0);
         outlet.close(gently);
     }
 }

@@ -1,20 +1,21 @@
 package io.twinlog.core.worker;
 
 import io.twinlog.core.callers.Binding;
-import io.twinlog.protocol.ByteSource;
 import io.twinlog.core.state.ClientRecord;
-import io.twinlog.protocol.Command;
-import java.util.function.Consumer;
-import io.twinlog.protocol.wire.FrameWriter;
-import java.util.HashMap;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import io.twinlog.core.transactions.Operation;
-import java.util.Optional;
+import io.twinlog.protocol.ByteSource;
+import io.twinlog.protocol.Command;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Request;
+import io.twinlog.protocol.wire.FrameWriter;
 import io.twinlog.protocol.wire.Wire;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
 /** Lets the loop have the store's own transactions run by a worker, like any caller's. It serves one registration. */
 public final class OwnCalls {
     private static final int TIMEOUT_MS = 30_000;
@@ -37,11 +38,18 @@ public final class OwnCalls {
     public void run(Operation operation, Consumer<Optional<Reply.Failed>> done) {
         unanswered.put(++lastSequence, done);
         // The command is only a stand-in for the operation.
-        byte[] frame = new FrameWriter().add(new Request.Call(lastSequence, TIMEOUT_MS, 0, null, new Command.ReadSchema())).finish().toByteArray();
+        byte[] frame = new FrameWriter()
+                .add(new Request.Call(lastSequence, TIMEOUT_MS, 0, null, new Command.ReadSchema()))
+                .finish()
+                .toByteArray();
         worker.execute(() -> {
             Session own = Objects.requireNonNull(session);
             Call call = worker.newCall(own);
-            call.read(own, null, new ByteSource(frame, Wire.LENGTH_BYTES, frame.length - Wire.LENGTH_BYTES), worker.place.clock.nowNanos());
+            call.read(
+                    own,
+                    null,
+                    new ByteSource(frame, Wire.LENGTH_BYTES, frame.length - Wire.LENGTH_BYTES),
+                    worker.place.clock.nowNanos());
             call.binding = binding;
             call.operation = operation;
             own.intake.wake(call);

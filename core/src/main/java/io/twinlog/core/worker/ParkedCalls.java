@@ -1,27 +1,28 @@
 package io.twinlog.core.worker;
 
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.Comparator;
-import java.util.function.Consumer;
-import io.twinlog.protocol.ErrorCode;
-import io.twinlog.protocol.Failure;
+import io.twinlog.core.callers.Line;
 import io.twinlog.core.disk.Fetched;
 import io.twinlog.core.disk.Found;
+import io.twinlog.core.disk.Wanted;
+import io.twinlog.core.locks.LockOwner;
+import io.twinlog.core.state.MemoryState;
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Limits;
-import io.twinlog.core.callers.Line;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import io.twinlog.core.locks.LockOwner;
 import java.util.Map;
-import io.twinlog.core.state.MemoryState;
-import org.jspecify.annotations.Nullable;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
-import io.twinlog.core.disk.Wanted;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
 /** A worker's calls that wait: for a lock, disk rows, their turn in a line, or proof that a follower is current. They hold up no other call. */
 final class ParkedCalls {
     /** After this long, a read on a follower is better off at the lock manager. */
@@ -32,7 +33,7 @@ final class ParkedCalls {
     private static final Failure LATE_READ =
             ErrorCode.UNAVAILABLE.failure("this node could not reach a confirmed state, or its disk, in time");
     private static final String LOCK = "a lock";
- private static final String ROOM_FOR_ANSWER = "room for its answer";
+    private static final String ROOM_FOR_ANSWER = "room for its answer";
 
     /** A call that has met locks this often takes locks itself, and with them a place in line. */
     private static final int MOST_BLOCKS = 8;
@@ -202,22 +203,21 @@ final class ParkedCalls {
             call.diskPass = call.session.diskCommits.join(weight, call.deadlineNanos, onTurn(call));
         }
         return awaitTurnAfterRun(call, call.diskPass, "the disk log");
- }
+    }
 
- private boolean awaitTurnAfterRun(Call call, Line.Pass pass, String what) {
- if (pass.isAdmitted()) {
- return true;
- }
- call.leaveRunLine();
- return awaitTurn(call, pass, what) ;
- }
+    private boolean awaitTurnAfterRun(Call call, Line.Pass pass, String what) {
+        if (pass.isAdmitted()) {
+            return true;
+        }
+        call.leaveRunLine();
+        return awaitTurn(call, pass, what);
+    }
 
     private Runnable onTurn(Call call) {
         Ticket ticket = new Ticket(call);
         return () -> worker.execute(() -> wake(ticket));
     }
 
-    
     private boolean awaitTurn(Call call, Line.Pass pass, String what) {
         if (pass.isAdmitted()) {
             return true;
@@ -234,10 +234,11 @@ final class ParkedCalls {
     }
 
     private static void refuseAsHopeless(Call call, String what) {
- call.session.intake.refuse(call, ErrorCode.OVERLOADED.failure("the request would wait for " + what + " past its deadline"));
- }
+        call.session.intake.refuse(
+                call, ErrorCode.OVERLOADED.failure("the request would wait for " + what + " past its deadline"));
+    }
 
- /** Returns false, having refused the call, if there is no room. */
+    /** Returns false, having refused the call, if there is no room. */
     private boolean park(Call call, String what) {
         call.leaveLines();
         if (!call.chargeForWaiting(!what.equals(LOCK))) {
@@ -262,10 +263,10 @@ final class ParkedCalls {
         if (parked.remove(call)) {
             call.waitNumber++;
             if (call.stopWaitingInLine()) {
- call.session.intake.wake(call);
- } else {
- refuseAsHopeless(call, call.waitsFor);
- }
+                call.session.intake.wake(call);
+            } else {
+                refuseAsHopeless(call, call.waitsFor);
+            }
         }
     }
 
@@ -276,12 +277,12 @@ final class ParkedCalls {
     }
 
     /** A session has closed, and others may wait for its locks. */
- void reviewSoon() {
- nextExpiryNanos = Math.min(nextExpiryNanos, place.clock.nowNanos() + EXPIRY_PERIOD_NANOS / 4);
- }
+    void reviewSoon() {
+        nextExpiryNanos = Math.min(nextExpiryNanos, place.clock.nowNanos() + EXPIRY_PERIOD_NANOS / 4);
+    }
 
- int count() {
- return parked.size();
+    int count() {
+        return parked.size();
     }
 
     /** Wakes the calls whose pause is over, and ends the calls and transactions whose time is up or whose caller is gone. */
@@ -300,9 +301,12 @@ final class ParkedCalls {
     private void review(Call call, long nowNanos) {
         if (nowNanos >= call.deadlineNanos || call.isOrphan()) {
             if (parked.remove(call)) {
-                call.session.intake.refuse(call, call.binding == null
-                    ? LATE_READ
-                    : ErrorCode.TIMED_OUT.failure("the request's time ran out while it waited for " + call.waitsFor));
+                call.session.intake.refuse(
+                        call,
+                        call.binding == null
+                                ? LATE_READ
+                                : ErrorCode.TIMED_OUT.failure(
+                                        "the request's time ran out while it waited for " + call.waitsFor));
             }
         } else if (call.waitsFor.equals(ROOM_FOR_ANSWER) && call.session.answers.hasShareFor(call.answerBytes)) {
             wake(call);
@@ -315,7 +319,9 @@ final class ParkedCalls {
 
     /** The nanoseconds until {@link #poll} has more to do. */
     long waitNanos(long nowNanos) {
-        long next = Math.min(hasDeadlines() ? nextExpiryNanos : Long.MAX_VALUE, alarms.isEmpty() ? Long.MAX_VALUE : alarms.element().atNanos);
+        long next = Math.min(
+                hasDeadlines() ? nextExpiryNanos : Long.MAX_VALUE,
+                alarms.isEmpty() ? Long.MAX_VALUE : alarms.element().atNanos);
         return next == Long.MAX_VALUE ? next : Math.max(0, next - nowNanos);
     }
 }

@@ -1,15 +1,14 @@
 package io.twinlog.core.worker;
 
-import io.twinlog.core.transactions.LockingWorkspace;
 import io.twinlog.core.callers.Pool;
 import io.twinlog.core.commit.Gate;
 import io.twinlog.core.commit.Tail;
 import io.twinlog.core.disk.DiskRows;
 import io.twinlog.core.port.NodeLog;
-import io.twinlog.core.state.ClientRecord;
 import io.twinlog.core.state.MemoryState;
 import io.twinlog.core.transactions.DirectWorkspace;
 import io.twinlog.core.transactions.Frame;
+import io.twinlog.core.transactions.LockingWorkspace;
 import io.twinlog.core.transactions.Workspace;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ErrorCode;
@@ -74,7 +73,7 @@ final class Runner {
 
     private Gate.Entry entry = Gate.Entry.REFUSED;
     private int nextFrame;
- private int loadedFrames;
+    private int loadedFrames;
     private int heldBatches;
     private long allowance;
     private long nowNanos;
@@ -167,7 +166,7 @@ final class Runner {
             load(calls.removeFirst(), tools);
         }
         loadedFrames = nextFrame;
- if (tools != null && !calls.isEmpty()) {
+        if (tools != null && !calls.isEmpty()) {
             tools.lookahead.warm(frames, nextFrame);
             nextFrame = 0;
         } else {
@@ -192,10 +191,10 @@ final class Runner {
         } else if (tools.writing == null && wantsCurrent && !tools.memory.equals(call.currentIn)) {
             worker.parked.awaitCurrent(call, tools.memory);
         } else if (call.operation != null) {
- nextFrame++;
- calls.add(call);
- } else {
- frames[nextFrame++].load(
+            nextFrame++;
+            calls.add(call);
+        } else {
+            frames[nextFrame++].load(
                     Objects.requireNonNull(call.program),
                     tools.reader,
                     encoded.array(),
@@ -216,45 +215,46 @@ final class Runner {
             return true;
         }
         Workspace workspace;
- try {
- workspace = workspaceFor(call, frame, tools);
- } catch (Failure gone) {
- frame.unload();
- intake.refuse(call, gone);
- return true;
- }
- Failure failure = run(call, frame, workspace);
- if (workspace.obstacle() != Workspace.Obstacle.LATCH) {
- long work = WORK_PER_RUN + workspace.work();
- intake.charge(work);
- intake.noteSize(call, workspace.hasOutgrownAllowance());
- groupWork += work;
- batchWork += work;
- }
- if (!settle(call, frame, tools, workspace, failure)) {
- calls.addFirst(call);
- nextFrame--;
- return false;
- }
- frame.unload();
- result.clear();
- return true;
- }
+        try {
+            workspace = workspaceFor(call, frame, tools);
+        } catch (Failure gone) {
+            frame.unload();
+            intake.refuse(call, gone);
+            return true;
+        }
+        Failure failure = run(call, frame, workspace);
+        if (workspace.obstacle() != Workspace.Obstacle.LATCH) {
+            long work = WORK_PER_RUN + workspace.work();
+            intake.charge(work);
+            intake.noteSize(call, workspace.hasOutgrownAllowance());
+            groupWork += work;
+            batchWork += work;
+        }
+        if (!settle(call, frame, tools, workspace, failure)) {
+            calls.addFirst(call);
+            nextFrame--;
+            return false;
+        }
+        frame.unload();
+        result.clear();
+        return true;
+    }
 
- private Workspace workspaceFor(Call call, Frame frame, Bench tools) {
- if (call.binding == null) {
- return tools.reader;
- }
- Bench.Writing writing = Objects.requireNonNull(tools.writing);
- return call.takesLocks || call.isPart() || call.transaction != null || LockingWorkspace.isLikelyFor(frame)
- ? writing.locking().workspaceFor(call, nowNanos)
- : writing.workspace();
- }
+    private Workspace workspaceFor(Call call, Frame frame, Bench tools) {
+        if (call.binding == null) {
+            return tools.reader;
+        }
+        Bench.Writing writing = Objects.requireNonNull(tools.writing);
+        return call.takesLocks || call.isPart() || call.transaction != null || LockingWorkspace.isLikelyFor(frame)
+                ? writing.locking().workspaceFor(call, nowNanos)
+                : writing.workspace();
+    }
 
- private @Nullable Failure run(Call call, Frame frame, Workspace workspace) {
+    private @Nullable Failure run(Call call, Frame frame, Workspace workspace) {
         try {
             workspace.setAllowance(allowance, call.large);
-            return workspace.run(call.operation != null ? call.operation : frame,  call.encoded.epoch(), call.fetched, result);
+            return workspace.run(
+                    call.operation != null ? call.operation : frame, call.encoded.epoch(), call.fetched, result);
         } catch (RuntimeException bug) {
             LOG.error("A transaction failed unexpectedly", bug);
             return ErrorCode.INTERNAL.failure("the request failed unexpectedly and was undone: " + bug);
@@ -262,81 +262,81 @@ final class Runner {
     }
 
     /** Undoes a run that could not end, and has its call wait or run again. Returns false for at once. */
- private boolean suspend(Call call, Frame frame, Bench tools, Workspace workspace) {
- Workspace.Obstacle obstacle = workspace.obstacle();
- if (obstacle == Workspace.Obstacle.NONE && workspace instanceof LockingWorkspace locking) {
- Objects.requireNonNull(tools.writing).locking().beforeFetch(call, locking, nowNanos);
- }
- workspace.discard();
- if (obstacle == Workspace.Obstacle.NEEDS_LOCKS) {
- LockingWorkspace.noteDiskWrite(frame, true);
- call.takesLocks = true;
- }
- if (obstacle == Workspace.Obstacle.LATCH || obstacle == Workspace.Obstacle.NEEDS_LOCKS) {
- return false;
- } else if (!workspace.missed().isEmpty()) {
- worker.parked.awaitRows(call, workspace.missed());
- } else if (obstacle == Workspace.Obstacle.LOCK) {
- worker.parked.awaitRelease(call, ((DirectWorkspace) workspace).blocker());
- } else {
- call.large = true;
- calls.addFirst(call);
- putBackAll();
- }
- return true;
- }
+    private boolean suspend(Call call, Frame frame, Bench tools, Workspace workspace) {
+        Workspace.Obstacle obstacle = workspace.obstacle();
+        if (obstacle == Workspace.Obstacle.NONE && workspace instanceof LockingWorkspace locking) {
+            Objects.requireNonNull(tools.writing).locking().beforeFetch(call, locking, nowNanos);
+        }
+        workspace.discard();
+        if (obstacle == Workspace.Obstacle.NEEDS_LOCKS) {
+            LockingWorkspace.noteDiskWrite(frame, true);
+            call.takesLocks = true;
+        }
+        if (obstacle == Workspace.Obstacle.LATCH || obstacle == Workspace.Obstacle.NEEDS_LOCKS) {
+            return false;
+        } else if (!workspace.missed().isEmpty()) {
+            worker.parked.awaitRows(call, workspace.missed());
+        } else if (obstacle == Workspace.Obstacle.LOCK) {
+            worker.parked.awaitRelease(call, ((DirectWorkspace) workspace).blocker());
+        } else {
+            call.large = true;
+            calls.addFirst(call);
+            putBackAll();
+        }
+        return true;
+    }
 
- /** Answers the call, or has it wait. Returns false, with the run undone, if it should run again at once. */
- private boolean settle(Call call, Frame frame, Bench tools, Workspace workspace, @Nullable Failure failure) {
- try {
- if (!workspace.isFinished()) {
- return suspend(call, frame, tools, workspace);
- } else if (failure != null) {
- if (call.transaction != null) {
- call.transaction.checkAlive();
- }
- throw failure;
- }
- return commit(call, frame, tools, workspace);
- } catch (Failure refusal) {
- workspace.discard();
- if (refusal.code() == ErrorCode.OVERLOADED) {
- call.session.intake.refuse(call, refusal);
- } else if (answers == null) {
- answerAtOnce(call, tools.memory, refusal);
- } else {
- answers.addFailed(call, refusal);
- }
- return true;
- }
- }
+    /** Answers the call, or has it wait. Returns false, with the run undone, if it should run again at once. */
+    private boolean settle(Call call, Frame frame, Bench tools, Workspace workspace, @Nullable Failure failure) {
+        try {
+            if (!workspace.isFinished()) {
+                return suspend(call, frame, tools, workspace);
+            } else if (failure != null) {
+                if (call.transaction != null) {
+                    call.transaction.checkAlive();
+                }
+                throw failure;
+            }
+            return commit(call, frame, tools, workspace);
+        } catch (Failure refusal) {
+            workspace.discard();
+            if (refusal.code() == ErrorCode.OVERLOADED) {
+                call.session.intake.refuse(call, refusal);
+            } else if (answers == null) {
+                answerAtOnce(call, tools.memory, refusal);
+            } else {
+                answers.addFailed(call, refusal);
+            }
+            return true;
+        }
+    }
 
- private boolean commit(Call call, Frame frame, Bench tools, Workspace workspace) {
- boolean onDisk = workspace instanceof LockingWorkspace locking && call.commits() && locking.commitsOnDisk();
- // A disk commit's result is counted with the commit.
- if (result.size() > allowance && !onDisk && !worker.parked.mayAnswer(call, result.size())) {
- workspace.discard();
- } else if (answers == null || tools.writing == null) {
- answerAtOnce(call, tools.memory, null);
- } else if (workspace instanceof LockingWorkspace locking) {
- LockingWorkspace.noteDiskWrite(frame, onDisk);
- return tools.writing.locking().finish(call, locking, result, answers, nowNanos);
- } else if (workspace instanceof DirectWorkspace direct && call.binding != null) {
- tools.writing.manager().room().checkCommit(direct, call.record(), result.size());
- answers.addDone(call, direct.commit(call.binding.clientId(), call.encoded.sequence(), result), result);
- } else {
- answers.addDone(call, false, result);
- }
- return true;
- }
+    private boolean commit(Call call, Frame frame, Bench tools, Workspace workspace) {
+        boolean onDisk = workspace instanceof LockingWorkspace locking && call.commits() && locking.commitsOnDisk();
+        // A disk commit's result is counted with the commit.
+        if (result.size() > allowance && !onDisk && !worker.parked.mayAnswer(call, result.size())) {
+            workspace.discard();
+        } else if (answers == null || tools.writing == null) {
+            answerAtOnce(call, tools.memory, null);
+        } else if (workspace instanceof LockingWorkspace locking) {
+            LockingWorkspace.noteDiskWrite(frame, onDisk);
+            return tools.writing.locking().finish(call, locking, result, answers, nowNanos);
+        } else if (workspace instanceof DirectWorkspace direct && call.binding != null) {
+            tools.writing.manager().room().checkCommit(direct, call.record(), result.size());
+            answers.addDone(call, direct.commit(call.binding.clientId(), call.encoded.sequence(), result), result);
+        } else {
+            answers.addDone(call, false, result);
+        }
+        return true;
+    }
 
- /** A follower has read only what is committed. */
+    /** A follower has read only what is committed. */
     private void answerAtOnce(Call call, MemoryState memory, @Nullable Failure failure) {
         if (failure == null) {
             place.counters.countReads(1);
             call.session.outbox.sendIfNewer(memory.schema());
- call.session.outbox.holdBeside(call.answerPass, result.size());
- call.answerPass = null;
+            call.session.outbox.holdBeside(call.answerPass, result.size());
+            call.answerPass = null;
             call.session.outbox.sendDone(
                     call.encoded.sequence(), memory.epoch(), memory.position(), result.array(), 0, result.size());
             worker.recycle(call);

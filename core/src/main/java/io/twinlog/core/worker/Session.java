@@ -1,9 +1,8 @@
 package io.twinlog.core.worker;
 
-import io.twinlog.core.port.Access;
 import io.twinlog.core.callers.Line;
-import io.twinlog.core.callers.Budget;
 import io.twinlog.core.callers.Pool;
+import io.twinlog.core.port.Access;
 import io.twinlog.core.port.Authenticator;
 import io.twinlog.core.port.NodeLog;
 import io.twinlog.core.port.Outlet;
@@ -48,9 +47,9 @@ public final class Session {
     final Pool.Account waiting;
     final Pool.Account answers;
     final Line.Caller largeRuns;
- final Line.Caller largeAnswers;
- final Line.Caller diskCommits;
- final Inbox inbox;
+    final Line.Caller largeAnswers;
+    final Line.Caller diskCommits;
+    final Inbox inbox;
     final Outbox outbox;
     final Intake intake;
     private final Workplace place;
@@ -62,9 +61,9 @@ public final class Session {
     private int version;
 
     /** How far the client's clock is ahead. A transaction's first attempt shows all of that. */
- private long clockLeadMicros = Long.MIN_VALUE;
+    private long clockLeadMicros = Long.MIN_VALUE;
 
- private boolean reading = true;
+    private boolean reading = true;
     private boolean hungUp;
     private boolean closed;
 
@@ -79,23 +78,23 @@ public final class Session {
         inbox = new Inbox(requests, place.budget.requests().beside());
         outbox = new Outbox(place, worker.replies, outlet, answers, () -> worker.attendTo(this));
         largeRuns = place.budget.largeRun().newCaller();
- largeAnswers = place.budget.largeAnswer().newCaller();
- diskCommits = place.budget.diskLog().newCaller();
- intake = new Intake(this);
- }
+        largeAnswers = place.budget.largeAnswer().newCaller();
+        diskCommits = place.budget.diskLog().newCaller();
+        intake = new Intake(this);
+    }
 
- /** For the store's own calls, which need no hello. */
- Session(Worker worker, Outlet outlet) {
- this(worker, outlet, Authenticator.OPEN);
- link = new LoopLink(this, Access.OPEN);
- outbox.sendNoSchema();
- }
+    /** For the store's own calls, which need no hello. */
+    Session(Worker worker, Outlet outlet) {
+        this(worker, outlet, Authenticator.OPEN);
+        link = new LoopLink(this, Access.OPEN);
+        outbox.sendNoSchema();
+    }
 
- /** Puts a transaction's age on this node's clock, so that a client whose own is ahead does not lose every conflict. */
- long ageHere(long age, long nowMicros) {
- clockLeadMicros = Math.max(clockLeadMicros, age - nowMicros);
- return age - clockLeadMicros;
- }
+    /** Puts a transaction's age on this node's clock, so that a client whose own is ahead does not lose every conflict. */
+    long ageHere(long age, long nowMicros) {
+        clockLeadMicros = Math.max(clockLeadMicros, age - nowMicros);
+        return age - clockLeadMicros;
+    }
 
     /** How many bytes to read for it at a time. What is read cannot be refused, so it shrinks with the node's room. */
     public int readLimit() {
@@ -258,10 +257,11 @@ public final class Session {
 
     private boolean isHoarding(long nowNanos) {
         Pool pool = place.budget.requests();
- boolean holdsRequests = (requests.heldBytes() > pool.grainBytes() && pool.isShort())
- || ((inbox.isBesidePool() || requests.heldBytes() > pool.grainBytes()) && pool.beside().hasWaiters());
- boolean holdsAnswers = outbox.holdsMemoryInDemand();
- return inbox.unfinishedNanos(nowNanos) > (holdsRequests ? HURRIED_FRAME_NANOS : LONGEST_FRAME_NANOS)
+        boolean holdsRequests = (requests.heldBytes() > pool.grainBytes() && pool.isShort())
+                || ((inbox.isBesidePool() || requests.heldBytes() > pool.grainBytes())
+                        && pool.beside().hasWaiters());
+        boolean holdsAnswers = outbox.holdsMemoryInDemand();
+        return inbox.unfinishedNanos(nowNanos) > (holdsRequests ? HURRIED_FRAME_NANOS : LONGEST_FRAME_NANOS)
                 || ((holdsRequests || holdsAnswers) && outbox.unreadNanos(nowNanos) > HURRIED_READ_NANOS);
     }
 

@@ -1,20 +1,23 @@
 package io.twinlog.core.worker;
 
 import io.twinlog.core.callers.Binding;
-import io.twinlog.protocol.ErrorCode;
-import io.twinlog.protocol.Failure;
 import io.twinlog.core.callers.Holding;
-import io.twinlog.protocol.Limits;
 import io.twinlog.core.locks.LockOwner;
 import io.twinlog.core.locks.LockTable;
 import io.twinlog.core.transactions.LockingWorkspace;
-import org.jspecify.annotations.Nullable;
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Failure;
+import io.twinlog.protocol.Limits;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
 /** A transaction that takes locks, until it commits or ends. It stays on its session's worker. */
 final class Transaction {
-    private static final Failure WOUNDED = ErrorCode.CONFLICT.failure("an older transaction needed one of this transaction's locks");
-    private static final Failure OUT_OF_TIME = ErrorCode.CONFLICT.failure("the transaction held its locks past its time limit");
+    private static final Failure WOUNDED =
+            ErrorCode.CONFLICT.failure("an older transaction needed one of this transaction's locks");
+    private static final Failure OUT_OF_TIME =
+            ErrorCode.CONFLICT.failure("the transaction held its locks past its time limit");
 
     /** Its client's name for an interactive transaction. */
     record Id(Session session, Binding binding, long number) {}
@@ -26,15 +29,16 @@ final class Transaction {
 
     final @Nullable LockingWorkspace workspace;
 
- /** Pays for an interactive transaction, and for its part while that waits. */
- final Holding room;
+    /** Pays for an interactive transaction, and for its part while that waits. */
+    final Holding room;
 
     /** Null while an interactive transaction waits for its client. */
-    @Nullable Call call;
+    @Nullable
+    Call call;
 
     private final Session session;
     private final LockTable locks;
-    
+
     private final long lifetimeEndNanos;
     private long idleEndNanos;
     private Failure whyLost = WOUNDED;
@@ -61,14 +65,14 @@ final class Transaction {
     }
 
     /** What its locks and its private rows take. */
- long heapBytes() {
- return Call.WAITING_BYTES + owner.heapBytes() + (workspace == null ? 0 : workspace.writtenBytes());
- }
+    long heapBytes() {
+        return Call.WAITING_BYTES + owner.heapBytes() + (workspace == null ? 0 : workspace.writtenBytes());
+    }
 
- void awaitNextPart(long nowNanos) {
- if (!room.resize(session.waiting, heapBytes())) {
- throw ErrorCode.OVERLOADED.failure("too many transactions are waiting, or holding locks");
- }
+    void awaitNextPart(long nowNanos) {
+        if (!room.resize(session.waiting, heapBytes())) {
+            throw ErrorCode.OVERLOADED.failure("too many transactions are waiting, or holding locks");
+        }
         idleEndNanos = nowNanos + TimeUnit.MILLISECONDS.toNanos(Limits.TRANSACTION_IDLE_MS);
         letGoOfCall();
     }

@@ -1,20 +1,23 @@
 package io.twinlog.core.worker;
 
+import io.twinlog.core.locks.LockTable;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import io.twinlog.core.locks.LockTable;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+
 /** A worker's open interactive transactions. */
 final class Transactions {
     private static final Failure LOST =
             ErrorCode.CONFLICT.failure("the transaction lost its locks to an older one, a time limit or a failover");
-    private static final Failure OVERLAP = ErrorCode.BAD_REQUEST.failure("a transaction runs one part at a time, and begins once");
-    private static final Failure PART_REFUSED = ErrorCode.CONFLICT.failure("another part of the transaction was refused");
+    private static final Failure OVERLAP =
+            ErrorCode.BAD_REQUEST.failure("a transaction runs one part at a time, and begins once");
+    private static final Failure PART_REFUSED =
+            ErrorCode.CONFLICT.failure("another part of the transaction was refused");
 
     private final Map<Transaction.Id, Transaction> open = new LinkedHashMap<>();
     private final Set<Transaction> idle = new HashSet<>();
@@ -76,6 +79,9 @@ final class Transactions {
     }
 
     void expire(long nowNanos) {
-        open.values().stream().filter(transaction -> transaction.isOver(nowNanos)).toList().forEach(Transaction::expire);
+        open.values().stream()
+                .filter(transaction -> transaction.isOver(nowNanos))
+                .toList()
+                .forEach(Transaction::expire);
     }
 }

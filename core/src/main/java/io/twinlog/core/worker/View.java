@@ -14,5 +14,6 @@ public sealed interface View {
     record Following(MemoryState memory) implements View {}
 
     /** Workers read and write at the tail, and hold their answers until it is committed. */
-    record Leading(MemoryState memory, Tail tail, LockTable locks, Room room, DiskLog diskLog, ResentCall.Judge resends) implements View {}
+    record Leading(MemoryState memory, Tail tail, LockTable locks, Room room, DiskLog diskLog, ResentCall.Judge resends)
+            implements View {}
 }

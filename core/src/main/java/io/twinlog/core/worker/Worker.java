@@ -36,7 +36,7 @@ public final class Worker {
     final FairQueue<Intake> queue = new FairQueue<>();
     final ReplyWriter replies = new ReplyWriter();
     final Transactions transactions = new Transactions();
- final ParkedCalls parked;
+    final ParkedCalls parked;
     final Runner runner;
 
     /** For stepping over calls as they arrive. */
@@ -113,9 +113,9 @@ public final class Worker {
         replies.flush();
         long now = place.clock.nowNanos();
         if (now >= attendAtNanos) {
- attend(now);
- }
- parked.poll(now);
+            attend(now);
+        }
+        parked.poll(now);
         if (runner.isIdle()) {
             fillBatch(now);
         }
@@ -131,9 +131,9 @@ public final class Worker {
         parked.ask();
         sleep = Math.min(sleep, parked.waitNanos(now));
         int waiting = parked.count() + transactions.idleCount();
- if (parkedCount != waiting) {
- parkedCount = waiting;
- }
+        if (parkedCount != waiting) {
+            parkedCount = waiting;
+        }
         replies.flush();
         return Math.min(sleep, Math.max(0, attendAtNanos - now));
     }
@@ -198,9 +198,9 @@ public final class Worker {
 
     void forget(Session session) {
         if (sessions.remove(session)) {
- place.sessions.decrementAndGet();
- }
+            place.sessions.decrementAndGet();
+        }
         unattended.remove(session);
- parked.reviewSoon();
+        parked.reviewSoon();
     }
 }

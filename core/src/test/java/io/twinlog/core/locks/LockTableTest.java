@@ -1,6 +1,5 @@
 package io.twinlog.core.locks;
 
-import org.jspecify.annotations.Nullable;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.protocol.Keys;
@@ -8,6 +7,7 @@ import io.twinlog.protocol.Value;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class LockTableTest {
@@ -88,7 +88,8 @@ class LockTableTest {
                     assertThat(table.newProbe().holderOf(TABLE, row, row.length) != null)
                             .isEqualTo(contains(held, row));
                 }
-                assertThat(acquire(table, owner(2), TABLE, wanted, true) != null).isEqualTo(shareAKey(held, wanted));
+                assertThat(acquire(table, owner(2), TABLE, wanted, true) != null)
+                        .isEqualTo(shareAKey(held, wanted));
                 assertThat(held.covers(wanted)).isEqualTo(boundsWithin(wanted, held));
             }
         }
@@ -120,11 +121,12 @@ class LockTableTest {
                         || (endOf(inner) != null && Arrays.compareUnsigned(endOf(inner), endOf(outer)) <= 0));
     }
 
-    private static @Nullable LockOwner acquire(LockTable locks, LockOwner owner, int tableId, Span span, boolean exclusive) {
- return locks.acquire(owner, List.of(new LockTable.Need(tableId, span, exclusive)), 0, Long.MAX_VALUE);
- }
+    private static @Nullable LockOwner acquire(
+            LockTable locks, LockOwner owner, int tableId, Span span, boolean exclusive) {
+        return locks.acquire(owner, List.of(new LockTable.Need(tableId, span, exclusive)), 0, Long.MAX_VALUE);
+    }
 
- private LockOwner owner(long age) {
+    private LockOwner owner(long age) {
         return locks.newOwner(age, () -> wounded.add(age));
     }
 

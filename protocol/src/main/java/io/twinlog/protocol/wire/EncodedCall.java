@@ -30,7 +30,7 @@ public final class EncodedCall {
     private boolean stale;
     private long transactionId;
     private long age;
- private boolean firstPart;
+    private boolean firstPart;
     private Command.@Nullable Ending ending;
     private int preparedId;
     private int programAt;
@@ -56,7 +56,7 @@ public final class EncodedCall {
         ending = null;
         if (tag == Tags.PART) {
             transactionId = in.readVarLong();
- age = in.readVarLong();
+            age = in.readVarLong();
             firstPart = in.readBoolean();
             ending = in.readEnum(ENDINGS);
         }
@@ -123,11 +123,11 @@ public final class EncodedCall {
     }
 
     /** For a part. */
- public long age() {
- return age;
- }
+    public long age() {
+        return age;
+    }
 
- public boolean isStaleRead() {
+    public boolean isStaleRead() {
         return stale;
     }
 
@@ -136,11 +136,11 @@ public final class EncodedCall {
     }
 
     /** Whether it grants, renews or ends a lease. */
- public boolean isAboutLease() {
- return tag == Tags.GRANT_LEASE || tag == Tags.RENEW_LEASE || tag == Tags.END_LEASE;
- }
+    public boolean isAboutLease() {
+        return tag == Tags.GRANT_LEASE || tag == Tags.RENEW_LEASE || tag == Tags.END_LEASE;
+    }
 
- /** Whether its command is a {@link Command.Local}. */
+    /** Whether its command is a {@link Command.Local}. */
     public boolean isLocal() {
         return tag == Tags.READ || tag == Tags.WATCH || tag == Tags.ADMIN;
     }

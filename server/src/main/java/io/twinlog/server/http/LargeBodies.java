@@ -1,7 +1,6 @@
 package io.twinlog.server.http;
 
 import io.twinlog.core.callers.Line;
-import io.twinlog.core.callers.Permit;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -29,8 +28,8 @@ final class LargeBodies implements AutoCloseable {
 
     private void runInTurn(Runnable task) {
         Line.Pass pass = line.join(1, Long.MAX_VALUE, () -> {});
- try {
- while (!pass.isAdmitted() && !thread.isShutdown()) {
+        try {
+            while (!pass.isAdmitted() && !thread.isShutdown()) {
                 LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(1));
             }
             task.run();

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.core.callers.Binding;
 import io.twinlog.core.callers.ClientConnection;
-import io.twinlog.core.callers.Pool;
 import io.twinlog.core.cluster.ClusterStatus;
 import io.twinlog.core.cluster.LinkStatus;
 import io.twinlog.protocol.Command;
@@ -115,6 +114,4 @@ class BackupSourceTest implements ClientConnection {
     public void bind(Binding binding, Reply.Attached answer) {
         throw new UnsupportedOperationException();
     }
-
-    
 }

@@ -115,8 +115,10 @@ class HungDiskTest extends EngineScenario {
         });
 
         await(increment(client, "a", MEMORY));
- assertThat(manager().node().engine().inspect().locks(1000)).filteredOn(lock -> lock.committing() && lock.exclusive()).hasSizeBetween(1, 16);
- assertThat(commits.getFirst()).isNotDone();
- assertFails(commits.getLast(), ErrorCode.TIMED_OUT, "disk log");
+        assertThat(manager().node().engine().inspect().locks(1000))
+                .filteredOn(lock -> lock.committing() && lock.exclusive())
+                .hasSizeBetween(1, 16);
+        assertThat(commits.getFirst()).isNotDone();
+        assertFails(commits.getLast(), ErrorCode.TIMED_OUT, "disk log");
     }
 }
