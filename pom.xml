@@ -19,17 +19,18 @@
     <module>testing/workload</module>
     <module>testing/simulation</module>
     <module>launcher</module>
+    <module>artemis</module>
     <module>bench</module>
     <module>testing/faults</module>
     <module>cli</module>
     <module>testing/tools</module>
-    <module>examples/broker</module>
     <module>testing/peers</module>
   </modules>
 
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
     <maven.compiler.failOnWarning>true</maven.compiler.failOnWarning>
+    <netty.version>4.2.21.Final</netty.version>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- Byte arrays in records are deliberate: messages carry encoded rows and are never compared.
          So are constant failures: a refusal is an answer, with no stack trace. -->
@@ -41,7 +42,7 @@
       <dependency>
         <groupId>io.netty</groupId>
         <artifactId>netty-bom</artifactId>
-        <version>4.2.21.Final</version>
+        <version>${netty.version}</version>
         <type>pom</type>
         <scope>import</scope>
       </dependency>
@@ -214,6 +215,39 @@
 
   <build>
     <defaultGoal>verify</defaultGoal>
+    <!-- For the libraries that applications use. -->
+    <pluginManagement>
+      <plugins>
+        <plugin>
+          <artifactId>maven-source-plugin</artifactId>
+          <version>3.4.0</version>
+          <executions>
+            <execution>
+              <goals>
+                <goal>jar-no-fork</goal>
+              </goals>
+            </execution>
+          </executions>
+        </plugin>
+        <plugin>
+          <artifactId>maven-javadoc-plugin</artifactId>
+          <version>3.12.0</version>
+          <configuration>
+            <doclint>all,-missing</doclint>
+            <quiet>true</quiet>
+            <detectOfflineLinks>false</detectOfflineLinks>
+            <excludePackageNames>io.twinlog.client.core:io.twinlog.client.socket:io.twinlog.protocol.wire</excludePackageNames>
+          </configuration>
+          <executions>
+            <execution>
+              <goals>
+                <goal>jar</goal>
+              </goals>
+            </execution>
+          </executions>
+        </plugin>
+      </plugins>
+    </pluginManagement>
     <plugins>
       <plugin>
         <artifactId>maven-compiler-plugin</artifactId>

@@ -14,6 +14,11 @@
       <groupId>io.twinlog</groupId>
       <artifactId>twinlog-bench</artifactId>
     </dependency>
+    <!-- So that it is built before the tarball, which has it under maven/. -->
+    <dependency>
+      <groupId>io.twinlog</groupId>
+      <artifactId>twinlog-registry</artifactId>
+    </dependency>
     <dependency>
       <groupId>org.apache.commons</groupId>
       <artifactId>commons-csv</artifactId>

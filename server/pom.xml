@@ -9,6 +9,10 @@
   <artifactId>twinlog-server</artifactId>
   <description>A Twinlog node</description>
 
+  <properties>
+    <embedded.jar>${project.build.directory}/embedded/twinlog-server-${project.version}.jar</embedded.jar>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.twinlog</groupId>
@@ -22,22 +26,27 @@
       <groupId>io.twinlog</groupId>
       <artifactId>twinlog-core</artifactId>
     </dependency>
+    <!-- An application gets these inside the jar, under other names. -->
     <dependency>
       <groupId>io.netty</groupId>
       <artifactId>netty-handler</artifactId>
+      <optional>true</optional>
     </dependency>
     <dependency>
       <groupId>io.netty</groupId>
       <artifactId>netty-codec-http</artifactId>
+      <optional>true</optional>
     </dependency>
     <dependency>
       <groupId>io.netty</groupId>
       <artifactId>netty-transport-classes-epoll</artifactId>
+      <optional>true</optional>
     </dependency>
     <dependency>
       <groupId>io.netty</groupId>
       <artifactId>netty-transport-native-epoll</artifactId>
       <classifier>linux-x86_64</classifier>
+      <optional>true</optional>
     </dependency>
     <dependency>
       <groupId>org.rocksdb</groupId>
@@ -83,4 +92,86 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <!-- The jar that applications get has its own Netty, renamed, so that it works beside any other. -->
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-shade-plugin</artifactId>
+        <version>3.6.2</version>
+        <configuration>
+          <outputFile>${embedded.jar}</outputFile>
+          <artifactSet>
+            <includes>
+              <include>io.netty:*</include>
+            </includes>
+          </artifactSet>
+          <filters>
+            <filter>
+              <artifact>io.netty:*</artifact>
+              <includes>
+                <include>io/netty/**</include>
+                <include>META-INF/native/*</include>
+              </includes>
+            </filter>
+          </filters>
+          <relocations>
+            <relocation>
+              <pattern>io.netty</pattern>
+              <shadedPattern>io.twinlog.shaded.io.netty</shadedPattern>
+            </relocation>
+            <relocation>
+              <pattern>META-INF/native/libnetty</pattern>
+              <shadedPattern>META-INF/native/libio_twinlog_shaded_netty</shadedPattern>
+              <rawString>true</rawString>
+            </relocation>
+          </relocations>
+        </configuration>
+        <executions>
+          <execution>
+            <goals>
+              <goal>shade</goal>
+            </goals>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
+        <artifactId>maven-install-plugin</artifactId>
+        <version>3.2.0</version>
+        <executions>
+          <execution>
+            <id>default-install</id>
+            <phase>none</phase>
+          </execution>
+          <execution>
+            <phase>install</phase>
+            <goals>
+              <goal>install-file</goal>
+            </goals>
+            <configuration>
+              <file>${embedded.jar}</file>
+              <pomFile>pom.xml</pomFile>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <!-- The test of the Artemis plugin, whose own Netty is older, starts nodes with this one. -->
+      <plugin>
+        <artifactId>maven-dependency-plugin</artifactId>
+        <version>3.11.0</version>
+        <executions>
+          <execution>
+            <phase>generate-test-resources</phase>
+            <goals>
+              <goal>build-classpath</goal>
+            </goals>
+            <configuration>
+              <includeGroupIds>io.netty</includeGroupIds>
+              <outputFile>${project.build.directory}/netty-class-path</outputFile>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

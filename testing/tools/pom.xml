@@ -24,12 +24,6 @@
       <artifactId>twinlog-simulation</artifactId>
     </dependency>
     <dependency>
-      <groupId>io.twinlog</groupId>
-      <artifactId>twinlog-example-broker</artifactId>
-      <version>${project.version}</version>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
       <groupId>com.tngtech.archunit</groupId>
       <artifactId>archunit</artifactId>
       <scope>test</scope>

@@ -39,8 +39,36 @@
       <directory>${project.basedir}/../launcher/src/main/resources/io/twinlog/launcher</directory>
       <outputDirectory>conf</outputDirectory>
     </fileSet>
+    <fileSet>
+      <directory>${project.basedir}/../protocol/target</directory>
+      <outputDirectory>maven/io/twinlog/twinlog-protocol/${project.version}</outputDirectory>
+      <includes>
+        <include>twinlog-protocol-${project.version}*.jar</include>
+      </includes>
+    </fileSet>
+    <fileSet>
+      <directory>${project.basedir}/../client/target</directory>
+      <outputDirectory>maven/io/twinlog/twinlog-client/${project.version}</outputDirectory>
+      <includes>
+        <include>twinlog-client-${project.version}*.jar</include>
+      </includes>
+    </fileSet>
+    <fileSet>
+      <directory>${project.basedir}/../registry/target</directory>
+      <outputDirectory>maven/io/twinlog/twinlog-registry/${project.version}</outputDirectory>
+      <includes>
+        <include>twinlog-registry-${project.version}*.jar</include>
+      </includes>
+    </fileSet>
+    <fileSet>
+      <directory>${project.basedir}/../artemis/target</directory>
+      <outputDirectory>maven/io/twinlog/twinlog-artemis/${project.version}</outputDirectory>
+      <includes>
+        <include>twinlog-artemis-${project.version}*.jar</include>
+      </includes>
+    </fileSet>
   </fileSets>
-  <!-- The client and the server in the layout of a Maven repository. -->
+  <!-- The libraries in the layout of a Maven repository. -->
   <files>
     <file>
       <source>${project.basedir}/../pom.xml</source>
@@ -53,19 +81,9 @@
       <destName>twinlog-protocol-${project.version}.pom</destName>
     </file>
     <file>
-      <source>${project.basedir}/../protocol/target/twinlog-protocol-${project.version}.jar</source>
-      <outputDirectory>maven/io/twinlog/twinlog-protocol/${project.version}</outputDirectory>
-      <destName>twinlog-protocol-${project.version}.jar</destName>
-    </file>
-    <file>
       <source>${project.basedir}/../client/pom.xml</source>
       <outputDirectory>maven/io/twinlog/twinlog-client/${project.version}</outputDirectory>
       <destName>twinlog-client-${project.version}.pom</destName>
-    </file>
-    <file>
-      <source>${project.basedir}/../client/target/twinlog-client-${project.version}.jar</source>
-      <outputDirectory>maven/io/twinlog/twinlog-client/${project.version}</outputDirectory>
-      <destName>twinlog-client-${project.version}.jar</destName>
     </file>
     <file>
       <source>${project.basedir}/../raft/pom.xml</source>
@@ -93,9 +111,19 @@
       <destName>twinlog-server-${project.version}.pom</destName>
     </file>
     <file>
-      <source>${project.basedir}/../server/target/twinlog-server-${project.version}.jar</source>
+      <source>${project.basedir}/../server/target/embedded/twinlog-server-${project.version}.jar</source>
       <outputDirectory>maven/io/twinlog/twinlog-server/${project.version}</outputDirectory>
       <destName>twinlog-server-${project.version}.jar</destName>
+    </file>
+    <file>
+      <source>${project.basedir}/../registry/pom.xml</source>
+      <outputDirectory>maven/io/twinlog/twinlog-registry/${project.version}</outputDirectory>
+      <destName>twinlog-registry-${project.version}.pom</destName>
+    </file>
+    <file>
+      <source>${project.basedir}/../artemis/pom.xml</source>
+      <outputDirectory>maven/io/twinlog/twinlog-artemis/${project.version}</outputDirectory>
+      <destName>twinlog-artemis-${project.version}.pom</destName>
     </file>
   </files>
 </assembly>

@@ -16,22 +16,6 @@ twinlog() {
 }
 ./twinlog() { twinlog "$@"; }
 
-# The example broker runs on the tests' class path, and one that listens is stopped once it says so.
-scripts/find-jdk() { echo jdk; }
-jdk/bin/java() {
-  [[ $1 = -cp && -d $ROOT/${2%%:*} ]]
-  if [[ $* != *" listen "* ]]; then
-    "$JAVA" "${@:3}"
-    return
-  fi
-  coproc { exec "$JAVA" "${@:3}"; }
-  local broker=$COPROC_PID first_line
-  read -r first_line <&"${COPROC[0]}"
-  kill "$broker"
-  wait "$broker" || true
-  [[ $first_line = listening* ]]
-}
-
 # These would build or install something, so they only have to exist.
 ./build() { [ -x "$ROOT/build" ]; }
 scripts/compare() { [ -x "$ROOT/scripts/compare" ]; }

@@ -36,8 +36,8 @@ class ModulesTest {
             Map.entry("command", List.of("server")),
             Map.entry("launcher", List.of("command")),
             Map.entry("bench", List.of("launcher")),
-            Map.entry("cli", List.of("bench")),
-            Map.entry("examples/broker", List.of("client")),
+            Map.entry("cli", List.of("bench", "registry")),
+            Map.entry("artemis", List.of("registry")),
             Map.entry("testing/checker", List.of()),
             Map.entry("testing/workload", List.of("client", "testing/checker")),
             Map.entry("testing/simulation", List.of("core", "registry", "testing/workload")),
@@ -111,7 +111,7 @@ class ModulesTest {
     }
 
     private static String packageOf(String module) {
-        return module.startsWith("examples/") ? "examples" : module.substring(module.indexOf('/') + 1);
+        return module.substring(module.indexOf('/') + 1);
     }
 
     private static List<String> found(Pattern pattern, Path file) throws IOException {

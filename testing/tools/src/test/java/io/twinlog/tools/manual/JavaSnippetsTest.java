@@ -7,24 +7,24 @@ import static io.twinlog.client.Terms.arg;
 import static io.twinlog.protocol.ColumnType.INT64;
 import static io.twinlog.protocol.ColumnType.STRING;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twinlog.client.Arguments;
 import io.twinlog.client.Committed;
-import io.twinlog.client.Mirror;
 import io.twinlog.client.Prepared;
 import io.twinlog.client.Result;
 import io.twinlog.client.RowStep;
 import io.twinlog.client.Scan;
 import io.twinlog.client.Steps;
 import io.twinlog.client.Twinlog;
+import io.twinlog.client.TwinlogException;
 import io.twinlog.launcher.LocalCluster;
 import io.twinlog.launcher.Waiting;
-import io.twinlog.protocol.LeaseId;
-import io.twinlog.tools.manual.RecipeBroker.Device;
+import io.twinlog.registry.Owner;
+import io.twinlog.tools.manual.RecipeBroker.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -118,55 +118,65 @@ class JavaSnippetsTest {
     }
 
     @Test
-    void brokersSurviveAnEndedLeaseAndAResetAndLeaveNoRow() {
-        try (Twinlog own = Twinlog.options(cluster.seatAddresses())
-                        .timeout(PATIENCE)
-                        .connect();
-                RecipeBroker first = new RecipeBroker(own, "first");
-                RecipeBroker second = new RecipeBroker(own, "second")) {
+    void brokersSurviveAResetAndADroppedTableAndLeaveNoRow() {
+        try (RecipeBroker first = new RecipeBroker(db, "first");
+                RecipeBroker second = new RecipeBroker(db, "second")) {
             db.put("users", with("name", "ada").and("keyHash", KEY_HASH).and("enabled", true));
-            List<Device> losers = admitAll(first);
+            List<Socket> losers = admitAll(first);
+            assertThatThrownBy(() -> second.admit("dev-7", "ada", new byte[1]))
+                    .isInstanceOf(TwinlogException.ConditionFailed.class);
 
-            LeaseId ended = first.presence().current().id();
-            db.leases().endAsync(ended).join();
-            eventually(() -> !first.presence().current().id().equals(ended) && eachTableHas(DEVICES));
-
+            long epoch = db.epoch();
             cluster.restart("n1", "n2");
             cluster.awaitReady();
-            eventually(
-                    () -> second.presence().current().epoch() > ended.granted().epoch() && eachTableHas(DEVICES));
-            assertThat(losers).allMatch(device -> device.connected);
+            eventually(() -> db.epoch() > epoch && eachTableHas(DEVICES));
+            db.tables().drop("registry_takeovers");
+            assertThat(losers).allMatch(Socket::isOpen);
+            eventually(() -> db.tables().schema().find("registry_takeovers").isPresent());
 
-            List<Device> winners = admitAll(second);
-            eventually(() -> losers.stream().noneMatch(device -> device.connected));
-            losers.forEach(first::release);
+            List<Socket> winners = admitAll(second);
+            eventually(() -> losers.stream().noneMatch(Socket::isOpen));
             assertThat(eachTableHas(DEVICES)).isTrue();
-            assertThat(winners).allMatch(device -> device.connected);
-            assertThat(route("dev-7")).contains("second");
+            assertThat(winners).allMatch(Socket::isOpen);
+            assertThat(first.route("dev-7")).contains("second");
+            assertThat(first.registry.owner("dev-7").map(Owner::broker)).contains("second");
 
-            winners.forEach(second::release);
-            assertThat(eachTableHas(0)).isTrue();
-        } finally {
-            db.tables().drop("clients");
+            second.subscribe(winners.getFirst());
+            assertThatThrownBy(() -> first.subscribe(losers.getFirst()))
+                    .isInstanceOf(TwinlogException.ConditionFailed.class);
+            assertThat(rowsOf("subscriptions")).isOne();
+            winners.forEach(Socket::close);
+            eventually(() -> eachTableHas(0) && rowsOf("subscriptions") == 0);
         }
     }
 
-    private static Optional<String> route(String clientId) {
-        Mirror routes = db.mirror("clients");
-        Optional<String> broker = routes.get(clientId).map(row -> row.getString("broker"));
-        routes.close();
-        return broker;
+    @Test
+    void aBrokerWhoseClientClosesIsToldToDropItsDevices() {
+        Twinlog own = Twinlog.options(cluster.seatAddresses()).timeout(PATIENCE).connect();
+        RecipeBroker broker = new RecipeBroker(own, "leaving");
+        db.put("users", with("name", "ada").and("keyHash", KEY_HASH).and("enabled", true));
+        List<Socket> sockets = admitAll(broker);
+
+        own.close();
+
+        assertThat(broker.registry.ended()).succeedsWithin(PATIENCE).isInstanceOf(TwinlogException.Closed.class);
+        assertThat(sockets).noneMatch(Socket::isOpen);
+        assertThatThrownBy(() -> admitAll(broker)).isInstanceOf(TwinlogException.Closed.class);
+        eventually(() -> eachTableHas(0));
     }
 
-    private static List<Device> admitAll(RecipeBroker broker) {
+    private static List<Socket> admitAll(RecipeBroker broker) {
         return IntStream.range(0, DEVICES)
                 .mapToObj(number -> broker.admit("dev-" + number, "ada", KEY_HASH))
                 .toList();
     }
 
     private static boolean eachTableHas(int rows) {
-        return db.reads().list(Scan.of("clients")).count() == rows
-                && db.reads().list(Scan.of("connections")).count() == rows;
+        return rowsOf("registry_clients") == rows && rowsOf("connections") == rows;
+    }
+
+    private static long rowsOf(String table) {
+        return db.reads().scan(Scan.of(table)).rows().size();
     }
 
     private static void eventually(BooleanSupplier condition) {

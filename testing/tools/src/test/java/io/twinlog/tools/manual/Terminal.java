@@ -85,8 +85,7 @@ final class Terminal {
         return ABSOLUTE_PATH
                 .matcher(local)
                 .replaceAll(Matcher.quoteReplacement(folder + "/"))
-                .replaceAll("--base-port \\d+", "--base-port " + seat.substring(seat.indexOf(':') + 1))
-                .replace("listen 1883", "listen 0");
+                .replaceAll("--base-port \\d+", "--base-port " + seat.substring(seat.indexOf(':') + 1));
     }
 
     /** The manual gives seats even ports, and HTTP odd ones. */

@@ -1,0 +1,101 @@
+package io.twinlog.artemis;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.activemq.artemis.core.protocol.mqtt.MQTTConnection;
+import org.apache.activemq.artemis.core.protocol.mqtt.MQTTProtocolHandler;
+import org.apache.activemq.artemis.core.remoting.impl.netty.NettyConnection;
+import org.apache.activemq.artemis.core.server.ActivateCallback;
+import org.apache.activemq.artemis.core.server.ActiveMQServer;
+import org.apache.activemq.artemis.core.server.plugin.ActiveMQServerPlugin;
+import org.apache.activemq.artemis.spi.core.protocol.RemotingConnection;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A broker plugin that checks each MQTT client's user in Twinlog, and gives its client ID to one connection among all the brokers
+ * that use the same tables.
+ */
+public final class TwinlogPlugin implements ActiveMQServerPlugin {
+    /** For the login module, which JAAS makes anew for each login. */
+    private static final Set<TwinlogPlugin> RUNNING = ConcurrentHashMap.newKeySet();
+
+    private final Map<String, Turnstile> byClientId = new ConcurrentHashMap<>();
+    private @Nullable Settings settings;
+    private volatile @Nullable Store store;
+
+    @Override
+    public void init(Map<String, String> properties) {
+        settings = Settings.read(properties);
+    }
+
+    @Override
+    public void registered(ActiveMQServer server) {
+        server.registerActivateCallback(new ActivateCallback() {
+            @Override
+            public void preActivate() {
+                start(server);
+            }
+
+            @Override
+            public void stop(ActiveMQServer stopping) {
+                close();
+            }
+        });
+        start(server);
+    }
+
+    private synchronized void start(ActiveMQServer server) {
+        Settings given = settings != null ? settings : Settings.read(Map.of());
+        if (store == null) {
+            store = new Store(
+                    given, given.broker().orElse(server.getConfiguration().getName()));
+            RUNNING.add(this);
+        }
+    }
+
+    @Override
+    public void unregistered(ActiveMQServer server) {
+        close();
+    }
+
+    private synchronized void close() {
+        Store closing = store;
+        store = null;
+        RUNNING.remove(this);
+        if (closing != null) {
+            closing.close();
+        }
+    }
+
+    /** Artemis calls this on the connection's own thread, before it has decoded a packet. */
+    @Override
+    public void afterCreateConnection(RemotingConnection connection) {
+        if (!(connection instanceof MQTTConnection)) {
+            return;
+        }
+        Store open = store;
+        Channel channel =
+                connection.getTransportConnection() instanceof NettyConnection netty ? netty.getNettyChannel() : null;
+        ChannelHandlerContext artemis =
+                channel == null ? null : channel.pipeline().context(MQTTProtocolHandler.class);
+        if (open == null || artemis == null) {
+            // No client may get past unchecked.
+            connection.getTransportConnection().close();
+        } else {
+            artemis.pipeline().addBefore(artemis.name(), "twinlog", new Turnstile(open, byClientId));
+        }
+    }
+
+    /** The store of the running plugin whose tables have this name. */
+    static Optional<Store> storeOf(String tables) {
+        return RUNNING.stream()
+                .filter(plugin ->
+                        plugin.settings != null && plugin.settings.name().equals(tables))
+                .flatMap(plugin -> Optional.ofNullable(plugin.store).stream())
+                .findAny();
+    }
+}

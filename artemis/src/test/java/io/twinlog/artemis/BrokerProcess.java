@@ -1,0 +1,103 @@
+package io.twinlog.artemis;
+
+import io.twinlog.launcher.FreePorts;
+import io.twinlog.launcher.LocalCluster;
+import io.twinlog.launcher.Waiting;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.apache.activemq.artemis.core.config.FileDeploymentManager;
+import org.apache.activemq.artemis.core.config.impl.FileConfiguration;
+import org.apache.activemq.artemis.core.server.ActiveMQServer;
+import org.apache.activemq.artemis.core.server.ActiveMQServers;
+import org.apache.activemq.artemis.spi.core.security.ActiveMQJAASSecurityManager;
+
+/** A real Artemis in a JVM of its own, set up by {@code broker.xml} and {@code login.config} alone. */
+final class BrokerProcess implements AutoCloseable {
+    private static final String CLASS_PATH = System.getProperty("java.class.path");
+
+    final String name;
+    final int port = FreePorts.find(1);
+
+    private final Path log;
+    private final Process process;
+
+    /** @param connect empty for a broker with no plugin and no security, to compare with */
+    BrokerProcess(Path folder, String name, String connect) throws IOException {
+        this.name = name;
+        log = folder.resolve(name + ".log");
+        process = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "-Xmx1g",
+                        "-cp",
+                        CLASS_PATH,
+                        "-Dbroker.name=" + name,
+                        "-Dbroker.port=" + port,
+                        "-Dtwinlog.connect=" + (connect.isEmpty() ? "127.0.0.1:1" : connect),
+                        "-Djava.security.auth.login.config=" + BrokerProcess.class.getResource("/login.config"),
+                        BrokerProcess.class.getName(),
+                        Boolean.toString(!connect.isEmpty()))
+                .directory(folder.toFile())
+                .redirectErrorStream(true)
+                .redirectOutput(log.toFile())
+                .start();
+    }
+
+    /** Runs until its input ends, and then stops in good order. */
+    public static void main(String[] arguments) throws Exception {
+        FileConfiguration configuration = new FileConfiguration();
+        new FileDeploymentManager("broker.xml").addDeployable(configuration).readConfiguration();
+        boolean withPlugin = Boolean.parseBoolean(arguments[0]);
+        if (!withPlugin) {
+            configuration.getBrokerPlugins().stream().toList().forEach(configuration::unRegisterBrokerPlugin);
+            configuration.setSecurityEnabled(false);
+        }
+        ActiveMQServer server = ActiveMQServers.newActiveMQServer(
+                configuration, null, new ActiveMQJAASSecurityManager("activemq"), false);
+        server.start();
+        System.out.println("The broker has started");
+        System.in.readAllBytes();
+        server.stop();
+    }
+
+    /** Nodes need a newer Netty than Artemis has, so theirs goes first on their class path. */
+    static LocalCluster startTwinlog(Path folder, int nodes) throws IOException {
+        String netty = Files.readString(Path.of(System.getProperty("node.netty", "../server/target/netty-class-path")));
+        System.setProperty("java.class.path", netty + ":" + CLASS_PATH);
+        return LocalCluster.up(folder, nodes);
+    }
+
+    BrokerProcess awaitLog(String text) {
+        if (!Waiting.until(() -> log().contains(text) || !process.isAlive(), Duration.ofMinutes(1))
+                || !process.isAlive()) {
+            throw new AssertionError(name + " did not log \"" + text + "\":\n" + log());
+        }
+        return this;
+    }
+
+    String log() {
+        try {
+            return Files.readString(log);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    void signal(String signal) throws IOException, InterruptedException {
+        new ProcessBuilder("sh", "-c", "kill -" + signal + " " + process.pid())
+                .start()
+                .waitFor();
+    }
+
+    void stop() throws IOException, InterruptedException {
+        process.getOutputStream().close();
+        process.waitFor();
+    }
+
+    @Override
+    public void close() {
+        process.destroyForcibly().onExit().join();
+    }
+}

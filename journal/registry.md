@@ -1,0 +1,44 @@
+# The registry
+
+## The problem
+
+A broker's author had to copy 73 lines of recipes, and they raced. With an embedded node that closed, 2,452 client IDs stayed live twice.
+They also had a flaw that no care could mend: after a reset the first connection to come back kept an ID, even if it had already been displaced.
+
+## Who keeps an ID after its row is lost
+
+| option | verdict |
+| --- | --- |
+| The first to come back, as the recipes had it | It drops the rightful device whenever a loser had not yet been told |
+| Wall-clock time of admission | Brokers' clocks differ |
+| The admission's version | Chosen |
+
+A transaction cannot know its own version, so an admission writes none. That turns out to be enough. An admission overwrites whatever row is there, so a row
+without a version is later than any connection that has lost its row. Only a row that is put back says when it was admitted, and by then its broker knows.
+
+## How the loser's broker hears
+
+The recipes kept a second row for each connection, and each broker watched its own. That is two more writes and two watch events for every connection,
+takeover or not. Now a takeover puts one notice, and nothing else is watched. Notices overwrite each other in 256 slots for each broker, so nobody has
+to delete them. One slot would do for the watch, but every takeover at a broker would then meet on one row.
+
+A missed notice needs no second mechanism. Putting a row back is also a check that it is still ours, so a gap, a reset, an expired lease and a dropped table
+all do the same thing: they begin a new *term*, and each connection from an older term is put back.
+
+## Races that the design removes
+
+- A connection has one call in flight at a time. So a release is never overtaken by the write that it undoes, which the recipes had to release twice for.
+- An admission that a reset erased is tried again as a new connection. With the same ID, a notice about the first try would close the second.
+- An admission with an unknown outcome is not tried again, since its time is up. It is released. That is safe because no call begins after its deadline.
+
+## Artemis
+
+Artemis has two hooks that could admit a client, and both block a thread of its one pool, which also delivers messages. During a failover that pool would fill.
+The plugin therefore puts a Netty handler before Artemis's own and holds the CONNECT back. The price is that it must check the user itself, before
+Artemis does, or a stranger could displace a device.
+
+Artemis also closes an older local connection with the same ID, in the order in which its threads get to them. If that differs from Twinlog's order, each
+closes a different one and both are gone. So a CONNECT is passed on only when the earlier local connections have ended.
+
+Artemis ships Netty 4.1 and a node needs 4.2. The published server jar now has its own Netty under another name. The tarball's own nodes keep the plain one, so that
+their flags and profiles stay as they were.

@@ -1,0 +1,354 @@
+package io.twinlog.registry;
+
+import static io.twinlog.client.Columns.with;
+import static io.twinlog.client.TableBuilder.diskTable;
+import static io.twinlog.client.TableBuilder.memoryTable;
+import static io.twinlog.client.Terms.arg;
+import static io.twinlog.client.Terms.equal;
+import static io.twinlog.protocol.ColumnType.BOOL;
+import static io.twinlog.protocol.ColumnType.BYTES;
+import static io.twinlog.protocol.ColumnType.STRING;
+
+import io.twinlog.client.Arguments;
+import io.twinlog.client.Columns;
+import io.twinlog.client.Lease;
+import io.twinlog.client.Prepared;
+import io.twinlog.client.RowStep;
+import io.twinlog.client.Scan;
+import io.twinlog.client.Steps;
+import io.twinlog.client.Twinlog;
+import io.twinlog.protocol.program.Expression;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * The wave's mix of admissions, releases and subscriptions, flat out, by hand-written programs and through the registry in turn.
+ * The hand-written ones tell no broker of a takeover. Takes a cluster's addresses, the seconds of a run, and the devices.
+ */
+final class WaveBenchmark {
+    private static final int BROKERS = 9;
+    private static final int LANES = 8192;
+    private static final int USERS = 10_000;
+    private static final Duration TTL = Duration.ofSeconds(10);
+    private static final byte[] FILLER = new byte[100];
+
+    /** What a device can do once it is in. Each call ends by telling its lane. */
+    private interface Connection {
+        String id();
+
+        void release(Lane lane);
+
+        void subscribe(String topic, Lane lane);
+    }
+
+    private interface Broker {
+        void admit(String clientId, String user, Lane lane);
+
+        void close();
+    }
+
+    private final LongAdder done = new LongAdder();
+    private final LongAdder takeovers = new LongAdder();
+    private final LongAdder told = new LongAdder();
+    private final List<Broker> brokers = new ArrayList<>();
+    private volatile boolean stopped;
+
+    public static void main(String[] arguments) throws InterruptedException {
+        List<Twinlog> clients = IntStream.range(0, BROKERS)
+                .mapToObj(number -> Twinlog.connect(arguments[0]))
+                .toList();
+        addUsers(clients.get(0));
+        for (int round = 0; round <= 3; round++) {
+            for (boolean byHand : List.of(true, false)) {
+                long rate = new WaveBenchmark()
+                        .run(clients, byHand, Integer.parseInt(arguments[1]), Integer.parseInt(arguments[2]));
+                System.out.printf(
+                        "%s%s: %d tx/s%n", round == 0 ? "warm-up " : "", byHand ? "by hand" : "registry", rate);
+            }
+        }
+    }
+
+    private static void addUsers(Twinlog db) {
+        db.tables().create(diskTable("r_users").key("name", STRING).column("enabled", BOOL));
+        db.tables().create(diskTable("r_permissions").key("name", STRING));
+        for (int first = 0; first < USERS; first += 250) {
+            Steps steps = new Steps();
+            for (int user = first; user < first + 250; user++) {
+                steps.put("r_users", with("name", "user-" + user).and("enabled", true));
+                steps.put("r_permissions", with("name", "user-" + user));
+            }
+            db.run(steps);
+        }
+    }
+
+    private long run(List<Twinlog> clients, boolean byHand, int seconds, int devices) throws InterruptedException {
+        Twinlog db = clients.get(0);
+        db.tables()
+                .create(memoryTable("r_connections")
+                        .key("id", STRING)
+                        .column("client", STRING)
+                        .column("user", STRING)
+                        .column("filler", BYTES)
+                        .unordered());
+        db.tables()
+                .create(memoryTable("r_subscriptions")
+                        .key("connection", STRING)
+                        .key("topic", STRING)
+                        .unordered());
+        for (Twinlog client : clients) {
+            String name = "broker-" + brokers.size();
+            brokers.add(byHand ? new HandWritten(client, name) : new WithRegistry(client, name));
+        }
+        List<Lane> lanes = IntStream.range(0, LANES)
+                .mapToObj(number -> new Lane(number, devices / LANES))
+                .toList();
+        lanes.forEach(Lane::next);
+        Thread.sleep(1000L * seconds / 2);
+        long before = done.sum();
+        Thread.sleep(1000L * seconds);
+        long rate = (done.sum() - before) / seconds;
+        stopped = true;
+
+        long live = lanes.stream().mapToLong(lane -> lane.liveAtEnd.join()).sum();
+        for (String table : List.of("r_clients", "r_connections")) {
+            require(db.reads().list(Scan.of(table).limit(10_000)).count() == live, table + " has the wrong rows");
+        }
+        require(byHand || told.sum() == takeovers.sum(), "a loser was not told");
+        db.tables().drop("r_connections");
+        db.tables().drop("r_subscriptions");
+        db.tables().drop("r_clients");
+        brokers.forEach(Broker::close);
+        return rate;
+    }
+
+    private static void require(boolean holds, String otherwise) {
+        if (!holds) {
+            throw new IllegalStateException(otherwise);
+        }
+    }
+
+    /** Some devices, of which one at a time has a call in flight. */
+    private final class Lane {
+        final CompletableFuture<Long> liveAtEnd = new CompletableFuture<>();
+        private final SplittableRandom random = new SplittableRandom();
+        private final int number;
+        private final Connection[] live;
+        private int device;
+
+        Lane(int number, int devices) {
+            this.number = number;
+            this.live = new Connection[devices];
+        }
+
+        void next() {
+            if (stopped) {
+                liveAtEnd.complete(IntStream.range(0, live.length)
+                        .filter(each -> live[each] != null)
+                        .count());
+                return;
+            }
+            device = random.nextInt(live.length);
+            Connection connection = live[device];
+            // Seven devices in ten are live, which gives 55% admissions, 30% releases and 15% subscriptions.
+            int draw = random.nextInt(70);
+            if (connection == null || draw < 25) {
+                brokers.get(random.nextInt(BROKERS))
+                        .admit("device-" + number + "-" + device, "user-" + random.nextInt(USERS), this);
+            } else if (draw < 55) {
+                live[device] = null;
+                connection.release(this);
+            } else {
+                connection.subscribe("topic/" + random.nextInt(4), this);
+            }
+        }
+
+        void onAdmitted(Connection connection, Optional<String> displaced) {
+            if (!displaced.equals(Optional.ofNullable(live[device]).map(Connection::id))) {
+                onDone(new IllegalStateException("an admission named the wrong owner"));
+                return;
+            }
+            takeovers.add(displaced.isPresent() ? 1 : 0);
+            live[device] = connection;
+            onDone(null);
+        }
+
+        void onDone(Throwable error) {
+            if (error != null) {
+                liveAtEnd.completeExceptionally(error);
+            } else {
+                done.increment();
+                next();
+            }
+        }
+    }
+
+    private static void check(Steps steps, Expression user) {
+        steps.get("r_users", with("name", user)).expect(with("enabled", true)).quiet();
+        steps.get("r_permissions", with("name", user)).expect(Columns.NONE).quiet();
+    }
+
+    private static void record(
+            Steps steps,
+            Expression client,
+            Expression connection,
+            Expression lease,
+            Expression user,
+            Expression filler) {
+        steps.put(
+                        "r_connections",
+                        with("id", connection)
+                                .and("client", client)
+                                .and("user", user)
+                                .and("filler", filler))
+                .lease(lease)
+                .quiet();
+    }
+
+    private static void addSubscription(Steps steps, Expression connection, Expression lease, Expression topic) {
+        steps.put("r_subscriptions", with("connection", connection).and("topic", topic))
+                .lease(lease)
+                .quiet();
+    }
+
+    private static void cleanUp(Steps steps, Expression connection) {
+        steps.delete("r_connections", with("id", connection)).quiet();
+        steps.deletePrefix("r_subscriptions", with("connection", connection)).quiet();
+    }
+
+    private final class WithRegistry implements Broker {
+        private final Registry registry;
+        private final Operation subscribe;
+        private final Listener listener = why -> told.increment();
+
+        WithRegistry(Twinlog db, String name) {
+            registry = Registry.of(db, name)
+                    .name("r")
+                    .ttl(TTL)
+                    .check((steps, claim) -> check(steps, claim.arg(0)))
+                    .rows((steps, claim) -> record(
+                            steps, claim.clientId(), claim.connection(), claim.lease(), claim.arg(0), claim.arg(1)))
+                    .cleanUp(WaveBenchmark::cleanUp)
+                    .open();
+            subscribe = registry.prepare(
+                    (steps, claim) -> addSubscription(steps, claim.connection(), claim.lease(), claim.arg(0)));
+        }
+
+        @Override
+        public void admit(String clientId, String user, Lane lane) {
+            var unused = registry.admitAsync(clientId, Arguments.of(user).add(FILLER), listener)
+                    .whenComplete((admission, error) -> {
+                        if (error != null) {
+                            lane.onDone(error);
+                        } else {
+                            lane.onAdmitted(
+                                    new Registered(admission.registration(), subscribe),
+                                    admission.displaced().map(Owner::connection));
+                        }
+                    });
+        }
+
+        @Override
+        public void close() {
+            registry.close();
+        }
+    }
+
+    private record Registered(Registration registration, Operation subscribe) implements Connection {
+        @Override
+        public String id() {
+            return registration.connection();
+        }
+
+        @Override
+        public void release(Lane lane) {
+            var unused = registration.release().whenComplete((result, error) -> lane.onDone(error));
+        }
+
+        @Override
+        public void subscribe(String topic, Lane lane) {
+            var unused = registration
+                    .runAsync(subscribe, Arguments.of(topic))
+                    .whenComplete((result, error) -> lane.onDone(error));
+        }
+    }
+
+    private static final class HandWritten implements Broker {
+        private final Twinlog db;
+        private final Lease lease;
+        private final String prefix;
+        private final AtomicLong connections = new AtomicLong();
+        private final RowStep claim;
+        private final Prepared admit;
+        private final Prepared release = ifOwner(steps -> {
+            steps.delete("r_clients", with("id", arg(0))).quiet();
+            cleanUp(steps, arg(1));
+        });
+        private final Prepared subscribe = ifOwner(steps -> addSubscription(steps, arg(1), arg(2), arg(3)));
+
+        HandWritten(Twinlog db, String name) {
+            this.db = db;
+            db.tables()
+                    .create(memoryTable("r_clients")
+                            .key("id", STRING)
+                            .column("broker", STRING)
+                            .column("connection", STRING)
+                            .unordered());
+            lease = db.leases().hold(TTL, state -> {});
+            prefix = lease.id() + ":";
+            Steps steps = new Steps();
+            check(steps, arg(3));
+            claim = steps.put(
+                            "r_clients", with("id", arg(0)).and("broker", name).and("connection", arg(1)))
+                    .lease(arg(2));
+            steps.when(claim.found(), () -> cleanUp(steps, claim.column("connection")));
+            record(steps, arg(0), arg(1), arg(2), arg(3), arg(4));
+            admit = steps.prepare();
+        }
+
+        private static Prepared ifOwner(Consumer<Steps> then) {
+            Steps steps = new Steps();
+            RowStep client = steps.get("r_clients", with("id", arg(0))).quiet();
+            steps.when(equal(client.column("connection"), arg(1)), () -> then.accept(steps));
+            return steps.prepare();
+        }
+
+        @Override
+        public void admit(String clientId, String user, Lane lane) {
+            String id = prefix + Long.toString(connections.incrementAndGet(), Character.MAX_RADIX);
+            db.run(admit, Arguments.of(clientId, id).add(lease).add(user).add(FILLER), (result, error) -> {
+                if (error != null) {
+                    lane.onDone(error);
+                } else {
+                    lane.onAdmitted(
+                            new Plain(this, clientId, id), result.row(claim).map(row -> row.getString("connection")));
+                }
+            });
+        }
+
+        @Override
+        public void close() {
+            lease.close();
+        }
+    }
+
+    private record Plain(HandWritten broker, String clientId, String id) implements Connection {
+        @Override
+        public void release(Lane lane) {
+            broker.db.run(broker.release, Arguments.of(clientId, id), (result, error) -> lane.onDone(error));
+        }
+
+        @Override
+        public void subscribe(String topic, Lane lane) {
+            Arguments arguments = Arguments.of(clientId, id).add(broker.lease).add(topic);
+            broker.db.run(broker.subscribe, arguments, (result, error) -> lane.onDone(error));
+        }
+    }
+}
