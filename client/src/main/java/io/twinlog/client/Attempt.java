@@ -40,7 +40,7 @@ final class Attempt {
     private final long askedEpoch;
     private final long age;
     private final Mode mode;
-    private final List<Pieces.Seen> unchecked = new ArrayList<>();
+    private List<Pieces.Seen> unchecked = new ArrayList<>();
     private final List<Step> heldWrites = new ArrayList<>();
 
     /** From the first read on, they name its epoch. */
@@ -49,6 +49,7 @@ final class Attempt {
     private int steps;
     private long bytes;
     private boolean hasRead;
+ private boolean hasAskedNode;
     private boolean hasReadThatCanFail;
     private volatile boolean wantsLocks;
     private @Nullable LockedTrips locked;
@@ -82,6 +83,13 @@ final class Attempt {
         wantsLocks = true;
     }
 
+    /** For an attempt that has failed, perhaps in a trip that the lock manager knows nothing of. */
+    void abandon() {
+        if (locked != null) {
+            locked.releaseIfResting();
+        }
+    }
+
     boolean resetProvesNotApplied() {
         return locked != null && locked.resetProvesNotApplied();
     }
@@ -106,14 +114,17 @@ final class Attempt {
             return underLocks(Ending.CONTINUE, piece);
         }
         Piece read = writeCount == 0 ? piece : client.pieces.of(reads);
-        if (read.statement().mayWrite() || client.hotRows.contains(read, client.timing)) {
+        if (read.statement().mayWrite()) {
             return underLocks(Ending.CONTINUE, piece);
+        } else if (client.hotRows.contains(read, client.timing) && canWait(reads)) {
+            return readHotRow(writes, read);
         }
-        // A caller with nothing else to do has probably just written, and can afford to let the node catch up.
-        boolean stale = mode == Mode.STALE && (hasRead || client.openTransactions.get() > 1);
+        // One current read makes the node catch up. A caller with nothing else to do has probably just written.
+        boolean stale = hasAskedNode || (mode == Mode.STALE && client.openTransactions.get() > 1);
+        hasAskedNode = true;
         CompletableFuture<Result> answer = calls.promise();
         Command command = new Command.Read(read.statement().inline(), read.arguments(), stale);
-        calls.submit(command, read.statement(), false, terms, (result, error) -> {
+        calls.readForCheck(command, read.statement(), terms, (result, error) -> {
             if (result != null) {
                 onRead(writes, read, result);
                 answer.complete(result);
@@ -127,6 +138,25 @@ final class Attempt {
             }
         });
         return answer;
+    }
+
+    /**
+     * Locks this read alone, so that those who want the row queue for it while they hold nothing else. They queue in the order
+     * of arrival: by their first age, a late one would wound the holder.
+     */
+    private CompletableFuture<Result> readHotRow(List<Step> writes, Piece read) {
+        return trips(client.steadyMicros())
+                .send(Ending.CONTINUE, read)
+                .exceptionallyCompose(error -> judge(TwinlogException.unwrap(error)))
+                .thenApply(result -> {
+                    onRead(writes, read, result);
+                    return result;
+                });
+    }
+
+    private LockedTrips trips(long withAge) {
+        locked = locked != null ? locked : new LockedTrips(calls, terms, withAge);
+        return locked;
     }
 
     private boolean isOutOfTimeOrRoom(TwinlogException error) {
@@ -190,16 +220,16 @@ final class Attempt {
     }
 
     CompletableFuture<Result> commit(Piece last) {
-        boolean oneShot = isFree(last) || (!wantsLocks && last.steps().isEmpty());
+        boolean oneShot = locked == null && (isFree(last) || (!wantsLocks && last.steps().isEmpty()));
         return oneShot ? afterChecks(last, this::runOneShot) : underLocks(Ending.COMMIT, last);
     }
 
     /** Succeeds only if all that the function has read was true together. */
     CompletableFuture<Result> rollBack() {
-        if (locked != null) {
-            return locked.send(Ending.ROLL_BACK, Piece.EMPTY);
-        }
         unchecked.removeIf(seen -> seen.piece().statement().mayWrite());
+        if (locked != null) {
+            return afterChecks(Piece.EMPTY, chain -> trips(age).send(Ending.ROLL_BACK, chain));
+        }
         return unchecked.isEmpty() ? nothingToSend() : afterChecks(Piece.EMPTY, this::runOneShot);
     }
 
@@ -217,12 +247,8 @@ final class Attempt {
 
     private CompletableFuture<Result> underLocks(Ending ending, Piece piece) {
         wantsLocks = true;
-        if (locked != null) {
-            return locked.send(ending, piece);
-        }
-        LockedTrips trips = new LockedTrips(calls, terms, age);
-        locked = trips;
-        next = Mode.LOCKED;
+        next = locked == null || ending == Ending.CONTINUE ? Mode.LOCKED : next;
+        LockedTrips trips = trips(age);
         if (unchecked.isEmpty() || (piece.steps().size() <= MOST_STEPS && piece.bytes() <= MOST_BYTES)) {
             return afterChecks(piece, chain -> trips.send(ending, chain));
         }
@@ -237,20 +263,26 @@ final class Attempt {
         } else if (!clusterChecks()) {
             return runAgain(Mode.LOCKED, 0, "the cluster is not yet upgraded");
         }
+        List<Pieces.Seen> sent = unchecked;
+        unchecked = new ArrayList<>(0);
         try {
-            return sender.apply(client.pieces.chain(unchecked, piece))
-                    .exceptionallyCompose(error -> judge(TwinlogException.unwrap(error), piece));
+            return sender.apply(client.pieces.chain(sent, piece)).exceptionallyCompose(thrown -> {
+                Throwable error = TwinlogException.unwrap(thrown);
+                if (error instanceof TwinlogException failure && failure.code() == ErrorCode.CONFLICT) {
+                    noteHotRows(sent, piece);
+                }
+                return judge(error);
+            });
         } catch (TwinlogException pastALimit) {
-            return judge(pastALimit, piece);
+            return judge(pastALimit);
         }
     }
 
     /** An error stands only if it came after the checks, or says nothing about the data. */
-    private CompletableFuture<Result> judge(Throwable thrown, Piece last) {
+    private CompletableFuture<Result> judge(Throwable thrown) {
         if (!(thrown instanceof TwinlogException error)) {
             return CompletableFuture.failedFuture(thrown);
         } else if (error.code() == ErrorCode.CONFLICT) {
-            noteHotRows(last);
             next = afterConflict();
         } else if (error.code() == ErrorCode.WRONG_EPOCH && askedEpoch == 0) {
             return runAgain(afterConflict(), error.epoch(), "a reset followed its reads");
@@ -273,13 +305,10 @@ final class Attempt {
         };
     }
 
-    /** A stale read may fail its check for its age alone. */
-    private void noteHotRows(Piece last) {
-        if (mode == Mode.STALE) {
-            return;
-        }
+    /** Those that it both read and wrote. */
+ private void noteHotRows(List<Pieces.Seen> sent, Piece last) {
         heldWrites.addAll(last.steps());
-        for (Pieces.Seen seen : unchecked) {
+        for (Pieces.Seen seen : sent) {
             if (!seen.piece().statement().mayWrite()
                     && Overlap.mayChange(heldWrites, seen.piece().steps())) {
                 client.hotRows.add(seen.piece(), client.timing);

@@ -77,6 +77,13 @@ record Calls(
         new Submission(command, statement, hasEffect, terms, callback).start();
     }
 
+    /** For a read that a commit will check. */
+    void readForCheck(Command command, Statement statement, Call.Terms terms, Callback callback) {
+        Submission read = new Submission(command, statement, false, terms, callback);
+        read.preferFollower();
+        read.start();
+    }
+
     CompletableFuture<Result> call(
             Command command, @Nullable Statement statement, boolean hasEffect, Call.Terms terms) {
         CompletableFuture<Result> future = promise();

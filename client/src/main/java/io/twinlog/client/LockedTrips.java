@@ -62,11 +62,14 @@ final class LockedTrips {
         long left = terms.deadline() - calls.timing().now();
         if (left < IDLE_NANOS && !watchesDeadline) {
             watchesDeadline = true;
-            var unused = calls.after(Math.max(0, left)).thenRun(() -> {
-                if (resting) {
-                    release();
-                }
-            });
+            var unused = calls.after(Math.max(0, left)).thenRun(this::releaseIfResting);
+        }
+    }
+
+    void releaseIfResting() {
+        if (resting) {
+            resting = false;
+            release();
         }
     }
 

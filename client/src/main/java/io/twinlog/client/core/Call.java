@@ -55,7 +55,8 @@ public abstract class Call {
     /** In the queue for the lock manager, lowest first. Zero until it has joined. */
     long place;
 
-    int retries;
+    boolean prefersFollower;
+ int retries;
     long retryAt;
 
     long sequence;
@@ -86,6 +87,11 @@ public abstract class Call {
     protected abstract void done(Reply.Done done);
 
     protected abstract void failed(Reply.Failed failed);
+
+    /** The lock manager holds each answer for a round of the log, which adds up over several reads in a row. */
+    public final void preferFollower() {
+        prefersFollower = true;
+    }
 
     protected final boolean isRenewal() {
         return command instanceof Command.RenewLease;

@@ -56,7 +56,7 @@ public final class ClientCore {
         nodes = new Nodes(driver, timing, settings, new Replies());
         locator = new Locator(nodes, driver.randomLong() | 1);
         session = new Session(timing, locator, catalog, this::nextSequence, this::onRefused);
-        localCalls = new LocalCalls(timing, nodes, this::nextSequence, session::submit, this::onRefused);
+        localCalls = new LocalCalls(timing, nodes, locator, this::nextSequence, session::submit, this::onRefused);
         watches = new Watches(
                 timing, nodes, this::nextSequence, settings.holdings().changes());
         ticker = new Alarm(driver, timing, this::tick);

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class LocalCalls {
     private final Timing timing;
     private final Nodes nodes;
+ private final Locator locator;
     private final LongSupplier sequences;
     private final Consumer<Call> toLockManager;
     private final BiConsumer<Call, Reply.Failed> onRefused;
@@ -22,12 +23,12 @@ final class LocalCalls {
 
     LocalCalls(
             Timing timing,
-            Nodes nodes,
-            LongSupplier sequences,
+            Nodes nodes, Locator locator, LongSupplier sequences,
             Consumer<Call> toLockManager,
             BiConsumer<Call, Reply.Failed> onRefused) {
         this.timing = timing;
         this.nodes = nodes;
+ this.locator = locator;
         this.sequences = sequences;
         this.toLockManager = toLockManager;
         this.onRefused = onRefused;
@@ -66,7 +67,8 @@ final class LocalCalls {
     }
 
     private @Nullable Connection anyNodeFor(Call call, long now) {
-        return call.command instanceof Command.Read read && read.stale() ? nodes.staleReader(now) : nodes.reader(now);
+        Connection best = call.command instanceof Command.Read read && read.stale() ? nodes.staleReader(now) : nodes.reader(now);
+        return call.prefersFollower && best != null && best == locator.manager() ? nodes.readerBesides(best, now) : best;
     }
 
     private static boolean canMove(Call call) {

@@ -113,15 +113,31 @@ final class Nodes {
                 .orElse(null);
     }
 
+    /** The next best reader, once that has welcomed this client. Until then, the given one. */
+    Connection readerBesides(Connection busy, long now) {
+        for (Node node : preferredReaders) {
+            Connection other = node == busy.node ? null : ifWell(node, now);
+            if (other != null) {
+                return other.founded() ? other : busy;
+            }
+        }
+        return busy;
+    }
+
     /** A node that has failed gets no reads until it has welcomed a new connection, which is started here. */
     private @Nullable Connection firstWell(Iterable<Node> candidates, long now) {
         for (Node node : candidates) {
-            Connection connection = now < node.avoidForReadsUntil ? null : connectIfRested(node, now);
-            if (connection != null && node.problem == null && !connection.suspect(now)) {
+            Connection connection = ifWell(node, now);
+            if (connection != null) {
                 return connection;
             }
         }
         return null;
+    }
+
+    private @Nullable Connection ifWell(Node node, long now) {
+        Connection connection = now < node.avoidForReadsUntil ? null : connectIfRested(node, now);
+        return connection != null && node.problem == null && !connection.suspect(now) ? connection : null;
     }
 
     /** Returns the reason if this client must not use the node. */

@@ -244,18 +244,34 @@ class CheckedReadsTest extends EngineScenario {
         for (int attempt = 1; attempt <= 2; attempt++) {
             await(open.tx().getAsync(MEMORY, id("b")));
             await(increment(db, "b", MEMORY));
-            open.tx().put(MEMORY, row("b", 0));
+            open.tx().put(OUT, row("b", 0));
             assertWaits(open.commit());
         }
         await(open.tx().getAsync(MEMORY, id("b")));
         assertWaits(increment(db, "b", MEMORY));
         await(open.commit());
+    }
 
-        OpenTransaction next = open();
-        await(next.tx().getAsync(MEMORY, id("b")));
-        assertThat(status(manager()).locks())
-                .as("locks on a row that was fought over")
-                .isPositive();
+    @Test
+    void aRowThatWasFoughtOverIsLockedAloneAndTheOthersAreStillChecked() {
+        OpenTransaction loser = open();
+        await(loser.tx().getForUpdateAsync(MEMORY, id("b")));
+        await(increment(db, "b", MEMORY));
+        loser.tx().put(MEMORY, row("b", 0));
+        assertWaits(loser.commit());
+
+        for (boolean commits : List.of(true, false)) {
+            OpenTransaction next = open();
+            await(next.tx().getAsync(MEMORY, id("d")));
+            await(next.tx().getForUpdateAsync(MEMORY, id("b")));
+            assertThat(status(manager()).locks()).isOne();
+            await(increment(db, "d", MEMORY));
+            next.tx().put(MEMORY, row("b", 0));
+
+            assertWaits(commits ? next.commit() : next.abort(new IllegalStateException("untrue")));
+            assertNothingIsLocked();
+        }
+        assertThat(count(MEMORY, "b")).isEqualTo(2);
     }
 
     @Test
