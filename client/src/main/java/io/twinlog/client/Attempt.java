@@ -37,7 +37,7 @@ final class Attempt {
 
     private final Calls calls;
     private final Client client;
-    private final long askedEpoch;
+    private final Call.Terms asked;
     private final long age;
     private final Mode mode;
     private List<Pieces.Seen> unchecked = new ArrayList<>();
@@ -49,7 +49,7 @@ final class Attempt {
     private int steps;
     private long bytes;
     private boolean hasRead;
- private boolean hasAskedNode;
+    private boolean hasAskedNode;
     private boolean hasReadThatCanFail;
     private volatile boolean wantsLocks;
     private @Nullable LockedTrips locked;
@@ -59,7 +59,7 @@ final class Attempt {
         this.calls = calls;
         this.client = calls.client();
         this.terms = terms;
-        this.askedEpoch = terms.epoch();
+        this.asked = terms;
         this.age = age;
         this.mode = mode;
         this.next = mode;
@@ -155,7 +155,7 @@ final class Attempt {
     }
 
     private LockedTrips trips(long withAge) {
-        locked = locked != null ? locked : new LockedTrips(calls, terms, withAge);
+        locked = locked != null ? locked : new LockedTrips(calls, terms, asked, withAge);
         return locked;
     }
 
@@ -220,7 +220,8 @@ final class Attempt {
     }
 
     CompletableFuture<Result> commit(Piece last) {
-        boolean oneShot = locked == null && (isFree(last) || (!wantsLocks && last.steps().isEmpty()));
+        boolean oneShot =
+                locked == null && (isFree(last) || (!wantsLocks && last.steps().isEmpty()));
         return oneShot ? afterChecks(last, this::runOneShot) : underLocks(Ending.COMMIT, last);
     }
 
@@ -284,7 +285,7 @@ final class Attempt {
             return CompletableFuture.failedFuture(thrown);
         } else if (error.code() == ErrorCode.CONFLICT) {
             next = afterConflict();
-        } else if (error.code() == ErrorCode.WRONG_EPOCH && askedEpoch == 0) {
+        } else if (error.code() == ErrorCode.WRONG_EPOCH && asked.epoch() == 0) {
             return runAgain(afterConflict(), error.epoch(), "a reset followed its reads");
         } else if (mayPrecedeChecks(error)) {
             return runAgain(Mode.LOCKED, error.epoch(), error.getMessage());
@@ -306,7 +307,7 @@ final class Attempt {
     }
 
     /** Those that it both read and wrote. */
- private void noteHotRows(List<Pieces.Seen> sent, Piece last) {
+    private void noteHotRows(List<Pieces.Seen> sent, Piece last) {
         heldWrites.addAll(last.steps());
         for (Pieces.Seen seen : sent) {
             if (!seen.piece().statement().mayWrite()

@@ -113,7 +113,7 @@ final class Attempts<T extends @Nullable Object> {
     }
 
     private CompletableFuture<Optional<Committed<T>>> retryOrFail(Throwable error) {
- attempt.abandon();
+        attempt.abandon();
         if (error instanceof TwinlogException failure && worthRetrying(failure.code())) {
             // A failed check says nothing of how busy the cluster is.
             long pause =

@@ -17,6 +17,7 @@ final class LockedTrips {
     private static final long IDLE_NANOS = Limits.TRANSACTION_IDLE_MS * Timing.MS;
 
     private final Calls calls;
+    private final Call.Terms firstTerms;
     private final Call.Terms terms;
     private final long id;
     private final long age;
@@ -28,7 +29,9 @@ final class LockedTrips {
     /** Whether the lock manager keeps its locks, and waits for the next trip. */
     private volatile boolean resting;
 
-    LockedTrips(Calls calls, Call.Terms terms, long age) {
+    /** @param firstTerms may name the epoch of earlier reads. Later trips need not, since a reset takes their locks. */
+    LockedTrips(Calls calls, Call.Terms firstTerms, Call.Terms terms, long age) {
+        this.firstTerms = firstTerms;
         this.calls = calls;
         this.terms = terms;
         this.id = calls.client().lastTransactionId.incrementAndGet();
@@ -46,7 +49,7 @@ final class LockedTrips {
         resting = false;
         schemaAtLastSend = calls.client().catalog.newest();
         Command part = new Command.Part(id, age, first, ending, statement.inline(), piece.arguments());
-        return calls.call(part, statement, ending == Ending.COMMIT && !footprint.isEmpty(), terms)
+        return calls.call(part, statement, ending == Ending.COMMIT && !footprint.isEmpty(), first ? firstTerms : terms)
                 .whenComplete((result, error) -> {
                     if (error == null && ending == Ending.CONTINUE) {
                         rest();

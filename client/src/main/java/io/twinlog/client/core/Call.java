@@ -56,7 +56,7 @@ public abstract class Call {
     long place;
 
     boolean prefersFollower;
- int retries;
+    int retries;
     long retryAt;
 
     long sequence;

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class LocalCalls {
     private final Timing timing;
     private final Nodes nodes;
- private final Locator locator;
+    private final Locator locator;
     private final LongSupplier sequences;
     private final Consumer<Call> toLockManager;
     private final BiConsumer<Call, Reply.Failed> onRefused;
@@ -23,12 +23,14 @@ final class LocalCalls {
 
     LocalCalls(
             Timing timing,
-            Nodes nodes, Locator locator, LongSupplier sequences,
+            Nodes nodes,
+            Locator locator,
+            LongSupplier sequences,
             Consumer<Call> toLockManager,
             BiConsumer<Call, Reply.Failed> onRefused) {
         this.timing = timing;
         this.nodes = nodes;
- this.locator = locator;
+        this.locator = locator;
         this.sequences = sequences;
         this.toLockManager = toLockManager;
         this.onRefused = onRefused;
@@ -67,8 +69,11 @@ final class LocalCalls {
     }
 
     private @Nullable Connection anyNodeFor(Call call, long now) {
-        Connection best = call.command instanceof Command.Read read && read.stale() ? nodes.staleReader(now) : nodes.reader(now);
-        return call.prefersFollower && best != null && best == locator.manager() ? nodes.readerBesides(best, now) : best;
+        Connection best =
+                call.command instanceof Command.Read read && read.stale() ? nodes.staleReader(now) : nodes.reader(now);
+        return call.prefersFollower && best != null && best == locator.manager()
+                ? nodes.readerBesides(best, now)
+                : best;
     }
 
     private static boolean canMove(Call call) {

@@ -180,6 +180,19 @@ class CheckedReadsTest extends EngineScenario {
     }
 
     @Test
+    void aResetAfterAnAttemptHasBegunToLockIsOnlyAConflict() {
+        OpenTransaction open = open();
+        await(open.tx().getAsync(MEMORY, id("b")));
+        open.tx().takeLocks();
+        await(open.tx().getAsync(MEMORY, id("d")));
+        reset();
+        await(db.tables().schemaAsync());
+
+        assertWaits(open.commit());
+        assertThat(open.attempts()).isEqualTo(2);
+    }
+
+    @Test
     void aTableThatIsMadeAgainFailsTheCheck() {
         OpenTransaction open = open();
         await(open.tx().getAsync(OUT, id("absent")));
