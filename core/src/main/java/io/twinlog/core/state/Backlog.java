@@ -21,8 +21,8 @@ public final class Backlog {
 
     private static final int MOST_ROUNDS = 3;
     // Work is counted in large entries. Less than one is not worth waking a thread for.
-    private static final int WORK_PER_HELPER = 8;
-    private static final int WORK_PER_ROUND = Appliers.MOST * WORK_PER_HELPER;
+    private static final int WORK_PER_HELPER = 12;
+    private static final int WORK_PER_ROUND = (Appliers.MOST - 1) * WORK_PER_HELPER;
 
     /** Is told at a round's end, with the gate shut. */
     public interface Listener {

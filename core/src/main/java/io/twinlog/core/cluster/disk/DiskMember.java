@@ -1,4 +1,5 @@
 package io.twinlog.core.cluster.disk;
+import io.twinlog.raft.Entry;
 
 import io.twinlog.core.cluster.DiskMachine;
 import io.twinlog.core.cluster.membership.Context;
@@ -13,11 +14,16 @@ public final class DiskMember {
     /** A flush of the tables is much more work than one of the log. */
     private static final int TABLE_STALL_FACTOR = 10;
 
+    // Up to so many entries, none larger than this, may wait for each other on a follower.
+    private static final int MOST_GATHERED = 64;
+    private static final int LARGEST_GATHERED_BYTES = 16 << 10;
+
     public final Group group;
     public final DiskTables tables;
     private final Context context;
     private final DiskLog log;
     private final Retention retention;
+    private long gatheringUntil = Long.MIN_VALUE;
 
     DiskMember(Context context, DiskMachine machine, Member self, Charter charter, DiskImage image, Tally tally) {
         this.context = context;
@@ -71,7 +77,8 @@ public final class DiskMember {
         group.flush();
         RaftLog entries = group.raft.log();
         int batchBytes = context.settings.sizes().appendBytes();
-        if (mayApply()) {
+        if (mayApply() && !isGathering()) {
+            gatheringUntil = context.now() + context.pace.urgent();
             boolean flush = tables.flushDue();
             tables.apply(entries.entriesAfter(applied(), entries.commitIndex(), batchBytes), flush, written -> {
                 if (flush) {
@@ -82,7 +89,27 @@ public final class DiskMember {
         }
         group.raft.trim(applied(), batchBytes);
         group.noteApplied(applied());
-        return mayApply() ? 0 : group.deadline();
+        if (!mayApply()) {
+            return group.deadline();
+        }
+        return isGathering() ? Math.min(gatheringUntil, group.deadline()) : 0;
+    }
+
+    /**
+     * Nobody waits for a follower's tables, and a write to them costs little more for many commits than for one. So
+     * after a write, small commits wait a while for each other.
+     */
+    private boolean isGathering() {
+        RaftLog entries = group.raft.log();
+        boolean gathering = context.now() < gatheringUntil
+                && group.raft.leader() != null
+                && !group.raft.isLeader()
+                && entries.commitIndex() - applied() < MOST_GATHERED;
+        for (long index = applied() + 1; gathering && index <= entries.commitIndex(); index++) {
+            Entry entry = entries.entry(index);
+            gathering = DiskTables.isEngineCommand(entry) && entry.sizeInBytes() <= LARGEST_GATHERED_BYTES;
+        }
+        return gathering;
     }
 
     void truncateLog(boolean someoneIsBehind) {

@@ -81,6 +81,11 @@ public final class DiskTables {
         return out.toByteArray();
     }
 
+    static boolean isEngineCommand(Entry entry) {
+        byte[] payload = entry.payload();
+        return payload != null && payload[0] == ENGINE_COMMAND;
+    }
+
     /** The rosters that these entries propose. */
     static List<Roster> amendmentsIn(List<Entry> entries) {
         return entries.stream()
