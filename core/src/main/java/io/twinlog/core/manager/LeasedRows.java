@@ -11,7 +11,7 @@ import org.agrona.collections.LongHashSet;
 
 /** Rows of closed leases that one small transaction is to delete. */
 final class LeasedRows {
-    private static final int MOST_ROWS = 128;
+    private static final int MOST_ROWS = 512;
     private static final int MOST_BYTES = 256 << 10;
 
     private final Map<Table, List<byte[]>> keys = new LinkedHashMap<>();

@@ -85,13 +85,8 @@ public final class MemoryStore implements SharedStore, AutoCloseable {
         tables.rosterOwner = host.owner;
     }
 
-    /** Whether the lease has had so many rows that only a search of the tables finds them all. For the sole owner. */
-    public boolean isUnlisted(long lease) {
-        return tables.isUnlisted(lease);
-    }
-
     /**
-     * Visits the rows of a lease that is not {@link #isUnlisted unlisted}, some perhaps twice. Returns false if the visitor stopped it, or if it has done enough work for one step. Each call starts anew, so the caller gets further by deleting the rows. For the sole owner.
+     * Visits the rows of a lease, some perhaps twice. Returns false if the visitor stopped it, or if it has done enough work for one step. Each call starts anew, so the caller gets further by deleting the rows. For the sole owner.
      */
     public boolean visitRowsOf(long lease, LeasedRowVisitor visitor) {
         return tables.visitRowsOf(lease, visitor);

@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * nothing, so threads share nothing here. A roster that fills up drops the addresses that no longer hold a row of its
  * lease, and grows only if most still do.
  *
- * <p>A lease with a large share of all rows is <i>unlisted</i> and costs nothing more: searching the tables for its rows
- * is in proportion to them anyway.
+ * <p>A lease with a large share of all rows is <i>unlisted</i> and costs nothing more. When it ends, a
+ * {@link HeapWalk} lists its rows again, which is in proportion to them anyway.
  */
 final class Rosters {
     // A roster is a block: the header, whose value length is the count; its name; and tagged addresses.
@@ -39,7 +39,9 @@ final class Rosters {
     private static final int UNLISTED_DIVISOR = 256;
 
     /** The stale addresses that one visit passes over. */
-    private static final int MOST_PASSED = 512;
+    private static final int MOST_PASSED = 2048;
+    /** The blocks that one step of a walk passes over. */
+    private static final int MOST_WALKED = 32 << 10;
 
     private static final int MOST_WAITING = 64;
     private static final long SPREAD = 0x9E3779B97F4A7C15L;
@@ -110,8 +112,35 @@ final class Rosters {
         }
     }
 
-    boolean isUnlisted(long lease) {
-        return blocks.get(name(lease, 0)) == UNLISTED;
+    /** Lists the rows that are written under an unlisted lease from now on. Returns false if it was not unlisted. */
+    boolean relist(long lease) {
+        boolean unlisted = blocks.get(name(lease, 0)) == UNLISTED;
+        if (unlisted) {
+            blocks.remove(name(lease, 0));
+        }
+        return unlisted;
+    }
+
+    /**
+     * Enrols and visits the lease's rows among the next blocks of a walk. They are then found again, should their deletion fail.
+     * Returns false at the walk's end.
+     */
+    boolean walk(HeapWalk walk, long lease, LeasedRowVisitor visitor) {
+        // Enrolling may allocate, which leaves the walk valid, as any other write does.
+        for (int left = MOST_WALKED; left > 0; left--) {
+            long block = walk.next();
+            if (block == 0) {
+                return false;
+            }
+            MemoryTable table = tableIfRowOf(block, lease);
+            if (table != null) {
+                enrol(block, 0);
+                if (!visitor.visit(table, keyOf(block), Block.valueLength(block))) {
+                    break;
+                }
+            }
+        }
+        return true;
     }
 
     /** Returns false if it stopped before the end. */
@@ -246,8 +275,11 @@ final class Rosters {
      */
     private @Nullable MemoryTable tableOfLive(long address, long lease) {
         long row = TaggedAddress.block(address);
-        boolean live = address == tagged(row) && Block.kind(row) == Block.ROW && leaseOf(row) == lease;
-        return live ? set.live(Block.owner(row)) : null;
+        return address == tagged(row) ? tableIfRowOf(row, lease) : null;
+    }
+
+    private @Nullable MemoryTable tableIfRowOf(long block, long lease) {
+        return Block.kind(block) == Block.ROW && leaseOf(block) == lease ? set.live(Block.owner(block)) : null;
     }
 
     private long create(long lease, int part, int capacity) {

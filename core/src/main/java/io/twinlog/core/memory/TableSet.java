@@ -8,6 +8,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
+import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** A store's tables, by the numbers that their blocks carry, and the state that all its accesses share. */
@@ -26,6 +27,9 @@ final class TableSet {
     int rosterOwner = -1;
 
     final Queue<Long> leasesToForget = new ConcurrentLinkedQueue<>();
+
+    /** By lease, for those that were unlisted when they ended. */
+    private final Long2ObjectHashMap<HeapWalk> walks = new Long2ObjectHashMap<>();
 
     private final AtomicLong reportedBytes = new AtomicLong();
     /** By holder's bit. */
@@ -168,17 +172,26 @@ final class TableSet {
         }
     }
 
-    boolean isUnlisted(long lease) {
-        completeRosters();
-        return Arrays.stream(allocators).anyMatch(allocator -> allocator.rosters.isUnlisted(lease));
-    }
-
+    /** A row that moves behind a walk is not missed, since its lease is listed again before the walk begins. */
     boolean visitRowsOf(long lease, LeasedRowVisitor visitor) {
         completeRosters();
-        return Arrays.stream(allocators).allMatch(allocator -> allocator.rosters.visit(lease, visitor));
+        for (Allocator allocator : allocators) {
+            if (allocator.rosters.relist(lease)) {
+                walks.put(lease, new HeapWalk(heap));
+            }
+        }
+        if (!Arrays.stream(allocators).allMatch(allocator -> allocator.rosters.visit(lease, visitor))) {
+            return false;
+        }
+        HeapWalk walk = walks.get(lease);
+        if (walk != null && !ownersAllocator.rosters.walk(walk, lease, visitor)) {
+            walks.remove(lease);
+        }
+        return walk == null;
     }
 
     void forgetLease(long lease) {
+        walks.remove(lease);
         completeRosters();
         for (Allocator allocator : allocators) {
             allocator.rosters.forget(lease, ownersAllocator);

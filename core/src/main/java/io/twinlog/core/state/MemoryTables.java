@@ -31,15 +31,11 @@ public final class MemoryTables {
     /** By id. Looked up a dozen times in every transaction. */
     private @Nullable MemoryTable[] tables = new MemoryTable[Schema.FIRST_TABLE_ID];
 
-    /** By id. Workers only ever set one, so they need not agree on who does. */
-    private boolean[] withLeasedRows = new boolean[Schema.FIRST_TABLE_ID];
-
     /** By the id of an index. */
     private final Int2ObjectHashMap<Indexed> indexes = new Int2ObjectHashMap<>();
 
     private record Indexed(MemoryTable rows, IndexedColumns columns) {}
 
-    private @Nullable TableAccess loopsLatching;
     private long leaseWrites;
 
     MemoryTables(Gate gate, long hashSeed) {
@@ -59,14 +55,6 @@ public final class MemoryTables {
         return store;
     }
 
-    /** For the loop to read with while the gate is open. It must release the latches before it does anything else. */
-    public TableAccess latchingAccess() {
-        if (loopsLatching == null) {
-            loopsLatching = store.newAccess(TableAccess.Mode.LATCHING);
-        }
-        return loopsLatching;
-    }
-
     /** Shuts the gate, so that the loop may read the table without latches. */
     public MemoryTable owned(int id) {
         gate.shut();
@@ -80,11 +68,6 @@ public final class MemoryTables {
     /** Null if it is not a memory table, or not yet or no longer there. */
     public @Nullable MemoryTable find(int id) {
         return id < tables.length ? tables[id] : null;
-    }
-
-    /** False only if no row of the table has a lease, which spares it the search when a lease ends. */
-    public boolean mayHaveLeasedRows(int id) {
-        return id < withLeasedRows.length && withLeasedRows[id];
     }
 
     /** Changes whenever any lease does. */
@@ -118,9 +101,6 @@ public final class MemoryTables {
                 access.forgetLease(Values.bits(key.array(), key.offset()) ^ Long.MIN_VALUE);
             }
         } else {
-            if (value[offset] != 0 && !withLeasedRows[id]) {
-                withLeasedRows[id] = true;
-            }
             oldLength = access.put(table(id), key, value, offset, length, undo);
         }
         undo.setInt(lengthAt, oldLength);
@@ -218,7 +198,6 @@ public final class MemoryTables {
     private void add(int id, MemoryTable table) {
         if (id >= tables.length) {
             tables = Arrays.copyOf(tables, 2 * id);
-            withLeasedRows = Arrays.copyOf(withLeasedRows, 2 * id);
         }
         tables[id] = table;
     }

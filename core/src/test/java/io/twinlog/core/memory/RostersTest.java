@@ -79,8 +79,44 @@ class RostersTest {
             put(store.access(), key, 2, 0);
         }
 
-        assertThat(store.isUnlisted(1)).isTrue();
+        assertThat(store.visitRowsOf(1, (_, _, _) -> true))
+                .as("one step lists all")
+                .isFalse();
+        assertThat(store.visitRowsOf(2, (_, _, _) -> true))
+                .as("one step lists all")
+                .isTrue();
         assertEmptiedExactly(2);
+    }
+
+    @Test
+    void anUnlistedLeaseLosesEveryRowThoughRowsMoveAndDeletesFail() {
+        SplittableRandom random = new SplittableRandom(1);
+        for (int key = 0; key < 100_000; key++) {
+            put(store.access(), key, 1 + key % 2, 200);
+        }
+
+        Set<Integer> found = new HashSet<>();
+        boolean complete;
+        do {
+            found.clear();
+            complete = store.visitRowsOf(1, (_, key, _) -> {
+                found.add(new ByteSource(key).readInt());
+                return found.size() < 100;
+            });
+            if (random.nextInt(10) > 0) {
+                found.forEach(key -> remove(store.access(), key));
+            }
+            for (int left = 20; left > 0; left--) {
+                int key = random.nextInt(100_000);
+                Long lease = leaseByKey.get(key);
+                if (lease != null) {
+                    put(store.access(), key, lease, random.nextInt(300));
+                }
+            }
+            var _ = store.maintain();
+        } while (!complete || !found.isEmpty());
+
+        assertThat(leaseByKey.values()).hasSize(50_000).containsOnly(2L);
     }
 
     @Test
@@ -116,7 +152,6 @@ class RostersTest {
 
     /** Deletes what is listed, a few rows at a time, until nothing is. */
     private void assertEmptiedExactly(long lease) {
-        assertThat(store.isUnlisted(lease)).isFalse();
         Set<Integer> found = new HashSet<>();
         boolean complete;
         do {

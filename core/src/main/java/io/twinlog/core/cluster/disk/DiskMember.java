@@ -1,11 +1,11 @@
 package io.twinlog.core.cluster.disk;
-import io.twinlog.raft.Entry;
 
 import io.twinlog.core.cluster.DiskMachine;
 import io.twinlog.core.cluster.membership.Context;
 import io.twinlog.core.cluster.membership.Group;
 import io.twinlog.core.cluster.messages.Charter;
 import io.twinlog.raft.Ballot;
+import io.twinlog.raft.Entry;
 import io.twinlog.raft.Member;
 import io.twinlog.raft.RaftLog;
 
