@@ -121,10 +121,11 @@ final class Attempt {
         }
         // One current read makes the node catch up. A caller with nothing else to do has probably just written.
         boolean stale = hasAskedNode || (mode == Mode.STALE && client.openTransactions.get() > 1);
+        boolean first = !hasAskedNode && mode == Mode.STALE;
         hasAskedNode = true;
         CompletableFuture<Result> answer = calls.promise();
         Command command = new Command.Read(read.statement().inline(), read.arguments(), stale);
-        calls.readForCheck(command, read.statement(), terms, (result, error) -> {
+        calls.readForCheck(command, read.statement(), first, terms, (result, error) -> {
             if (result != null) {
                 onRead(writes, read, result);
                 answer.complete(result);

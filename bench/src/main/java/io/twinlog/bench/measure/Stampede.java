@@ -16,6 +16,7 @@ import io.twinlog.client.Scan;
 import io.twinlog.client.Steps;
 import io.twinlog.client.Twinlog;
 import io.twinlog.launcher.NodeSpec;
+import io.twinlog.launcher.Waiting;
 import io.twinlog.protocol.ColumnType;
 import io.twinlog.protocol.Outcome;
 import io.twinlog.protocol.TableDefinition;
@@ -116,30 +117,31 @@ final class Stampede implements AutoCloseable {
     static Figures afterReset(Trial trial) {
         try (Stampede stampede = new Stampede(trial)) {
             trial.wave();
-            trial.progress.accept("warm-up %,.0f admissions/s".formatted(stampede.calmRate()));
-            double calm = stampede.calmRate();
-            trial.note("calmPerSecond", calm);
-            return trial.during(
-                    Duration.ofSeconds(1), () -> trial.note("shareOfCalm", stampede.rateAfterReset() / calm));
+            return trial.during(Duration.ofSeconds(1), () -> {
+                trial.note("warmPerSecond", stampede.warmRate());
+                double calm = stampede.rateAfterReset(false);
+                trial.note("calmPerSecond", calm);
+                trial.note("shareOfCalm", stampede.rateAfterReset(true) / calm);
+            });
         }
     }
 
-    /** Into empty tables, with every user cached, a few calls open and nothing beside them. */
-    private double calmRate() {
-        new TableLoader(other, trial.progress).createEmpty(List.of(CLAIMS, CONNECTIONS));
+    /** With no reset before it. It also warms up the driver. */
+    private double warmRate() {
         start(CALM_OPEN, PATIENT);
         return awaitRate();
     }
 
-    private double rateAfterReset() {
-        List<NodeSpec> nodes = Recoveries.managerFirst(trial);
-        String[] majority =
-                nodes.stream().limit(nodes.size() / 2 + 1).map(NodeSpec::name).toArray(String[]::new);
-        trial.cluster.kill(majority);
-        start(STAMPEDE_OPEN, HASTY);
-        runsLongPrograms = true;
+    /** Every node restarts, so that the lock manager is as cold each time. A calm return has few calls open, and all are patient. */
+    private double rateAfterReset(boolean stampede) {
+        String[] nodes = trial.cluster.nodes().stream().map(NodeSpec::name).toArray(String[]::new);
+        trial.cluster.kill(nodes);
+        // A call that was sent to a node that is gone would have an unknown outcome.
+        Waiting.sleep(HASTY);
+        start(stampede ? STAMPEDE_OPEN : CALM_OPEN, stampede ? HASTY : PATIENT);
+        runsLongPrograms = stampede;
         IntStream.range(0, LONG_PROGRAMS_OPEN).forEach(_ -> runLongProgram());
-        trial.cluster.start(majority);
+        trial.cluster.start(nodes);
         trial.await("the first admission", () -> admitted.sum() > 0);
         CompletableFuture<Long> registration = CompletableFuture.supplyAsync(trial::registration);
         double rate = awaitRate();
@@ -161,6 +163,7 @@ final class Stampede implements AutoCloseable {
 
     private void start(int open, Duration timeoutOfEveryThird) {
         admitted.reset();
+        unknown.reset();
         firstAnswerNanos.set(0);
         for (int client = 0; client < CLIENTS; client++) {
             Twinlog db = clients.get(client).withTimeout(client % 3 == 0 ? timeoutOfEveryThird : PATIENT);
@@ -214,8 +217,8 @@ final class Stampede implements AutoCloseable {
         long[] last = {System.nanoTime(), 0, failures.sum()};
         long end = trial.await("every device", () -> {
             long now = System.nanoTime();
-            if (runsLongPrograms && now - last[0] >= 1_000_000_000) {
-                trial.progress.accept("stampede: %,d admitted, %,d attempts failed"
+            if (now - last[0] >= 1_000_000_000) {
+                trial.progress.accept("  devices: %,d admitted, %,d attempts failed"
                         .formatted(admitted.sum() - last[1], failures.sum() - last[2]));
                 last[0] = now;
                 last[1] = admitted.sum();

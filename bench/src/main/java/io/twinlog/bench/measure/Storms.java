@@ -9,6 +9,7 @@ import io.twinlog.launcher.Waiting;
 import io.twinlog.protocol.ColumnType;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
@@ -25,6 +26,7 @@ final class Storms {
     private static final Duration PATIENT = Duration.ofMinutes(1);
     private static final int OPEN_PER_CLIENT = 64;
     private static final int OVERLOAD = 5;
+    private static final int OFFERERS = 6;
     private static final int STORM_ATTEMPTS = 3;
     private static final int BURST_CALLS = 150_000;
     private static final int HOT_ROW_THREADS = 1_000;
@@ -148,11 +150,24 @@ final class Storms {
         trial.note("leastClientsShareOfMean", shares.getMin() / shares.getAverage());
     }
 
+    /** From several threads, since one could not make so many calls. */
     private long offer(double rate, long start) {
+        try (ExecutorService threads = Executors.newFixedThreadPool(OFFERERS)) {
+            return IntStream.range(0, OFFERERS)
+                    .mapToObj(thread ->
+                            CompletableFuture.supplyAsync(() -> offer(thread, rate / OFFERERS, start), threads))
+                    .toList()
+                    .stream()
+                    .mapToLong(CompletableFuture::join)
+                    .sum();
+        }
+    }
+
+    private long offer(int thread, double rate, long start) {
         long made = 0;
         for (long elapsed = 0; elapsed < trial.run.length().toNanos(); elapsed = System.nanoTime() - start) {
             for (long due = (long) (rate * elapsed / 1e9); made < due; made++) {
-                crowd.call((int) (made % Crowd.CLIENTS), HASTY, STORM_ATTEMPTS, _ -> {});
+                crowd.call((int) ((made * OFFERERS + thread) % Crowd.CLIENTS), HASTY, STORM_ATTEMPTS, _ -> {});
             }
             LockSupport.parkNanos(PACE_NANOS);
         }

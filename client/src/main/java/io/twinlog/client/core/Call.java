@@ -56,6 +56,10 @@ public abstract class Call {
     long place;
 
     boolean prefersFollower;
+
+    /** Whether it is the first read of a transaction, and has yet to be let in. */
+    boolean begins;
+
     int retries;
     long retryAt;
 
@@ -91,6 +95,10 @@ public abstract class Call {
     /** The lock manager holds each answer for a round of the log, which adds up over several reads in a row. */
     public final void preferFollower() {
         prefersFollower = true;
+    }
+
+    public final void beginTransaction() {
+        begins = true;
     }
 
     protected final boolean isRenewal() {

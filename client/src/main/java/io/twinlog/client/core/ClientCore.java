@@ -56,7 +56,7 @@ public final class ClientCore {
         nodes = new Nodes(driver, timing, settings, new Replies());
         locator = new Locator(nodes, driver.randomLong() | 1);
         session = new Session(timing, locator, catalog, this::nextSequence, this::onRefused);
-        localCalls = new LocalCalls(timing, nodes, locator, this::nextSequence, session::submit, this::onRefused);
+        localCalls = new LocalCalls(timing, nodes, locator, this::nextSequence, session, this::onRefused);
         watches = new Watches(
                 timing, nodes, this::nextSequence, settings.holdings().changes());
         ticker = new Alarm(driver, timing, this::tick);
@@ -179,6 +179,7 @@ public final class ClientCore {
         }
         refuseIfRejected();
         session.tick(now);
+        localCalls.beginWhatFits();
         idle = !(busy || session.waiting() || localCalls.waiting() || locator.searching());
         long period =
                 locator.searchingEagerly(now) ? Timing.TICK_SEARCHING : idle ? Timing.TICK_IDLE : Timing.TICK_BUSY;
@@ -276,6 +277,7 @@ public final class ClientCore {
                 if (!localCalls.onDone(done) && !watches.onDone(done) && connection == locator.manager()) {
                     session.onDone(done);
                 }
+                localCalls.beginWhatFits();
             } else if (reply instanceof Reply.Failed failed) {
                 sawEpoch(failed.epoch());
                 if (!localCalls.onFailed(failed) && !watches.onFailed(failed) && connection == locator.manager()) {

@@ -3,10 +3,11 @@ package io.twinlog.client.core;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Reply;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -17,30 +18,59 @@ final class LocalCalls {
     private final Nodes nodes;
     private final Locator locator;
     private final LongSupplier sequences;
-    private final Consumer<Call> toLockManager;
+    private final Session session;
     private final BiConsumer<Call, Reply.Failed> onRefused;
     private final SentCalls inFlight = new SentCalls();
+
+    /**
+     * The first reads of transactions. Under overload they wait here, so that the cluster's work goes to those that have
+     * begun, and the rest are dropped for nothing.
+     */
+    private final Queue<Call> beginning = new ArrayDeque<>();
+
+    /** For the reads of transactions, several of which must fit in one timeout. */
+    private final Window window = new Window(16);
 
     LocalCalls(
             Timing timing,
             Nodes nodes,
             Locator locator,
             LongSupplier sequences,
-            Consumer<Call> toLockManager,
+            Session session,
             BiConsumer<Call, Reply.Failed> onRefused) {
         this.timing = timing;
         this.nodes = nodes;
         this.locator = locator;
         this.sequences = sequences;
-        this.toLockManager = toLockManager;
+        this.session = session;
         this.onRefused = onRefused;
     }
 
     boolean waiting() {
-        return !inFlight.isEmpty();
+        return !inFlight.isEmpty() || !beginning.isEmpty();
+    }
+
+    void beginWhatFits() {
+        for (Call call = beginning.peek(); call != null; call = beginning.peek()) {
+            long now = timing.recent();
+            long needed = 3 * (session.lastFlight() + 2 * window.lastFlight()) / 2;
+            if (call.deadline - now < Math.min(needed, call.timeout - call.timeout / 8)) {
+                beginning.remove().drop();
+            } else if (window.hasRoom(inFlight.size(), now) && !session.holdsBackOlderThan(call)) {
+                submit(beginning.remove());
+            } else {
+                return;
+            }
+        }
     }
 
     void submit(Call call) {
+        if (call.begins) {
+            call.begins = false;
+            beginning.add(call);
+            beginWhatFits();
+            return;
+        }
         long now = timing.recent();
         if (now >= call.runBy()) {
             call.drop();
@@ -60,7 +90,7 @@ final class LocalCalls {
         } else {
             call.sequence = sequences.getAsLong();
             call.connection = connection;
-            call.sentAt = now;
+            window.onSent(call, inFlight.size(), now);
             call.sendOn(connection, canMove(call) ? Math.min(call.runBy(), now + Timing.READ_PATIENCE) : call.runBy());
             inFlight.add(call);
             connection.localCalls++;
@@ -86,7 +116,7 @@ final class LocalCalls {
         } else if (call.command instanceof Command.Read read && (!read.stale() || why.code() == ErrorCode.TIMED_OUT)) {
             call.command = new Command.Run(read.program(), read.arguments());
             call.lastRefusal = why.code() == ErrorCode.TIMED_OUT ? why : call.lastRefusal;
-            toLockManager.accept(call);
+            session.submit(call);
         } else {
             onRefused.accept(call, why);
         }
@@ -96,6 +126,8 @@ final class LocalCalls {
     boolean onDone(Reply.Done done) {
         Call sent = settle(done.sequence());
         if (sent != null) {
+            window.onProgress(timing.recent());
+            window.onRan(sent, timing.recent());
             sent.done(done);
         }
         return sent != null;
@@ -106,6 +138,7 @@ final class LocalCalls {
         if (sent == null) {
             return false;
         }
+        window.onLost(sent, timing.recent());
         ErrorCode code = failed.code();
         if (sent.command instanceof Command.Admin) {
             sent.failed(failed);
@@ -128,6 +161,7 @@ final class LocalCalls {
     }
 
     void onSuspect(Connection connection) {
+        window.onInterruption();
         for (Call sent : take(each -> each.connection == connection && canMove(each))) {
             goElsewhere(sent, unavailable(connection.node.address + " is not answering"));
         }
@@ -150,6 +184,7 @@ final class LocalCalls {
     }
 
     void abandon(Predicate<Call> which, String why) {
+        Session.take(beginning, which).forEach(call -> call.abandon(false, why));
         for (Call sent : take(which)) {
             boolean hasLeft = connectionOf(sent).welcomed();
             String asked = connectionOf(sent).node.address + (hasLeft ? "" : ": " + Connection.NO_WELCOME);

@@ -32,7 +32,7 @@ final class Session {
     private final BiConsumer<Call, Reply.Failed> onRefused;
     private final UnsentCalls unsent = new UnsentCalls();
     private final SentCalls inFlight = new SentCalls();
-    private final Window window = new Window();
+    private final Window window = new Window(4);
 
     private long bytesInFlight;
     private Request.@Nullable FirstSent known;
@@ -57,6 +57,18 @@ final class Session {
 
     boolean waiting() {
         return !inFlight.isEmpty() || !unsent.isEmpty();
+    }
+
+    /** Whether a call that was made before this one waits for room in the window. */
+    boolean holdsBackOlderThan(Call call) {
+        Call first = unsent.first();
+        return first != null
+                && locator.manager() != null
+                && first.deadline - first.timeout <= call.deadline - call.timeout;
+    }
+
+    long lastFlight() {
+        return window.lastFlight();
     }
 
     void submit(Call call) {
@@ -120,8 +132,10 @@ final class Session {
 
     /** Asks again about each call that may have taken effect. The others simply start over. */
     void onAttached(Connection manager, Reply.Attached attached) {
+        if (known != null) {
+            window.restart(timing.recent());
+        }
         known = new Request.FirstSent(attached.session(), attached.diskPosition());
-        window.onInterruption();
         takeInFlight(call -> !call.wanted.getAsBoolean()).forEach(call -> call.abandon(true, UNWANTED));
         List<Call> harmless = takeInFlight(call -> !call.hasEffect);
         inFlight.matching(call -> true).forEach(call -> call.sendOn(manager, call.runBy()));

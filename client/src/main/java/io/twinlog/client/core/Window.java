@@ -16,7 +16,18 @@ final class Window {
     /** When nothing has run for this long, the calls that fill the window are stuck, and others may not be. */
     private static final long STUCK = 250 * Timing.MS;
 
+    /** A longer queue would only fill the node's memory, whatever the timeout. */
+    private static final long LONGEST_TARGET = 250 * Timing.MS;
+
+    /** Until a new lock manager has shown how fast it is. */
+    private static final int FIRST_CALLS = 32;
+
+    /** Its first answers may take this much longer, although nothing is stuck. */
+    private static final long COLD_START = 500 * Timing.MS;
+
+    private final int timeoutsPerTarget;
     private int size = MOST_CALLS;
+
     private long sent;
     /** The ordinal of the latest call that is known to have had its turn. */
     private long taken;
@@ -29,8 +40,24 @@ final class Window {
 
     private long lastFlight;
 
+    /** @param timeoutsPerTarget an answer should take a timeout divided by this */
+    Window(int timeoutsPerTarget) {
+        this.timeoutsPerTarget = timeoutsPerTarget;
+    }
+
     boolean hasRoom(int inFlight, long now) {
         return Math.min(inFlight, sent - taken) < size || now - lastRanAt >= STUCK;
+    }
+
+    long lastFlight() {
+        return lastFlight;
+    }
+
+    /** Another lock manager has attached the client, and may be cold. */
+    void restart(long now) {
+        onInterruption();
+        size = FIRST_CALLS;
+        lastRanAt = now + COLD_START;
     }
 
     /** Whether the call would probably be answered too late. One that has hardly waited is always worth trying. */
@@ -40,6 +67,7 @@ final class Window {
     }
 
     void onSent(Call call, int inFlight, long now) {
+        lastRanAt = inFlight == 0 ? Math.max(now, lastRanAt) : lastRanAt;
         call.ordinal = ++sent;
         call.sentAt = now;
         call.ranBefore = ran;
@@ -49,6 +77,7 @@ final class Window {
     /** The lock manager has run a call of this client, perhaps one that has been given up. */
     void onProgress(long now) {
         ran++;
+
         lastRanAt = now;
     }
 
@@ -77,7 +106,9 @@ final class Window {
     }
 
     private long target(Call call) {
-        return Math.max(call.timeout / 4, leastFlight == Timing.NEVER ? 0 : 2 * leastFlight);
+        return Math.max(
+                Math.min(call.timeout / timeoutsPerTarget, LONGEST_TARGET),
+                leastFlight == Timing.NEVER ? 0 : 2 * leastFlight);
     }
 
     private boolean isSlow(Call call, long flight) {

@@ -31,6 +31,8 @@ public final class Line {
     /** The place of the last one admitted. */
     private long front;
 
+    private long waitingWeight;
+    private int waitingCallers;
     private long admittedWeight;
     /** How long the last few stayed once they were admitted. */
     private long passageNanos;
@@ -73,11 +75,10 @@ public final class Line {
 
     private void advance(long nowNanos) {
         while (!waiting.isEmpty() && hasRoomFor(waiting.getFirst())) {
-            Pass next = waiting.removeFirst();
-            next.caller.inLine--;
-            next.caller.nanosPerCall = (nowNanos - next.sinceNanos) / (next.ownAhead + 1);
-            next.state = State.OUT;
-            if (admittedWeight == 0 || isInTime(next, 0, nowNanos)) {
+            Pass next = waiting.getFirst();
+            next.setWaiting(false);
+            // One that leaves nobody behind it costs nothing, and puts a forecast right that has become too gloomy.
+            if ((admittedWeight == 0 && waiting.isEmpty()) || isInTime(next, 0, nowNanos)) {
                 next.admit(nowNanos);
             }
             next.onTurn.run();
@@ -89,11 +90,15 @@ public final class Line {
         /** Where its last call's share of the line ends. */
         private long end;
 
-        private int inLine;
-        /** How long its last call waited, for each of its own that was ahead. */
-        private long nanosPerCall;
+        private long waitingWeight;
 
         private Caller() {}
+
+        /** Before its next call come its own, and as much again of each other caller's. */
+        private long forecastNanos() {
+            double ahead = Math.min(Line.this.waitingWeight, (double) waitingWeight * waitingCallers);
+            return (long) (passageNanos * ahead / capacity);
+        }
 
         /**
          * Gives a pass that is admitted at once, or waits, or neither if it would come too late.
@@ -103,13 +108,11 @@ public final class Line {
         public Pass join(long weight, long deadlineNanos, Runnable onTurn) {
             long now = clock.nowNanos();
             synchronized (Line.this) {
-                Pass pass = new Pass(this, weight, now, deadlineNanos, onTurn);
+                Pass pass = new Pass(this, weight, deadlineNanos, onTurn);
                 if (hasRoomFor(pass) && (waiting.isEmpty() || pass.place < waiting.getFirst().place)) {
                     pass.admit(now);
-                } else if (inLine == 0 || isInTime(pass, inLine * nanosPerCall, now)) {
-                    pass.state = State.WAITING;
-                    waiting.add(pass);
-                    inLine++;
+                } else if (waitingWeight == 0 || isInTime(pass, forecastNanos(), now)) {
+                    pass.setWaiting(true);
                 } else {
                     return pass;
                 }
@@ -125,26 +128,34 @@ public final class Line {
         private final long weight;
         private final long place;
         private final long arrival = ++arrivals;
-        private final int ownAhead;
+
         private final long deadlineNanos;
         private final Runnable onTurn;
-        private long sinceNanos;
+        private long admittedNanos;
         private volatile State state = State.OUT;
 
-        private Pass(Caller caller, long weight, long nowNanos, long deadlineNanos, Runnable onTurn) {
+        private Pass(Caller caller, long weight, long deadlineNanos, Runnable onTurn) {
             this.caller = caller;
             this.weight = weight;
             this.place = Math.max(front, caller.end);
-            this.ownAhead = caller.inLine;
-            this.sinceNanos = nowNanos;
+
             this.deadlineNanos = deadlineNanos;
             this.onTurn = onTurn;
+        }
+
+        private void setWaiting(boolean waits) {
+            var _ = waits ? waiting.add(this) : waiting.remove(this);
+            state = waits ? State.WAITING : State.OUT;
+            waitingCallers -= Long.signum(caller.waitingWeight);
+            caller.waitingWeight += waits ? weight : -weight;
+            waitingWeight += waits ? weight : -weight;
+            waitingCallers += Long.signum(caller.waitingWeight);
         }
 
         private void admit(long nowNanos) {
             front = Math.max(front, place);
             admittedWeight += weight;
-            sinceNanos = nowNanos;
+            admittedNanos = nowNanos;
             state = State.ADMITTED;
         }
 
@@ -169,10 +180,9 @@ public final class Line {
             synchronized (Line.this) {
                 if (state == State.ADMITTED) {
                     admittedWeight -= weight;
-                    passageNanos += (now - sinceNanos - passageNanos) / PASSAGES_AVERAGED;
+                    passageNanos += (now - admittedNanos - passageNanos) / PASSAGES_AVERAGED;
                 } else if (state == State.WAITING) {
-                    waiting.remove(this);
-                    caller.inLine--;
+                    setWaiting(false);
                 }
                 state = State.OUT;
                 advance(now);

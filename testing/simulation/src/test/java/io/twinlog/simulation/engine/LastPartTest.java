@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
-/** The last part of a transaction that has only read takes no further locks, and must still be serializable. */
+/** The last part of a transaction commits in the step in which it takes its locks, and must be serializable. */
 class LastPartTest extends EngineScenario {
     @Test
     void itWritesTheRowsThatItReadAndThenLetsThemGo() {

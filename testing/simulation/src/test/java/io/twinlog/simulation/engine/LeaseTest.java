@@ -1,6 +1,7 @@
 package io.twinlog.simulation.engine;
 
 import static io.twinlog.client.Columns.with;
+import static io.twinlog.client.TableBuilder.diskTable;
 import static io.twinlog.client.TableBuilder.memoryTable;
 import static io.twinlog.client.Terms.arg;
 import static io.twinlog.client.Terms.value;
@@ -13,11 +14,13 @@ import io.twinlog.client.Lease;
 import io.twinlog.client.Prepared;
 import io.twinlog.client.Scan;
 import io.twinlog.client.Twinlog;
+import io.twinlog.core.node.NodeSettings;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.IndexDefinition;
 import io.twinlog.protocol.LeaseId;
 import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Version;
+import io.twinlog.simulation.SimulatedCluster;
 import io.twinlog.simulation.SimulatedNode;
 import io.twinlog.simulation.world.Time;
 import java.time.Duration;
@@ -224,6 +227,31 @@ class LeaseTest extends EngineScenario {
 
         assertThat(status(manager).isLockManager()).isTrue();
         assertThat(status(manager).leases()).isZero();
+    }
+
+    @Test
+    void aLockManagerThatKeepsStallingStillEndsALeaseAndKeepsARenewedOne() {
+        // A node with followers would hand the lead over.
+        cluster.close();
+        cluster = SimulatedCluster.start(1, 1, settings -> new NodeSettings(settings, settings()));
+        db = cluster.connect();
+        create(counters(memoryTable(MEMORY)));
+        create(counters(diskTable(DISK)));
+        LeaseId silent = await(db.leases().grantAsync(Duration.ofSeconds(3)));
+        LeaseId renewed = await(db.leases().grantAsync(Duration.ofSeconds(3)));
+        SimulatedNode manager = manager();
+        long end = cluster.world().now() + 9 * SECOND;
+
+        while (cluster.world().now() < end) {
+            manager.pause();
+            var _ = db.leases().renewAsync(renewed);
+            cluster.runFor(250 * MILLISECOND);
+            manager.resume();
+            cluster.runFor(5 * MILLISECOND);
+        }
+
+        assertEnded(silent);
+        await(db.leases().renewAsync(renewed));
     }
 
     @Test

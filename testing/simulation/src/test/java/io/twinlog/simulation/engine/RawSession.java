@@ -121,6 +121,11 @@ final class RawSession implements Outlet {
         unsentBytes = isDeaf ? unsentBytes : 0;
     }
 
+    /** While it is deaf: reads this much after all, and drops it. */
+    void take(long bytes) {
+        unsentBytes = Math.max(0, unsentBytes - bytes);
+    }
+
     void hangUp() {
         task.deliver(session::onClosed);
     }

@@ -15,8 +15,10 @@ import io.twinlog.protocol.Outcome;
 import io.twinlog.simulation.SimulatedNode;
 import io.twinlog.simulation.checks.NoDeadCall;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -134,6 +136,58 @@ class StormTest extends EngineScenario {
         await(allOf(crowd.stream()
                 .map(client -> increment(client.withTimeout(HASTY), "after", MEMORY))
                 .toList()));
+    }
+
+    @Test
+    void transactionsAtFiveTimesCapacityMostlyCommitOrNeverBegin() {
+        gatherCrowdAndSlowTheLockManager();
+        long start = cluster.world().now();
+        await(allOf(many(10_000, number -> transact(number, PATIENT))));
+        double peakPerMs = 10_000.0 * MILLISECOND / (cluster.world().now() - start);
+
+        List<CompletableFuture<?>> made = new ArrayList<>();
+        int millis = 3000;
+        for (int elapsed = 1; elapsed <= millis; elapsed++) {
+            while (made.size() < 5 * peakPerMs * elapsed) {
+                made.add(transact(10_000 + made.size(), HASTY));
+            }
+            cluster.runFor(MILLISECOND);
+        }
+        cluster.runFor(SECOND);
+
+        assertThat(made).allMatch(CompletableFuture::isDone);
+        assertThat((double) made.stream()
+                        .filter(each -> !each.isCompletedExceptionally())
+                        .count())
+                .isGreaterThan(0.9 * peakPerMs * millis);
+    }
+
+    private CompletableFuture<?> transact(int number, Duration timeout) {
+        return crowd.get(number % CLIENTS)
+                .withTimeout(timeout)
+                .transactAsync(tx -> tx.getAsync(MEMORY, id("read"))
+                        .thenCompose(_ -> tx.getForUpdateAsync(MEMORY, id(numbered(number))))
+                        .thenApply(_ -> tx.put(MEMORY, row(numbered(number), 1))));
+    }
+
+    @Test
+    void aCrowdThatWaitedThroughAResetIsAnsweredWithFewUnknownOutcomes() {
+        crowd = many(CLIENTS, _ -> connectWithoutRetries());
+        cluster.nodes().forEach(SimulatedNode::kill);
+        cluster.runFor(SECOND);
+        for (int number = 0; number < 60_000; number++) {
+            call(number % CLIENTS, number % 3 == 0 ? HASTY : PATIENT, Integer.MAX_VALUE, () -> {});
+        }
+
+        cluster.nodes().forEach(node -> node.setLongestWakeUp(10 * MILLISECOND));
+        cluster.nodes().forEach(SimulatedNode::start);
+        cluster.await("the first answer", () -> answeredInAll() > 0);
+        long registration = status(manager()).registration();
+        cluster.await("all are answered", () -> open == 0);
+
+        assertThat(unknown).isLessThan(600);
+        assertThat(commits()).isBetween(60_000L, 60_000 + unknown);
+        assertThat(status(manager()).registration()).isEqualTo(registration);
     }
 
     @Test

@@ -1,0 +1,67 @@
+package io.twinlog.core.callers;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinlog.core.port.Clock;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class LineTest implements Clock {
+    private static final long NEVER = Long.MAX_VALUE;
+
+    private final Line line = new Line(this, 10);
+    private long now;
+
+    @Override
+    public long nowNanos() {
+        return now;
+    }
+
+    @Override
+    public long wallMillis() {
+        return 0;
+    }
+
+    private static Line.Pass join(Line.Caller caller, long weight, long deadline) {
+        return caller.join(weight, deadline, () -> {});
+    }
+
+    @Test
+    void aNewcomerGoesBeforeAnothersBacklogHoweverLargeItIs() {
+        Line.Caller greedy = line.newCaller();
+        List<Line.Pass> backlog =
+                Stream.generate(() -> join(greedy, 5, NEVER)).limit(100).toList();
+        Line.Pass large = join(line.newCaller(), 50, NEVER);
+
+        backlog.get(0).leave();
+        assertThat(backlog.get(2).isAdmitted()).isFalse();
+        backlog.get(1).leave();
+        assertThat(large.isAdmitted()).isTrue();
+
+        large.leave();
+        assertThat(backlog).filteredOn(Line.Pass::isAdmitted).containsExactly(backlog.get(2), backlog.get(3));
+    }
+
+    @Test
+    void aCallThatWouldBeLateIsTurnedAwayAtEitherEnd() {
+        Line.Caller caller = line.newCaller();
+        Line.Pass inside = join(caller, 10, NEVER);
+        for (int i = 0; i < 50; i++) {
+            Line.Pass next = join(caller, 10, NEVER);
+            now += 100;
+            inside.leave();
+            inside = next;
+        }
+        Line.Pass hasty = join(caller, 5, now + 200);
+        Line.Pass patient = join(caller, 5, now + 1_000);
+
+        assertThat(join(caller, 5, now + 250).isOut()).isTrue();
+        assertThat(hasty.isOut()).isFalse();
+        now += 100;
+        inside.leave();
+
+        assertThat(hasty.isOut()).isTrue();
+        assertThat(patient.isAdmitted()).isTrue();
+    }
+}
