@@ -59,6 +59,7 @@ public final class Main {
         all.put("put", () -> new CommandLine(new RowCommand.Put()));
         all.put("delete", () -> new CommandLine(new RowCommand.Delete()));
         all.put("scan", () -> new CommandLine(new ScanCommand()));
+        all.put("count", () -> new CommandLine(new CountCommand()));
         all.put("tx", () -> new CommandLine(new TxCommand()));
         all.put("watch", () -> new CommandLine(new WatchCommand()));
         all.put("lease", () -> new CommandLine(new LeaseCommand()));

@@ -100,9 +100,13 @@ abstract class RowCommand extends ClientCommand {
         @Nullable
         String lease;
 
+        @Option(names = "--ttl-ms", paramLabel = "N", description = "The row goes after this long.")
+        @Nullable
+        Long ttlMs;
+
         @Override
         int run(Twinlog db) {
-            step.put("lease", lease);
+            step.put("lease", lease).put("ttlMs", ttlMs);
             Transactions.Answered answer = send(db, insert ? "insert" : "put", "row", false);
             String old = oldRow(answer.result());
             String written = "written at version " + answer.result().version();

@@ -159,7 +159,8 @@ final class RowLoader {
             for (String column : columns) {
                 values.put(column, new Expression.Argument(argument++));
             }
-            boolean nothingToKeep = operation == Step.RowOperation.UPSERT && columns.size() == table.slotCount();
+            boolean nothingToKeep = operation == Step.RowOperation.UPSERT
+                    && columns.size() == table.definition().columns().size();
             steps.add(new Step.Row(
                     nothingToKeep ? Step.RowOperation.PUT : operation, table.name(), values, null, null, true));
         }

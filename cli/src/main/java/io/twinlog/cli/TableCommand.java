@@ -4,6 +4,8 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.twinlog.client.Twinlog;
+import io.twinlog.protocol.Column;
+import io.twinlog.protocol.ColumnType;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Index;
@@ -16,7 +18,9 @@ import io.twinlog.server.json.ResultWriter;
 import io.twinlog.server.json.SchemaJson;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -25,11 +29,12 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
-        description = "Create, list, describe and drop tables.",
+        description = "Create, list, describe, change and drop tables.",
         subcommands = {
             TableCommand.Create.class,
             TableCommand.ListAll.class,
             TableCommand.Describe.class,
+            TableCommand.Change.class,
             TableCommand.Drop.class
         })
 final class TableCommand {
@@ -137,9 +142,10 @@ final class TableCommand {
             Table table = db.tables().schema().table(name);
             TableDefinition definition = table.definition();
             TextTable columns = new TextTable("COLUMN", "TYPE");
-            definition
-                    .columns()
-                    .forEach(column -> columns.add(column.name(), column.type().label()));
+            for (Column column : definition.columns()) {
+                String initial = TextValues.toText(table.defaultAt(table.slotOf(column.name())));
+                columns.add(column.name(), column.type().label() + (initial == null ? "" : " = " + initial));
+            }
             String text = "%s: %s, key (%s)%n%n%s"
                     .formatted(name, storage(definition), String.join(", ", definition.key()), columns.take());
             return report(ResultWriter.answer(db.epoch(), SchemaJson.tableFields(table)), text + indexes(table));
@@ -155,6 +161,46 @@ final class TableCommand {
                         Json.label(index.state()) + (index.problem().isEmpty() ? "" : ": " + index.problem()));
             }
             return table.indexes().isEmpty() ? "" : "\n\n" + text.take();
+        }
+    }
+
+    @Command(
+            name = "change",
+            description = "Drop, add and rename columns, in that order. It takes effect at once.",
+            footer = "%nExample:%n  twinlog table change users --add tier:int64=7 --drop old --rename mail=email")
+    static final class Change extends ClientCommand {
+        @Parameters(paramLabel = "TABLE")
+        String name = "";
+
+        @Option(
+                names = "--add",
+                paramLabel = "NAME:TYPE[=DEFAULT]",
+                description = "May be repeated, as may the others.")
+        List<String> additions = new ArrayList<>();
+
+        @Option(names = "--drop", split = ",", paramLabel = "NAME")
+        List<String> drops = new ArrayList<>();
+
+        @Option(names = "--rename", split = ",", paramLabel = "OLD=NEW")
+        Map<String, String> renames = new LinkedHashMap<>();
+
+        @Override
+        int run(Twinlog db) {
+            ObjectNode change = JsonNodeFactory.instance.objectNode();
+            drops.forEach(change.putArray("drop")::add);
+            renames.forEach(change.putObject("rename")::put);
+            ArrayNode columns = change.putArray("add");
+            for (String addition : additions) {
+                String[] parts = addition.split("=", 2);
+                Definition.addColumn(columns, parts[0]);
+                ObjectNode column = (ObjectNode) columns.get(columns.size() - 1);
+                if (parts.length == 2) {
+                    ColumnType type = Input.root(column).field("type").choice(List.of(ColumnType.values()));
+                    column.set("default", TextValues.toJson(parts[1], type));
+                }
+            }
+            return reportDone(
+                    db.tables().change(name, SchemaJson.readChange(Input.root(change))), "table " + name + " changed");
         }
     }
 

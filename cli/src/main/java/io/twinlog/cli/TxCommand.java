@@ -3,13 +3,18 @@ package io.twinlog.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import io.twinlog.client.KeyedCall;
 import io.twinlog.client.Twinlog;
 import io.twinlog.protocol.Limits;
 import io.twinlog.server.json.Json;
 import io.twinlog.server.json.Transactions;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -19,9 +24,18 @@ final class TxCommand extends ClientCommand {
     @Parameters(arity = "0..1", paramLabel = "JSON|FILE", description = "Default: standard input.")
     String source = STANDARD_STREAM;
 
+    @Option(
+            names = "--idempotency-key",
+            paramLabel = "TEXT",
+            description = "Run again with this key within five minutes, it only prints the first answer.")
+    @Nullable
+    String key;
+
     @Override
     int run(Twinlog db) throws IOException {
-        Json.Output answer = new Transactions(db).run(read(source)).join().json();
+        byte[] request = read(source);
+        Json.Output answer =
+                (key == null ? new Transactions(db).run(request).join() : runOnce(db, key, request)).json();
         if (options.json()) {
             print(answer);
         } else {
@@ -31,6 +45,19 @@ final class TxCommand extends ClientCommand {
             out.println();
         }
         return ExitCodes.OK;
+    }
+
+    private static Transactions.Answered runOnce(Twinlog db, String key, byte[] request) {
+        List<KeyedCall> made = new CopyOnWriteArrayList<>();
+        Transactions.Answered answered = new Transactions(db)
+                .keyed(view -> {
+                    made.add(view.keyed(key, request));
+                    return made.getLast();
+                })
+                .run(request)
+                .join();
+        made.forEach(call -> call.noted().join());
+        return answered;
     }
 
     /** The argument itself if it is JSON, or else the file that it names. */

@@ -82,6 +82,24 @@ class ClientCommandsTest {
     }
 
     @Test
+    void aTableIsChangedAndCountedAndAKeyedTransactionRunsOnce() {
+        twinlog("table create tiers --storage disk --key id:int64 --column old:string,n:int64")
+                .ok();
+        twinlog("put tiers id=1 old=x --ttl-ms 600000").ok();
+        twinlog("table change tiers --add tier:int64=7 --drop old --rename n=runs")
+                .ok();
+        assertThat(twinlog("table describe tiers").ok()).contains("int64 = 7").doesNotContain("old");
+        String add = """
+                {"steps": [{"op": "add", "table": "tiers", "key": {"id": 1}, "by": {"runs": 1}}]}""";
+        assertThat(twinlog("tx --idempotency-key k", add).ok())
+                .isEqualTo(twinlog("tx --idempotency-key k", add).ok());
+
+        assertThat(json(twinlog("scan tiers --json").ok())).isEqualTo(json("{\"id\": 1, \"runs\": 1, \"tier\": 7}"));
+        assertThat(twinlog("count tiers --from id=1").ok()).isEqualTo("1\n");
+        twinlog("table drop tiers").ok();
+    }
+
+    @Test
     void rowsAreWrittenReadAndDeleted() {
         twinlog("table create subs --storage memory --key conn:string,topic:string --column qos:int64")
                 .ok();

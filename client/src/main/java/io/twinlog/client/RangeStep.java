@@ -4,7 +4,7 @@ import io.twinlog.protocol.program.Condition;
 import io.twinlog.protocol.program.Step;
 import java.util.function.Function;
 
-/** A scan, or a delete by prefix. It finds its rows, or their count, in a {@link Result}. */
+/** A scan, a count, or a delete by prefix. It finds its rows, or their count, in a {@link Result}. */
 public final class RangeStep {
     final int number;
     private final Function<Boolean, Step> stepIfQuiet;

@@ -2,6 +2,7 @@ package io.twinlog.client;
 
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.StepResult;
 import java.util.Objects;
 import java.util.Optional;
@@ -56,12 +57,8 @@ public final class Reads {
         Steps steps = new Steps();
         RangeStep step = steps.scan(scan);
         return runOnce(steps).thenApply(result -> {
-            Scan.Origin origin = scan.origin();
-            if (origin != null) {
-                TwinlogException.translating(() -> {
-                    origin.check(scan.table(), ((StepResult.Rows) result.steps().get(0)).tableId(), result.epoch());
-                    return origin;
-                });
+            if (scan.origin() != null) {
+                checkOrigin(scan, ((StepResult.Rows) result.steps().get(0)).tableId(), result);
             }
             return result.page(step);
         });
@@ -78,6 +75,41 @@ public final class Reads {
         Reads sameEpoch = new Reads(calls.inEpoch(first.version().epoch()), stale);
         return Stream.iterate(first, Objects::nonNull, page -> page.more() ? sameEpoch.scan(page.next(scan)) : null)
                 .flatMap(page -> page.rows().stream());
+    }
+
+    /**
+     * How many rows lie within a scan's bounds, whatever its limit and however many they are. Up to {@link Limits#COUNT_ROWS} it
+     * is one transaction. More are counted in pages, as {@link #list} would find them.
+     */
+    public long count(Scan scan) {
+        return calls.await(() -> countAsync(scan));
+    }
+
+    public CompletableFuture<Long> countAsync(Scan scan) {
+        return countOn(scan.limit(Limits.COUNT_ROWS), 0);
+    }
+
+    private CompletableFuture<Long> countOn(Scan scan, long earlier) {
+        Steps steps = new Steps();
+        steps.countPage(scan);
+        return runOnce(steps).thenCompose(result -> {
+            StepResult.Tally page = (StepResult.Tally) result.steps().get(0);
+            checkOrigin(scan, page.tableId(), result);
+            byte[] last = page.last();
+            return last == null
+                    ? CompletableFuture.completedFuture(earlier + page.count())
+                    : countOn(scan.after(result.table(page.tableId()), last, result.epoch()), earlier + page.count());
+        });
+    }
+
+    private static void checkOrigin(Scan scan, int tableId, Result result) {
+        Scan.Origin origin = scan.origin();
+        if (origin != null) {
+            TwinlogException.translating(() -> {
+                origin.check(scan.table(), tableId, result.epoch());
+                return origin;
+            });
+        }
     }
 
     private CompletableFuture<Result> runOnce(Steps steps) {

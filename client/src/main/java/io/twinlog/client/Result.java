@@ -70,11 +70,18 @@ public final class Result {
         return new Page(List.of(), false, version());
     }
 
-    /** How many rows a delete by prefix removed, or a scan returned. */
+    /** How many rows a count found, a delete by prefix removed, or a scan returned. */
     public long count(RangeStep step) {
-        return find(step.number, step.isQuiet()) instanceof StepResult.Count deleted
+        return countOf(find(step.number, step.isQuiet()));
+    }
+
+    long countOf(@Nullable StepResult step) {
+        if (step instanceof StepResult.Tally tally) {
+            return tally.count();
+        }
+        return step instanceof StepResult.Count deleted
                 ? deleted.count()
-                : page(step).rows().size();
+                : pageOf(step).rows().size();
     }
 
     /** What each step that ran and was not quiet returned, in order. For programs made without {@link Steps}. */

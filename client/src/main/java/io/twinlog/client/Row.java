@@ -48,9 +48,9 @@ public final class Row {
     public Value value(String column) {
         Table table = table();
         int slot = TwinlogException.translating(() -> table.slotOf(column));
-        return table.slotCount() <= NARROW_COLUMNS
+        return table.slotCount() <= NARROW_COLUMNS && !table.isAdded(slot)
                 ? stored.column(slot, table.keyColumns())
-                : columns().get(slot);
+                : table.valueAt(columns(), slot);
     }
 
     public boolean isNull(String column) {

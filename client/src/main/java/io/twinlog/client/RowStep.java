@@ -1,9 +1,11 @@
 package io.twinlog.client;
 
 import io.twinlog.protocol.LeaseId;
+import io.twinlog.protocol.Table;
 import io.twinlog.protocol.program.Condition;
 import io.twinlog.protocol.program.Expression;
 import io.twinlog.protocol.program.Step;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /** A step on one row. It takes options, feeds later steps, and finds the row as it was in a {@link Result}. */
@@ -11,7 +13,7 @@ public final class RowStep {
     final int number;
     private final Step.RowOperation operation;
     private final String table;
-    private final Columns values;
+    private Columns values;
     private @Nullable Columns expected;
     private @Nullable Expression lease;
     private boolean quiet;
@@ -44,6 +46,21 @@ public final class RowStep {
 
     public RowStep lease(Lease held) {
         return lease(held.id());
+    }
+
+    /**
+     * The written row goes this long after the write. A put or an insert with no time to live leaves the row with none, and the
+     * other writes keep the row's.
+     */
+    public RowStep ttl(Duration time) {
+        return ttlMillis(Terms.value(time.toMillis()));
+    }
+
+    /** The same with a number of milliseconds. Null takes the row's time to live away. */
+    public RowStep ttlMillis(Expression millis) {
+        requireOpen();
+        values = values.and(Table.TTL, millis);
+        return this;
     }
 
     /** Leaves the row out of the result, which saves every node from keeping it until the answer has arrived. */

@@ -4,8 +4,10 @@ import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Storage;
 import io.twinlog.protocol.Table;
+import io.twinlog.protocol.Value;
 import io.twinlog.protocol.program.Step;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -103,7 +105,17 @@ public record Scan(
         return new Scan(table, index, prefix, from, to, after, limit, required);
     }
 
-    Step toStep(boolean quiet) {
+    /** Continues after a page of a count. */
+    Scan after(Table of, byte[] last, long epoch) {
+        Columns position = Columns.NONE;
+        for (Map.Entry<String, Value> column :
+                TwinlogException.translating(() -> of.positionOf(index, last)).entrySet()) {
+            position = position.and(column.getKey(), column.getValue());
+        }
+        return new Scan(table, index, prefix, from, to, position, limit, Origin.of(of, epoch));
+    }
+
+    Step.Scan toStep(boolean quiet) {
         return new Step.Scan(table, index, prefix.values(), from.values(), to.values(), after.values(), limit, quiet);
     }
 }

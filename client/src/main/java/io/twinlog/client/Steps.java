@@ -20,6 +20,14 @@ public final class Steps {
 
     private int count;
 
+    /** Further steps for a finished program. */
+    static Steps after(Program program) {
+        Steps steps = new Steps();
+        program.steps().forEach(step -> steps.block.add(() -> step));
+        steps.count = program.allSteps().size();
+        return steps;
+    }
+
     public RowStep get(String table, Columns key) {
         return row(RowOperation.GET, table, key);
     }
@@ -76,6 +84,15 @@ public final class Steps {
 
     public RangeStep scan(Scan scan) {
         return range(scan::toStep);
+    }
+
+    /** Counts all the rows within a scan's bounds, whatever its limit. It fails past the rows that one request may read. */
+    public RangeStep count(Scan scan) {
+        return countPage(scan.limit(Step.Count.ALL));
+    }
+
+    RangeStep countPage(Scan scan) {
+        return range(quiet -> new Step.Count(scan.toStep(quiet)));
     }
 
     /** Deletes every row whose leading key columns have these values. */

@@ -7,12 +7,13 @@ import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Index;
 import io.twinlog.protocol.IndexDefinition;
 import io.twinlog.protocol.Schema;
+import io.twinlog.protocol.TableChange;
 import io.twinlog.protocol.TableDefinition;
 import io.twinlog.protocol.Version;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
-/** Creates, lists and drops tables and indexes. Definitions are kept on disk, for memory tables too. */
+/** Creates, lists, changes and drops tables and indexes. Definitions are kept on disk, for memory tables too. */
 public final class Tables {
     private static final long INDEX_POLL_NANOS = 20 * Timing.MS;
 
@@ -22,7 +23,7 @@ public final class Tables {
         this.calls = calls;
     }
 
-    /** Succeeds too if the table exists with the same definition. */
+    /** Succeeds too if the table exists with the same definition, or had it before columns were added. */
     public Version create(TableBuilder table) {
         return create(table.build());
     }
@@ -33,6 +34,15 @@ public final class Tables {
 
     public CompletableFuture<Version> createAsync(TableDefinition table) {
         return change(new Command.CreateTable(table));
+    }
+
+    /** Adds, drops and renames columns. It takes effect at once, whatever the table's size. */
+    public Version change(String table, TableChange change) {
+        return calls.await(() -> changeAsync(table, change));
+    }
+
+    public CompletableFuture<Version> changeAsync(String table, TableChange change) {
+        return change(new Command.ChangeTable(table, change));
     }
 
     public Version drop(String table) {

@@ -57,6 +57,16 @@ public final class Transaction {
         return fetch().thenApply(result -> result.pageOf(resultOfRead(result)));
     }
 
+    /** All the rows within a scan's bounds, whatever its limit. They are guarded as a scan's are. */
+    public long count(Scan scan) {
+        return calls.await(() -> countAsync(scan));
+    }
+
+    public CompletableFuture<Long> countAsync(Scan scan) {
+        open().count(scan);
+        return fetch().thenApply(result -> result.countOf(resultOfRead(result)));
+    }
+
     public RowStep put(String table, Columns row) {
         return open().put(table, row).quiet();
     }

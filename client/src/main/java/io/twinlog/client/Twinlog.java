@@ -3,6 +3,7 @@ package io.twinlog.client;
 import io.twinlog.client.core.ClientCore;
 import io.twinlog.client.socket.Addresses;
 import io.twinlog.protocol.Command;
+import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Version;
 import java.nio.charset.StandardCharsets;
@@ -69,6 +70,16 @@ public final class Twinlog implements AutoCloseable {
      */
     public Twinlog onlyWhile(BooleanSupplier wanted) {
         return new Twinlog(calls.onlyWhile(wanted));
+    }
+
+    /**
+     * For a write that may be asked for again, by this process or another. Within {@link Limits#REQUEST_KEY_TTL_MS} it runs at
+     * most once for this key and credential, and each asking gets the first answer.
+     *
+     * @param request whatever says what is asked. The same key with other bytes is an error
+     */
+    public KeyedCall keyed(String key, byte[] request) {
+        return new KeyedCall(calls, new RequestRecord(calls, key, request));
     }
 
     public Tables tables() {

@@ -49,6 +49,9 @@ public sealed interface Command {
     /** Succeeds too if the table exists with the same definition. */
     record CreateTable(TableDefinition definition) implements Command {}
 
+    /** Takes effect at once, since no row is rewritten. */
+    record ChangeTable(String table, TableChange change) implements Command {}
+
     record DropTable(String table) implements Command {}
 
     /** Answered once the build has begun; {@link Index#state} in the schema tells when it has ended. */

@@ -14,6 +14,11 @@ public record Index(int id, IndexDefinition definition, State state, String prob
         FAILED
     }
 
+    /** Such an index is hidden from callers, and has entries only for the rows that have a time to live. */
+    public boolean isForExpiry() {
+        return definition.name().equals(Table.TTL);
+    }
+
     /** The problem may quote a row, so only a scan by the index tells it: that takes the right to read the table. */
     Index withoutRowData() {
         if (state != State.FAILED) {

@@ -5,6 +5,9 @@ public final class Limits {
     public static final int NAME_LENGTH = 128;
     public static final int TABLES = 1024;
     public static final int COLUMNS = 256;
+    /** The encoded default of a column that is added. */
+    public static final int DEFAULT_BYTES = 1 << 10;
+
     public static final int KEY_COLUMNS = 16;
     public static final int INDEXES_PER_TABLE = 16;
     /** Encoded, a NUL in a key takes two bytes. An index entry holds its columns and the row's key. */
@@ -34,6 +37,11 @@ public final class Limits {
     public static final int SCAN_ROWS = 10_000;
 
     public static final int SCAN_BYTES = 2 << 20;
+
+    /** A count that was given a limit ends its page at this many rows, or about this many bytes. */
+    public static final int COUNT_ROWS = 50_000;
+
+    public static final int COUNT_BYTES = 8 << 20;
     public static final int LOCKS_PER_TRANSACTION = 100_000;
     /** A lock counts as 256 bytes and twice its key. */
     public static final int LOCK_BYTES_PER_TRANSACTION = 32 << 20;
@@ -56,6 +64,17 @@ public final class Limits {
 
     /** How long a node that is not the lock manager keeps a read waiting. After that it is better off there. */
     public static final int READ_PATIENCE_MS = 500;
+
+    /** How long a request that came with a key is remembered, and how many characters the key may have. */
+    public static final int REQUEST_KEY_TTL_MS = 300_000;
+
+    public static final int REQUEST_KEY_LENGTH = 255;
+
+    /** The results of such a request, which are kept in one row. */
+    public static final int KEPT_RESULT_BYTES = (1 << 20) + (32 << 10);
+
+    /** A hundred years. */
+    public static final long ROW_MAX_TTL_MS = 36_525L * 86_400_000;
 
     public static final int LEASE_MIN_TTL_MS = 200;
     public static final int LEASE_MAX_TTL_MS = 86_400_000;

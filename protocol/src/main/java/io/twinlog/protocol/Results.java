@@ -2,6 +2,7 @@ package io.twinlog.protocol;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The encoding of a program's {@link StepResult}s, which the server writes straight from stored bytes. */
 public final class Results {
@@ -9,6 +10,7 @@ public final class Results {
     private static final int ROW = 1;
     private static final int ROWS = 2;
     private static final int COUNT = 3;
+    private static final int TALLY = 4;
 
     private Results() {}
 
@@ -53,6 +55,14 @@ public final class Results {
         out.writeVarLong(step).writeByte(COUNT).writeVarLong(count);
     }
 
+    public static void writeTally(ByteSink out, int step, int tableId, long count, byte @Nullable [] last) {
+        out.writeVarLong(step).writeByte(TALLY).writeVarLong(tableId).writeVarLong(count);
+        out.writeBoolean(last != null);
+        if (last != null) {
+            out.writeBytes(last);
+        }
+    }
+
     public static List<StepResult> read(byte[] results) {
         List<StepResult> steps = new ArrayList<>();
         for (ByteSource in = new ByteSource(results); in.hasRemaining(); ) {
@@ -65,6 +75,9 @@ public final class Results {
                         case ROWS ->
                             new StepResult.Rows(step, in.readVarInt(), in.readList(Results::readRow), in.readBoolean());
                         case COUNT -> new StepResult.Count(step, in.readVarLong());
+                        case TALLY ->
+                            new StepResult.Tally(
+                                    step, in.readVarInt(), in.readVarLong(), in.readBoolean() ? in.readBytes() : null);
                         default -> throw new MalformedException("no result has the kind " + kind);
                     });
         }

@@ -36,9 +36,11 @@ public record Schema(long revision, int nextId, List<Table> tables) {
     }
 
     private static Table withoutRowData(Table table) {
-        List<Index> indexes =
-                table.indexes().stream().map(Index::withoutRowData).toList();
-        return indexes.equals(table.indexes()) ? table : new Table(table.id(), table.definition(), indexes);
+        List<Index> indexes = table.indexes().stream()
+                .filter(index -> !index.isForExpiry())
+                .map(Index::withoutRowData)
+                .toList();
+        return indexes.equals(table.indexes()) ? table : table.withIndexes(indexes);
     }
 
     public void write(ByteSink out) {

@@ -15,4 +15,11 @@ public sealed interface StepResult {
 
     /** How many rows a delete by prefix removed. */
     record Count(int step, long count) implements StepResult {}
+
+    /**
+     * What a count found.
+     *
+     * @param last null if there are no more. Otherwise the {@linkplain Keys encoded} columns of the scan's order, of the last row
+     */
+    record Tally(int step, int tableId, long count, byte @Nullable [] last) implements StepResult {}
 }

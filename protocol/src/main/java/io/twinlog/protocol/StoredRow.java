@@ -21,6 +21,15 @@ public record StoredRow(byte[] key, byte[] value) {
         return at;
     }
 
+    /** The same, or -1 if the value ends before that column. */
+    public static int columnStartIfAny(byte[] array, int offset, int length, int column) {
+        int at = columnStart(array, offset, 0);
+        for (int i = 0; i < column && at < offset + length; i++) {
+            at = Values.end(array, at);
+        }
+        return at < offset + length ? at : -1;
+    }
+
     /** One column, without decoding the others. */
     public Value column(int slot, int keyColumns) {
         if (slot < keyColumns) {
@@ -32,7 +41,7 @@ public record StoredRow(byte[] key, byte[] value) {
         return Values.read(new ByteSource(value, start, value.length - start));
     }
 
-    /** Every column, by slot. */
+    /** Every column that it has, by slot. {@link Table#valueAt} also knows those that were added since. */
     public List<Value> columns() {
         List<Value> columns = Keys.decode(key);
         ByteSource in = new ByteSource(value);

@@ -4,6 +4,7 @@ import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -14,9 +15,16 @@ import org.jspecify.annotations.Nullable;
  * A live table. Ids are never reused.
  *
  * <p>A stored row is a key ({@link Keys}) and a value: the number of its lease, or zero, then the other columns in
- * the order of the definition ({@link Values}). A column's <i>slot</i> is its place in that stored order.
+ * the order of the definition ({@link Values}). A column's <i>slot</i> is its place in that stored order. A row that is
+ * older than a column ends before it, and a column that was dropped keeps its slot.
  */
 public final class Table {
+    /**
+     * A step gives a row a time to live by setting this hidden column to a number of milliseconds. What is stored there is the
+     * moment of its expiry, and a hidden index of the same name holds the rows that have one.
+     */
+    public static final String TTL = Layout.HIDDEN + "ttlMs";
+
     /** A table arrives in both logs, in copies and on every connection. The process keeps it once, while it is in use. */
     private static final Map<Label, WeakReference<Table>> IN_USE = new WeakHashMap<>();
 
@@ -25,27 +33,84 @@ public final class Table {
     private final int id;
     private final Label label;
     private final byte[] encoded;
+    private final TableDefinition created;
+    private final Layout layout;
     private final TableDefinition definition;
     private final List<Index> indexes;
     private final List<Column> slots = new ArrayList<>();
     private final Map<String, Integer> slotsByName;
 
     public Table(int id, TableDefinition definition, List<Index> indexes) {
+        this(id, definition, Layout.of(definition), indexes);
+    }
+
+    private Table(int id, TableDefinition created, Layout layout, List<Index> indexes) {
         this.id = id;
-        this.label = new Label(id, definition.name());
-        this.definition = definition;
+        this.label = new Label(id, created.name());
+        this.created = created;
+        this.layout = layout;
+        this.definition = layout.visible();
         this.indexes = List.copyOf(indexes);
-        definition.key().forEach(name -> slots.add(definition.column(name)));
-        definition.columns().stream()
-                .filter(column -> !definition.key().contains(column.name()))
+        TableDefinition stored = layout.stored();
+        stored.key().forEach(name -> slots.add(stored.column(name)));
+        stored.columns().stream()
+                .filter(column -> !stored.key().contains(column.name()))
                 .forEach(slots::add);
         Map<String, Integer> byName = new HashMap<>();
         slots.forEach(column -> byName.put(column.name(), byName.size()));
         // The copy takes a fifth of the room, and a schema can have a quarter of a million columns.
         slotsByName = Map.copyOf(byName);
+        List<Index> carried = new ArrayList<>(indexes);
+        if (!layout.equals(Layout.of(created))) {
+            carried.add(layout.toCarrier());
+        }
         ByteSink out = new ByteSink().writeVarLong(id);
-        definition.write(out);
-        encoded = out.writeList(indexes, Index::write).toByteArray();
+        created.write(out);
+        encoded = out.writeList(carried, Index::write).toByteArray();
+    }
+
+    public Table withIndexes(List<Index> others) {
+        return new Table(id, created, layout, others);
+    }
+
+    /** Whether its rows can have a time to live. A table is made ready for that by the first write that asks. */
+    public boolean expires() {
+        return slotsByName.containsKey(TTL);
+    }
+
+    /** No row has an entry in the new index, so it needs no build. */
+    public Table withExpiry(int indexId) {
+        List<Index> more = new ArrayList<>(indexes);
+        more.add(new Index(indexId, new IndexDefinition(TTL, List.of(TTL), false), Index.State.READY, ""));
+        return withColumn(new Column(TTL, ColumnType.INT64), Value.NULL).withIndexes(more);
+    }
+
+    /** How far the clock by which its rows expire was last known to be ahead of the wall clock. */
+    public long clockLeadMillis() {
+        return layout.clockLeadMillis();
+    }
+
+    public Table withClockLead(long millis) {
+        return new Table(id, created, new Layout(layout.stored(), layout.defaults(), millis), indexes);
+    }
+
+    Table withStored(TableDefinition stored, List<Index> others) {
+        return new Table(id, created, new Layout(stored, layout.defaults(), layout.clockLeadMillis()), others);
+    }
+
+    Table withColumn(Column column, Value initial) {
+        TableDefinition stored = layout.stored();
+        List<Column> columns = new ArrayList<>(stored.columns());
+        columns.add(column);
+        List<Value> defaults = new ArrayList<>(layout.defaults());
+        defaults.add(initial);
+        Layout wider =
+                new Layout(Layout.withColumns(stored, columns, stored.key()), defaults, layout.clockLeadMillis());
+        return new Table(id, created, wider, indexes);
+    }
+
+    Layout layout() {
+        return layout;
     }
 
     public int id() {
@@ -56,6 +121,15 @@ public final class Table {
         return definition.name();
     }
 
+    /** Whether this is its definition, or was until some columns were added. */
+    public boolean isOrWas(TableDefinition given) {
+        List<Column> columns = definition.columns();
+        int count = Math.min(given.columns().size(), columns.size());
+        return given.equals(Layout.withColumns(definition, columns.subList(0, count), definition.key()))
+                && (count == columns.size() || isAdded(slotOf(columns.get(count).name())));
+    }
+
+    /** With the columns that it has now. */
     public TableDefinition definition() {
         return definition;
     }
@@ -66,8 +140,35 @@ public final class Table {
 
     public Optional<Index> index(String name) {
         return indexes.stream()
-                .filter(index -> index.definition().name().equals(name))
+                .filter(index ->
+                        !index.isForExpiry() && index.definition().name().equals(name))
                 .findFirst();
+    }
+
+    /** The columns that a scan goes by: those of its index, if it has one, and then the key. Some may come twice. */
+    public List<String> orderOf(@Nullable String index) {
+        List<String> order = new ArrayList<>(definition.key());
+        if (index != null) {
+            Index found = index(index)
+                    .orElseThrow(() -> ErrorCode.NO_SUCH_INDEX.failure(
+                            "table " + name() + " has no index " + Failure.quote(index)));
+            order.addAll(0, found.definition().columns());
+        }
+        return order;
+    }
+
+    /** Gives names to the columns that a count's page ended at. */
+    public Map<String, Value> positionOf(@Nullable String index, byte[] last) {
+        List<String> order = orderOf(index);
+        List<Value> values = Keys.decode(last);
+        if (order.size() != values.size()) {
+            throw ErrorCode.NO_SUCH_INDEX.failure("the index " + index + " was replaced while it was being counted");
+        }
+        Map<String, Value> position = new LinkedHashMap<>();
+        for (int column = 0; column < order.size(); column++) {
+            position.put(order.get(column), values.get(column));
+        }
+        return position;
     }
 
     public int keyColumns() {
@@ -82,10 +183,28 @@ public final class Table {
         return slots.get(slot);
     }
 
+    /** Whether a row may end before this slot. */
+    public boolean isAdded(int slot) {
+        return slot >= created.columns().size();
+    }
+
+    public boolean isDropped(int slot) {
+        return columnAt(slot).name().equals(Layout.HIDDEN + slot);
+    }
+
+    public Value defaultAt(int slot) {
+        return isAdded(slot) ? layout.defaults().get(slot - created.columns().size()) : Value.NULL;
+    }
+
+    /** One of a row's {@linkplain StoredRow#columns columns}. */
+    public Value valueAt(List<Value> row, int slot) {
+        return slot < row.size() ? row.get(slot) : defaultAt(slot);
+    }
+
     /** Throws a {@link Failure} if there is no such column. */
     public int slotOf(String column) {
         Integer slot = slotsByName.get(column);
-        if (slot == null) {
+        if (slot == null || (column.startsWith(Layout.HIDDEN) && isDropped(slot))) {
             throw definition.noSuchColumn(column);
         }
         return slot;
@@ -112,7 +231,13 @@ public final class Table {
             in.skip(known.encoded.length);
             return known;
         }
-        return new Table(in.readVarInt(), TableDefinition.read(in), in.readList(Index::read)).shared();
+        int id = in.readVarInt();
+        TableDefinition created = TableDefinition.read(in);
+        List<Index> indexes = in.readList(Index::read);
+        int last = indexes.size() - 1;
+        return last >= 0 && Layout.isCarrier(indexes.get(last))
+                ? new Table(id, created, Layout.fromCarrier(indexes.get(last)), indexes.subList(0, last)).shared()
+                : new Table(id, created, indexes).shared();
     }
 
     private boolean comesNext(ByteSource in) {

@@ -9,10 +9,13 @@ import io.twinlog.bench.features.Stopwatch.Action;
 import io.twinlog.client.Arguments;
 import io.twinlog.client.Prepared;
 import io.twinlog.client.Result;
+import io.twinlog.client.Scan;
 import io.twinlog.client.Twinlog;
 import io.twinlog.client.Watch;
 import io.twinlog.client.WatchEvent;
+import io.twinlog.protocol.ColumnType;
 import io.twinlog.protocol.StepResult;
+import io.twinlog.protocol.TableChange;
 import io.twinlog.server.json.Json;
 import io.twinlog.server.json.ProgramReader;
 import java.io.BufferedReader;
@@ -22,6 +25,8 @@ import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.Semaphore;
 import java.util.function.BiFunction;
 
@@ -61,9 +66,53 @@ final class RowFeatures {
             String fields = "'index':'%s','limit':%d".formatted(TableFeatures.INDEX.name(), rows);
             transaction("Scan %,d by the index".formatted(rows), table.step("scan", fields));
         }
+        for (int rows : new int[] {1000, 10_000}) {
+            transaction("Count %,d rows".formatted(rows), table.step("count", "'to':{'id':%d}".formatted(rows)));
+        }
+        sheet.row(
+                "Count every row",
+                watch.time(() -> db.reads().count(Scan.of(table.name()))),
+                NONE,
+                watch.time(() -> ways.command("count", table.name())));
+        for (int rows : new int[] {1, 1000}) {
+            keyed("Put %,d with an idempotency key".formatted(rows), table.puts(0, rows, TEXT));
+        }
         sheet.row("Interactive: read, then write", watch.time(this::readThenWrite), NONE, NONE);
         watched("Put 1 row, until watched", 1);
         watched("Put 10,000 rows, until watched", 10_000);
+        renameColumn();
+        for (int rows : new int[] {1, 1000, 10_000}) {
+            String puts = table.puts(0, rows, TEXT).replace("\"quiet\"", "\"ttlMs\":3600000,\"quiet\"");
+            transaction("Put %,d with a time to live".formatted(rows), puts);
+        }
+    }
+
+    private void keyed(String feature, String steps) throws IOException {
+        String json = TimedTable.transaction(steps);
+        Path file = Files.writeString(Path.of(ways.file("tx.json")), json);
+        sheet.row(
+                feature,
+                watch.time(throughJava(
+                        steps,
+                        (program, arguments) -> db.keyed(newKey(), new byte[0]).run(program, arguments))),
+                watch.time(() -> ways.http("POST", "/v1/tx", json, Map.of("Idempotency-Key", newKey()))),
+                watch.time(() -> ways.command("tx", file.toString(), "--json", "--idempotency-key", newKey())));
+    }
+
+    private static String newKey() {
+        return UUID.randomUUID().toString();
+    }
+
+    /** An add or a drop is the same work, but could be repeated only 256 times. */
+    private void renameColumn() {
+        String name = table.name();
+        db.tables().change(name, TableChange.NONE.add("a", ColumnType.INT64).add("b", ColumnType.INT64));
+        sheet.row(
+                "Change columns",
+                watch.time(() -> db.tables()
+                        .change(name, TableChange.NONE.rename("a", "b").rename("b", "a"))),
+                watch.time(() -> ways.patch("/v1/tables/" + name, "{\"rename\":{\"a\":\"b\",\"b\":\"a\"}}")),
+                watch.time(() -> ways.command("table", "change", name, "--rename", "a=b,b=a")));
     }
 
     private void readThenWrite() {

@@ -41,6 +41,7 @@ enum Measurement {
     RESET("backInMs", "", Recoveries::reset),
     BROKER_DEATH("backInMs", "", Recoveries::killBroker),
     LEASE("goneMs", "", Recoveries::endLease),
+    EXPIRY("goneMs", "", MassExpiry::measure),
     OVERLOAD("shareOfPeak", "--seconds 10 --in-flight 500000 --retry-ms 0", Pressures::overload),
     RETRY_STORM("shareOfPeak", Storms.OPTIONS, trial -> Storms.retryStorm(trial, Crowd.Kind.MEMORY)),
     INTERACTIVE_STORM("shareOfPeak", Storms.OPTIONS, trial -> Storms.retryStorm(trial, Crowd.Kind.INTERACTIVE)),

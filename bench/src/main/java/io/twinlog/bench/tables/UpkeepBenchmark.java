@@ -75,7 +75,8 @@ public final class UpkeepBenchmark implements Callable<Integer> {
         }
     }
 
-    private static void appendGroup(byte[] key, int keyOffset, byte[] value, int valueOffset, ByteSink out) {
+    private static void appendGroup(
+            byte[] key, int keyOffset, byte[] value, int valueOffset, int valueLength, ByteSink out) {
         Keys.append(value, StoredRow.columnStart(value, valueOffset, 0), out);
     }
 

@@ -110,6 +110,10 @@ public abstract class Call {
         return command instanceof Command.Part part && !part.first();
     }
 
+    final boolean needsVersion3() {
+        return statement != null ? statement.needsVersion3() : command instanceof Command.ChangeTable;
+    }
+
     protected final int bytes() {
         return bytes;
     }

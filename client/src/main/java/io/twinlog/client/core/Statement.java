@@ -1,7 +1,9 @@
 package io.twinlog.client.core;
 
 import io.twinlog.protocol.Command;
+import io.twinlog.protocol.program.Expression;
 import io.twinlog.protocol.program.Program;
+import io.twinlog.protocol.program.Step;
 import io.twinlog.protocol.wire.ProgramEncoder;
 
 /** A program that is within the limits, with the facts about it that each call needs. */
@@ -12,6 +14,7 @@ public final class Statement {
     private final int steps;
     private final boolean mayWrite;
     private final boolean reused;
+    private final boolean needsVersion3;
 
     /** Throws a {@link io.twinlog.protocol.Failure} past a limit. A reused one is prepared on each connection. */
     public Statement(Program program, boolean reused) {
@@ -21,6 +24,17 @@ public final class Statement {
         this.steps = reused ? program.allSteps().size() : 0;
         this.mayWrite = program.mayWrite();
         this.reused = reused;
+        this.needsVersion3 = program.allSteps().stream().anyMatch(Statement::needsVersion3);
+    }
+
+    private static boolean needsVersion3(Step step) {
+        return step instanceof Step.Count
+                || (step instanceof Step.Row row && row.values().containsValue(Expression.Context.CALLER));
+    }
+
+    /** Whether a node of an older protocol would take it for malformed. */
+    boolean needsVersion3() {
+        return needsVersion3;
     }
 
     public Program program() {

@@ -194,6 +194,7 @@ public final class Engine implements MemoryMachine, Desk, AutoCloseable {
 
         } else {
             wait = Math.min(wait, tendDiskRows(now));
+            wait = Math.min(wait, memory().expiryClock().follow(now));
         }
         diskSource.poll();
         wait = Math.min(wait, watches.poll(now));

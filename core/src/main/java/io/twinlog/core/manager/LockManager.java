@@ -35,6 +35,7 @@ public final class LockManager {
     private final LeaseKeeper leases;
     private final LeaseCalls leaseCalls;
     private final IndexBuilder indexes;
+    private final Expirer expirer;
 
     private final List<Supplier<Runnable>> tailReaders = new ArrayList<>();
 
@@ -57,6 +58,7 @@ public final class LockManager {
         leases = new LeaseKeeper(context, sequencer, ownCalls);
         leaseCalls = new LeaseCalls(context, sequencer, locks, leases);
         indexes = new IndexBuilder(context, sequencer, ownCalls);
+        expirer = new Expirer(context, registration, sequencer, ownCalls);
     }
 
     public long registration() {
@@ -128,10 +130,12 @@ public final class LockManager {
 
     /** Does what has become possible. Returns the nanoseconds until a timer wants the next pass. */
     public long poll(long nowNanos) {
+        context.memory().setFeatureLevel(context.logs().featureLevel());
         diskCommits.publish();
         diskCommits.noteRoom();
         long wait = Math.min(sessions.poll(nowNanos), leases.poll(nowNanos));
         indexes.poll(nowNanos);
+        wait = Math.min(wait, expirer.poll(nowNanos));
         wait = Math.min(wait, leaseCalls.poll(nowNanos));
         diskCommits.propose(settler);
         wait = Math.min(wait, settler.poll(nowNanos));

@@ -24,8 +24,10 @@ final class EntryKeys {
         bytes.truncate(0);
         for (int i = 0; i < indexes.length; i++) {
             if (valueLength != MemoryTable.ABSENT) {
-                indexes[i].columns().append(key.array(), key.offset(), value, valueOffset, bytes);
-                bytes.writeRaw(key.array(), key.offset(), key.length());
+                indexes[i].columns().append(key.array(), key.offset(), value, valueOffset, valueLength, bytes);
+                if (bytes.size() > bounds[i]) {
+                    bytes.writeRaw(key.array(), key.offset(), key.length());
+                }
                 if (bytes.size() - bounds[i] > indexes[i].maxEntryBytes()) {
                     bytes.truncate(bounds[i]);
                 }

@@ -7,27 +7,40 @@ import io.twinlog.protocol.Keys;
 import io.twinlog.protocol.StoredRow;
 import io.twinlog.protocol.Table;
 import io.twinlog.protocol.Values;
+import java.util.Arrays;
+import java.util.List;
 
 /** The columns of a row that one index is sorted by. An entry's key is these, encoded as a key, and then the row's key. */
 public final class IndexedColumns implements IndexColumns {
     private final int[] slots;
     private final int keyColumns;
+    private final boolean leavesOutNulls;
+    /** For each of the slots. */
+    private final byte[][] defaults;
 
     public IndexedColumns(Table table, Index index) {
         this.slots =
                 index.definition().columns().stream().mapToInt(table::slotOf).toArray();
         this.keyColumns = table.keyColumns();
+        this.leavesOutNulls = index.isForExpiry();
+        this.defaults = Arrays.stream(slots)
+                .mapToObj(slot -> Values.encode(List.of(table.defaultAt(slot))))
+                .toArray(byte[][]::new);
     }
 
     /** Appends the columns of the row whose key and value start at these offsets. */
     @Override
-    public void append(byte[] key, int keyOffset, byte[] value, int valueOffset, ByteSink out) {
-        for (int slot : slots) {
+    public void append(byte[] key, int keyOffset, byte[] value, int valueOffset, int valueLength, ByteSink out) {
+        for (int i = 0; i < slots.length; i++) {
+            int slot = slots[i];
             if (slot < keyColumns) {
                 int at = skipColumns(key, keyOffset, slot);
                 out.writeRaw(key, at, Keys.columnEnd(key, at) - at);
             } else {
-                Keys.append(value, StoredRow.columnStart(value, valueOffset, slot - keyColumns), out);
+                int at = StoredRow.columnStartIfAny(value, valueOffset, valueLength, slot - keyColumns);
+                if (!leavesOutNulls || (at >= 0 && value[at] != Values.NULL)) {
+                    Keys.append(at < 0 ? defaults[i] : value, Math.max(at, 0), out);
+                }
             }
         }
     }

@@ -39,6 +39,7 @@ public final class MemoryEntry {
     private long diskIndex;
     private long settledThrough;
     private @Nullable SchemaChange schemaChange;
+    private @Nullable DeleteCause cause;
     private int writes;
     private int writesLength;
     private int payload;
@@ -104,6 +105,7 @@ public final class MemoryEntry {
         kind = in.readEnum(KINDS);
         writesLength = 0;
         schemaChange = null;
+        cause = null;
         switch (kind) {
             case REGISTER -> {
                 readPayload();
@@ -175,12 +177,22 @@ public final class MemoryEntry {
     }
 
     /**
-     * Why this record deletes the rows that it does. A commit with no client is the store's own work, and the only such
-     * work that deletes users' rows is the sweep after a lease has ended. Its sequence number is always zero, so that
-     * field is free to tell other kinds of work apart.
+     * Why this record deletes the rows that it does. An expiry also writes a note, which no other transaction does. Any other
+     * commit with no client that deletes users' rows is the sweep after a lease has ended.
      */
     public DeleteCause deleteCause() {
-        return kind == Kind.COMMIT && clientId == 0 ? DeleteCause.LEASE : DeleteCause.DELETE;
+        if (kind == Kind.COMMIT && clientId != 0) {
+            return DeleteCause.DELETE;
+        }
+        if (cause == null) {
+            cause = kind == Kind.COMMIT ? DeleteCause.LEASE : DeleteCause.DELETE;
+            for (Writes write = writes(); write.next(); ) {
+                if (write.tableId() == TableRef.NOTES.id()) {
+                    cause = DeleteCause.EXPIRY;
+                }
+            }
+        }
+        return cause;
     }
 
     public long clientId() {

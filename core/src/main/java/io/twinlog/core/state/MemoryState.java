@@ -3,10 +3,13 @@ package io.twinlog.core.state;
 import io.twinlog.core.commit.Gate;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
+import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Schema;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +25,9 @@ public final class MemoryState {
     private final ImageWriter writer;
     private final PublishedRows diskRows;
     private final Outcomes outcomes = new Outcomes();
+    private final ExpiryClock expiryClock = new ExpiryClock(this);
+    private final Set<Integer> awaitingExpiry = new ConcurrentSkipListSet<>();
+    private volatile int featureLevel;
     private long registration;
     private String registeredNode = "";
     private Cut committed = Cut.START;
@@ -37,6 +43,30 @@ public final class MemoryState {
         this.writer = new ImageWriter(tables, tables.store(gate.shut()).access());
         this.diskRows = diskRows;
         diskRows.restartAt(gate.shut(), 0);
+    }
+
+    /** The lock manager keeps its workers told. */
+    public void setFeatureLevel(int level) {
+        if (featureLevel != level) {
+            featureLevel = level;
+        }
+    }
+
+    /** Throws a {@link io.twinlog.protocol.Failure} while some node may be too old to read what this would store. */
+    public void checkFeatureLevel(int needed, String what) {
+        if (featureLevel < needed) {
+            throw ErrorCode.UNAVAILABLE.failure(
+                    what + " needs feature level " + needed + ", which the cluster has not reached");
+        }
+    }
+
+    public ExpiryClock expiryClock() {
+        return expiryClock;
+    }
+
+    /** The ids of the tables that workers have asked the lock manager to make ready for rows that expire. */
+    public Set<Integer> awaitingExpiry() {
+        return awaitingExpiry;
     }
 
     public long epoch() {

@@ -1,7 +1,10 @@
 package io.twinlog.core.transactions;
 
 import io.twinlog.core.memory.KeyedHash;
+import io.twinlog.core.port.FeatureLevel;
+import io.twinlog.core.state.AddedColumns;
 import io.twinlog.core.state.IndexedColumns;
+import io.twinlog.core.state.MemoryState;
 import io.twinlog.core.state.TableRef;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
@@ -26,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 final class Compiler {
     private static final Key NO_COLUMNS = new Key(new ColumnValue[0], null, false, Frame.NO_MEMO);
 
+    private static final Operand NULL = new Operand.Literal(new byte[] {Values.NULL});
+
+    private final MemoryState state;
     private final Schema schema;
     private final KeyedHash memoryHasher;
     private final KeyedHash diskHasher;
@@ -35,6 +41,7 @@ final class Compiler {
     private final List<KeyHints.Hint> hints = new ArrayList<>();
     private final List<Key> memoized = new ArrayList<>();
     private final Map<Integer, Indexes> indexes = new HashMap<>();
+    private final Map<Integer, @Nullable AddedColumns> addedColumns = new HashMap<>();
 
     /** Steps from this number on cannot be referred to by what is being compiled. */
     private int visibleSteps;
@@ -46,15 +53,15 @@ final class Compiler {
     private int highestArgument = -1;
     private int firstMemo;
 
-    private Compiler(Schema schema, KeyedHash memoryHasher, KeyedHash diskHasher) {
-        this.schema = schema;
-        this.memoryHasher = memoryHasher;
+    private Compiler(MemoryState state, KeyedHash diskHasher) {
+        this.state = state;
+        this.schema = state.schema();
+        this.memoryHasher = state.tables().store().hasher();
         this.diskHasher = diskHasher;
     }
 
     static Plan compile(Program program, Workspace workspace) {
-        Compiler compiler = new Compiler(
-                workspace.schema(), workspace.state.tables().store().hasher(), workspace.diskRows.hasher());
+        Compiler compiler = new Compiler(workspace.state, workspace.diskRows.hasher());
         Action[] actions = program.steps().stream()
                 .map(step -> step instanceof Step.Check check ? compiler.checkAction(check) : compiler.action(step))
                 .toArray(Action[]::new);
@@ -97,7 +104,10 @@ final class Compiler {
         mostSteps = Math.max(mostSteps, rowTables.size());
         return switch (step) {
             case Step.Row row -> row(number, row);
+            case Step.Scan scan when scan.limit() < 1 -> throw bad(number, "the limit of a scan must be at least 1");
             case Step.Scan scan -> scan(number, scan);
+            case Step.Count(Step.Scan scan) ->
+                new CountAction(scan(number, scan), Math.min(scan.limit(), Limits.COUNT_ROWS));
             case Step.DeletePrefix delete -> deletePrefix(number, delete);
             case Step.LockTable lock -> {
                 TableRef table = TableRef.of(schema.table(lock.table()));
@@ -127,6 +137,9 @@ final class Compiler {
         Table table = schema.table(step.table());
         TableRef rows = TableRef.of(table);
         rowTables.set(number, table);
+        if (step.values().containsKey(Table.TTL)) {
+            checkMayExpire(number, step, table);
+        }
         step.values().keySet().forEach(table::slotOf);
         ColumnValue[] keyColumns = new ColumnValue[table.keyColumns()];
         Arrays.setAll(keyColumns, slot -> required(table, table.columnAt(slot).name(), step.values(), "the key"));
@@ -146,14 +159,34 @@ final class Compiler {
             if (slot >= key.length() && !setsColumns) {
                 throw bad(number, "column " + name + " is not part of the key of table " + table.name());
             } else if (slot >= key.length()) {
-                columns[slot - key.length()] = new ColumnValue(table, slot, operand(expression));
+                Operand given = operand(expression);
+                columns[slot - key.length()] =
+                        new ColumnValue(table, slot, name.equals(Table.TTL) ? new Operand.Expiry(given) : given);
             }
         });
-        NewRow newRow = setsColumns ? new NewRow(number, columns, lease) : null;
+        for (int slot = key.length(); setsColumns && slot < table.slotCount(); slot++) {
+            if (table.isDropped(slot)) {
+                columns[slot - key.length()] = new ColumnValue(table, slot, NULL);
+            }
+        }
+        AddedColumns added = addedColumns.computeIfAbsent(table.id(), _ -> AddedColumns.of(table));
+        NewRow newRow = setsColumns ? new NewRow(number, columns, lease, added) : null;
         if (setsColumns && !rows.onDisk()) {
             hintNewEntries(table, keyColumns, columns);
         }
-        return new RowAction(number, operation, table, rows, indexesOf(table), key, newRow, expect, step.quiet());
+        return new RowAction(
+                number, operation, table, rows, indexesOf(table), added, key, newRow, expect, step.quiet());
+    }
+
+    /** The refusal is one that clients retry by themselves, and the table is ready a disk commit later. */
+    private void checkMayExpire(int number, Step.Row step, Table table) {
+        if (!step.writes() || step.operation() == Step.RowOperation.DELETE) {
+            throw bad(number, "only a write of a row can give it a time to live");
+        } else if (!table.expires()) {
+            state.checkFeatureLevel(FeatureLevel.RELEASE_0_4, "a time to live");
+            state.awaitingExpiry().add(table.id());
+            throw ErrorCode.UNAVAILABLE.failure("table " + table.name() + " is being made ready for rows that expire");
+        }
     }
 
     private static boolean dropsEntries(Table table, Step.Row step) {
@@ -180,7 +213,7 @@ final class Compiler {
                     entry.add(given);
                 }
             }
-            if (entry.size() == names.size() && index.state() != Index.State.FAILED) {
+            if (entry.size() == names.size() && index.state() != Index.State.FAILED && !index.isForExpiry()) {
                 entry.addAll(List.of(keyColumns));
                 hints.add(new KeyHints.Hint(
                         KeyHints.NO_STEP,
@@ -190,16 +223,12 @@ final class Compiler {
         }
     }
 
-    private Action scan(int number, Step.Scan step) {
+    private ScanAction scan(int number, Step.Scan step) {
         Table table = schema.table(step.table());
-        if (step.limit() < 1) {
-            throw bad(number, "the limit of a scan must be at least 1");
-        }
         Index index = step.index() == null ? null : SchemaChanges.index(table, step.index());
-        List<String> order = new ArrayList<>(table.definition().key());
+        List<String> order = table.orderOf(step.index());
         if (index != null) {
             checkReady(table, index);
-            order.addAll(0, index.definition().columns());
         }
         Key after = leading(table, order, step.after(), Map.of());
         if (after.length() > 0 && after.length() < order.size()) {
@@ -318,8 +347,10 @@ final class Compiler {
                 if (table == null) {
                     throw bad(column.step(), "it returns no single row, so its columns cannot be used");
                 }
-                yield new Operand.ColumnOf(column.step(), table.slotOf(column.column()), table.keyColumns());
+                int slot = table.slotOf(column.column());
+                yield new Operand.ColumnOf(column.step(), slot, table.keyColumns(), table.isAdded(slot));
             }
+            case Expression.Context context -> new Operand.Context(context);
             case Expression.Sum sum -> new Operand.Sum(operand(sum.left()), operand(sum.right()));
             case Expression.Concat concat -> new Operand.Concat(operand(concat.left()), operand(concat.right()));
         };

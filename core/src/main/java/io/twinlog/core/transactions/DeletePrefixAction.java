@@ -41,7 +41,7 @@ record DeletePrefixAction(int step, TableRef rows, Indexes indexes, Bounds bound
             RowKey key = keys.get(i);
             old.clear();
             workspace.write(rows, key, null, old);
-            indexes.update(workspace, key, old.array(), 0, null);
+            indexes.update(workspace, key, old.array(), 0, old.size(), null);
         }
         return keys.size();
     }
@@ -52,7 +52,7 @@ record DeletePrefixAction(int step, TableRef rows, Indexes indexes, Bounds bound
         workspace.scan(rows, bounds.range(frame), FIRST_FETCH_ROWS, true, found::add);
         for (StoredRow row : found) {
             workspace.overwrite(rows, row.key(), null, row.value());
-            indexes.update(workspace, new RowKey(row.key()), row.value(), 0, null);
+            indexes.update(workspace, new RowKey(row.key()), row.value(), 0, row.value().length, null);
         }
         return found.size();
     }

@@ -1,6 +1,7 @@
 package io.twinlog.core.transactions;
 
 import io.twinlog.core.memory.RowKey;
+import io.twinlog.core.state.MemoryState;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.ErrorCode;
@@ -62,6 +63,8 @@ public final class Frame implements Operation {
 
     /** Null except during a run. A look ahead never gets more than its allowance. */
     private @Nullable Workspace runningIn;
+
+    private @Nullable ByteSink results;
 
     /** Makes ready to run a call whose arguments have been checked. If its program is at fault, the run says so. */
     public void load(ProgramSource program, Workspace workspace, byte[] array, int offset, int length, String caller) {
@@ -146,12 +149,24 @@ public final class Frame implements Operation {
         }
         rewind(loaded, workspace.allowance() == Long.MAX_VALUE ? Long.MAX_VALUE : argumentsEnd + workspace.allowance());
         runningIn = workspace;
+        results = result;
         try {
             Action.runAll(loaded.actions(), this, workspace, result);
         } finally {
             runningIn = null;
+            results = null;
             workspace.spendBytes(compiledBytes + loaded.heapBytes() / 4 + workingBytes());
         }
+    }
+
+    /** Only during a run. */
+    MemoryState state() {
+        return Objects.requireNonNull(runningIn).state;
+    }
+
+    /** Only during a run. */
+    ByteSink results() {
+        return Objects.requireNonNull(results);
     }
 
     String principal() {

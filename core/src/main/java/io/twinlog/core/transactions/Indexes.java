@@ -4,6 +4,7 @@ import io.twinlog.core.memory.RowKey;
 import io.twinlog.core.memory.RowVisitor;
 import io.twinlog.core.state.IndexedColumns;
 import io.twinlog.core.state.TableRef;
+import io.twinlog.core.state.Writes;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
@@ -21,9 +22,6 @@ import org.jspecify.annotations.Nullable;
  * is locked like any row.
  */
 final class Indexes {
-    /** The offset of the value of a row that does not exist. */
-    static final int NO_ROW = -1;
-
     /** No lease and no columns. */
     static final byte[] ENTRY_VALUE = {0};
 
@@ -44,12 +42,17 @@ final class Indexes {
         return kept.length == 0;
     }
 
-    /** Follows a write of the row with this key. The new value starts its sink, and is null for a delete. */
-    void update(Workspace workspace, RowKey key, byte[] old, int oldAt, @Nullable ByteSink value) {
+    /**
+     * Follows a write of the row with this key. The new value fills its sink, and is null for a delete.
+     *
+     * @param oldLength {@link Writes#NONE} if there was no row
+     */
+    void update(Workspace workspace, RowKey key, byte[] old, int oldAt, int oldLength, @Nullable ByteSink value) {
         for (Kept index : kept) {
-            ByteSink before = entry(index, key, old, oldAt, workspace.oldEntry);
-            ByteSink after = entry(
-                    index, key, value == null ? old : value.array(), value == null ? NO_ROW : 0, workspace.newEntry);
+            ByteSink before = entry(index, key, old, oldAt, oldLength, workspace.oldEntry);
+            ByteSink after = value == null
+                    ? entry(index, key, old, 0, Writes.NONE, workspace.newEntry)
+                    : entry(index, key, value.array(), 0, value.size(), workspace.newEntry);
             if (Arrays.equals(before.array(), 0, before.size(), after.array(), 0, after.size())) {
                 continue;
             }
@@ -76,7 +79,8 @@ final class Indexes {
         KeyList entries = workspace.foundKeys;
         entries.clear();
         for (StoredRow row : rows) {
-            ByteSink entry = entry(index, new RowKey(row.key()), row.value(), 0, workspace.newEntry);
+            ByteSink entry =
+                    entry(index, new RowKey(row.key()), row.value(), 0, row.value().length, workspace.newEntry);
             checkSize(entry);
             entries.add(entry.array(), 0, entry.size());
         }
@@ -91,14 +95,13 @@ final class Indexes {
         }
     }
 
-    /** Leaves the sink empty if there is no row. */
-    private static ByteSink entry(Kept index, RowKey key, byte[] value, int valueAt, ByteSink out) {
+    /** Leaves the sink empty if there is no row, or if the index leaves it out. */
+    private static ByteSink entry(Kept index, RowKey key, byte[] value, int valueAt, int valueLength, ByteSink out) {
         out.clear();
-        if (valueAt != NO_ROW) {
-            index.columns.append(key.array(), key.offset(), value, valueAt, out);
-            out.writeRaw(key.array(), key.offset(), key.length());
+        if (valueLength != Writes.NONE) {
+            index.columns.append(key.array(), key.offset(), value, valueAt, valueLength, out);
         }
-        return out;
+        return out.size() == 0 ? out : out.writeRaw(key.array(), key.offset(), key.length());
     }
 
     private static void checkSize(ByteSink entry) {

@@ -55,7 +55,9 @@ record KeyHints(Hint[] early, Hint[] sources, Hint[] dependent) {
                 continue;
             }
             List<Hint> needed = late.stream()
-                    .map(operand -> operand instanceof Operand.ColumnOf column ? earlySteps.get(column.step()) : null)
+                    .map(operand -> operand instanceof Operand.ColumnOf column && !column.added()
+                            ? earlySteps.get(column.step())
+                            : null)
                     .filter(source -> source != null && !source.table.onDisk())
                     .toList();
             if (needed.size() == late.size()) {

@@ -80,7 +80,7 @@ public final class LeaseOperations {
                     && isClosed.test(new ByteSource(value.array()).readVarLong())) {
                 value.clear();
                 workspace.write(rows, key, null, value);
-                indexes.update(workspace, key, value.array(), 0, null);
+                indexes.update(workspace, key, value.array(), 0, value.size(), null);
             }
         }
     }

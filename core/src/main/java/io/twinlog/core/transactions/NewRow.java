@@ -1,5 +1,6 @@
 package io.twinlog.core.transactions;
 
+import io.twinlog.core.state.AddedColumns;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Limits;
@@ -12,10 +13,13 @@ import org.jspecify.annotations.Nullable;
  * @param columns the values given for the columns outside the key, by slot after the key's; null where none is given
  */
 record NewRow(
-        int step, @Nullable ColumnValue[] columns, @Nullable Operand lease) {
+        int step,
+        @Nullable ColumnValue[] columns,
+        @Nullable Operand lease,
+        @Nullable AddedColumns added) {
     /**
      * Builds it in the workspace's one sink for new rows. A column that is not given keeps its value if this step has
-     * found a row by now, and is null otherwise.
+     * found a row by now, and gets its default otherwise.
      */
     ByteSink build(Frame frame, Workspace workspace) {
         long leaseNumber =
@@ -24,13 +28,19 @@ record NewRow(
         value.clear();
         value.writeVarLong(leaseNumber);
         int kept = frame.hasFound(step) ? frame.firstColumn(step) : Frame.NULL;
-        for (ColumnValue given : columns) {
+        for (int column = 0; column < columns.length; column++) {
+            ColumnValue given = columns[column];
+            if (added != null && given == null && kept == Frame.NULL) {
+                value.writeRaw(added.defaultOf(column));
+                continue;
+            }
             int offset = given != null ? given.evaluate(frame) : kept;
             byte[] memory = frame.memory.array();
             kept = kept == Frame.NULL ? kept : Values.end(memory, kept);
             value.writeRaw(memory, offset, Values.end(memory, offset) - offset);
             Failure.checkLimit(value.size(), Limits.ROW_BYTES, "bytes in a row");
         }
+        Failure.checkLimit(value.size(), Limits.ROW_BYTES, "bytes in a row");
         return value;
     }
 

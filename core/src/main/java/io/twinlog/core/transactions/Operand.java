@@ -1,9 +1,13 @@
 package io.twinlog.core.transactions;
 
+import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Limits;
+import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Values;
+import io.twinlog.protocol.Version;
+import io.twinlog.protocol.program.Expression;
 
 /** A compiled {@link io.twinlog.protocol.program.Expression}. */
 sealed interface Operand {
@@ -31,10 +35,48 @@ sealed interface Operand {
         }
     }
 
-    record ColumnOf(int step, int slot, int keyColumns) implements Operand {
+    /** @param added whether the row as it is stored may lack the column */
+    record ColumnOf(int step, int slot, int keyColumns, boolean added) implements Operand {
         @Override
         public int evaluate(Frame frame) {
             return frame.column(step, slot, keyColumns);
+        }
+    }
+
+    /** The moment at which a time to live that starts now runs out, or null for none. */
+    record Expiry(Operand ttlMs) implements Operand {
+        @Override
+        public int evaluate(Frame frame) {
+            int offset = ttlMs.evaluate(frame);
+            if (frame.tag(offset) == Values.NULL) {
+                return offset;
+            } else if (frame.tag(offset) != Values.INT64) {
+                throw ErrorCode.WRONG_TYPE.failure("ttlMs takes int64, not " + Values.typeName(frame.tag(offset)));
+            }
+            long millis = Values.bits(frame.memory.array(), offset);
+            if (millis < 1 || millis > Limits.ROW_MAX_TTL_MS) {
+                throw ErrorCode.BAD_REQUEST.failure(
+                        "ttlMs is " + millis + "; it must be from 1 to " + Limits.ROW_MAX_TTL_MS);
+            }
+            return frame.addNumber(Values.INT64, frame.state().expiryClock().nowMillis() + millis);
+        }
+    }
+
+    record Context(Expression.Context what) implements Operand {
+        @Override
+        public int evaluate(Frame frame) {
+            int offset = frame.memory.size();
+            if (what == Expression.Context.CALLER) {
+                Values.write(Value.of(frame.principal()), frame.memory);
+            } else {
+                ByteSink results = frame.results();
+                Failure.checkLimit(results.size(), Limits.KEPT_RESULT_BYTES, "bytes of results to keep for a retry");
+                ByteSink earlier = new ByteSink();
+                new Version(frame.state().epoch(), frame.state().position()).write(earlier);
+                frame.memory.writeByte(Values.BYTES).writeVarLong((long) earlier.size() + results.size());
+                frame.memory.writeRaw(earlier.array(), 0, earlier.size()).writeRaw(results.array(), 0, results.size());
+            }
+            return frame.checked(offset);
         }
     }
 

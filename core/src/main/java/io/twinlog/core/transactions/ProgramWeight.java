@@ -22,8 +22,8 @@ final class ProgramWeight {
                     + switch (step) {
                         case Step.Row row ->
                             of(row.values()) + (row.expect() == null ? 0 : of(row.expect())) + of(row.lease());
-                        case Step.Scan scan ->
-                            3 * of(scan.prefix()) + of(scan.from()) + of(scan.to()) + of(scan.after());
+                        case Step.Scan scan -> of(scan);
+                        case Step.Count count -> of(count.scan());
                         case Step.DeletePrefix delete -> of(delete.prefix());
                         case Step.LockTable _, Step.Check _ -> 0;
                         case Step.If branch ->
@@ -32,6 +32,10 @@ final class ProgramWeight {
                     };
         }
         return bytes;
+    }
+
+    private static long of(Step.Scan scan) {
+        return 3 * of(scan.prefix()) + of(scan.from()) + of(scan.to()) + of(scan.after());
     }
 
     private static long of(Map<String, Expression> columns) {

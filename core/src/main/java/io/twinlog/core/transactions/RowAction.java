@@ -1,6 +1,7 @@
 package io.twinlog.core.transactions;
 
 import io.twinlog.core.memory.RowKey;
+import io.twinlog.core.state.AddedColumns;
 import io.twinlog.core.state.TableRef;
 import io.twinlog.core.state.Writes;
 import io.twinlog.protocol.ByteSink;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A step on one row.
  *
+ * @param added null unless the table has gained columns
  * @param newRow null if the step sets no columns
  * @param expect null if the step has no expectation
  */
@@ -24,6 +26,7 @@ record RowAction(
         Table table,
         TableRef rows,
         Indexes indexes,
+        @Nullable AddedColumns added,
         Key key,
         @Nullable NewRow newRow,
         ColumnValue @Nullable [] expect,
@@ -50,6 +53,7 @@ record RowAction(
                 : workspace.get(rows, rowKey, operation != Step.RowOperation.GET, frame.memory);
         boolean existed = oldLength != Writes.NONE;
         if (existed) {
+            oldLength = added == null ? oldLength : added.complete(frame.memory, oldAt);
             frame.found(step, rowKey, oldAt);
         }
         // A run with a miss is thrown away, and is better used to find the next ones.
@@ -63,7 +67,7 @@ record RowAction(
             workspace.write(rows, rowKey, value, frame.memory);
         }
         if (written && !indexes.isEmpty()) {
-            indexes.update(workspace, rowKey, frame.memory.array(), existed ? oldAt : Indexes.NO_ROW, value);
+            indexes.update(workspace, rowKey, frame.memory.array(), oldAt, oldLength, value);
         }
         if (!quiet && existed) {
             Results.beginRow(result, step, table.id())

@@ -1,5 +1,6 @@
 package io.twinlog.core.transactions;
 
+import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.core.state.SchemaChange;
 import io.twinlog.core.state.TableRef;
 import io.twinlog.protocol.Command;
@@ -11,6 +12,7 @@ import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.SchemaEdit;
 import io.twinlog.protocol.Table;
+import io.twinlog.protocol.TableChange;
 import io.twinlog.protocol.TableDefinition;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,6 +29,7 @@ public final class SchemaChanges {
     public static Operation of(Command command) {
         return switch (command) {
             case Command.CreateTable create -> createTable(create.definition());
+            case Command.ChangeTable change -> changeTable(change.table(), change.change());
             case Command.DropTable drop -> dropTable(drop.table());
             case Command.CreateIndex create -> createIndex(create.table(), create.definition());
             case Command.DropIndex drop -> dropIndex(drop.table(), drop.index());
@@ -44,9 +47,36 @@ public final class SchemaChanges {
             if (existing == null) {
                 Failure.checkLimit(schema.tables().size() + 1L, Limits.TABLES, "tables");
                 replace(workspace, null, new Table(schema.nextId(), definition, List.of()));
-            } else if (!existing.definition().equals(definition)) {
+            } else if (!existing.isOrWas(definition)) {
                 throw ErrorCode.ALREADY_DEFINED.failure(
                         "table " + definition.name() + " exists with another definition");
+            }
+        };
+    }
+
+    /** An add does not lock the table, since a transaction that is under way means the same after it. */
+    private static Operation changeTable(String name, TableChange change) {
+        return (workspace, _) -> {
+            workspace.state.checkFeatureLevel(FeatureLevel.RELEASE_0_4, "changing a table");
+            Table table = workspace.schema().table(name);
+            Table changed = change.applyTo(table);
+            if (!change.drops().isEmpty() || !change.renames().isEmpty()) {
+                replace(workspace, table, changed);
+            } else if (!changed.equals(table)) {
+                edit(workspace, null, changed);
+            }
+        };
+    }
+
+    /** Makes a table ready for rows that expire, unless it is or has gone, and notes how its clock stands. */
+    public static Operation letRowsExpire(int tableId, long clockLeadMillis) {
+        return (workspace, _) -> {
+            Schema schema = workspace.schema();
+            for (Table table : schema.tables()) {
+                if (table.id() == tableId) {
+                    Table ready = table.expires() ? table : table.withExpiry(schema.nextId());
+                    edit(workspace, null, ready.withClockLead(clockLeadMillis));
+                }
             }
         };
     }
@@ -102,8 +132,8 @@ public final class SchemaChanges {
 
     private static void replaceIndex(Workspace workspace, Table table, @Nullable Index old, @Nullable Index index) {
         List<Index> indexes = replaced(table.indexes(), old, index);
-        Failure.checkLimit(indexes.size(), Limits.INDEXES_PER_TABLE, "indexes on a table");
-        replace(workspace, table, new Table(table.id(), table.definition(), indexes));
+        Failure.checkLimit(indexes.size() - (table.expires() ? 1 : 0), Limits.INDEXES_PER_TABLE, "indexes on a table");
+        replace(workspace, table, table.withIndexes(indexes));
     }
 
     private static void replace(Workspace workspace, @Nullable Table old, @Nullable Table table) {
@@ -113,8 +143,13 @@ public final class SchemaChanges {
             locking.lockTable(TableRef.of(old), true);
             old.indexes().forEach(index -> locking.lockTable(TableRef.of(old, index), true));
         }
+        edit(workspace, table == null ? old : null, table);
+    }
+
+    private static void edit(Workspace workspace, @Nullable Table dropped, @Nullable Table table) {
+        LockingWorkspace locking = workspace.withLocks();
+        locking.lockTable(TableRef.CATALOG, true);
         Schema schema = workspace.schema();
-        Table dropped = table == null ? old : null;
         SchemaEdit edit = new SchemaEdit(
                 schema.revision(),
                 schema.revision() + 1,

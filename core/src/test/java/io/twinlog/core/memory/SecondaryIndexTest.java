@@ -119,7 +119,7 @@ class SecondaryIndexTest {
     void anEntryIsNeverSaidToBeAloneIfAnotherHasItsColumns(int columnBytes) {
         MemoryTable table = store.createHashed();
         MemoryTable index = store.createIndex(
-                table, (_, _, value, offset, out) -> out.writeRaw(value, offset, columnBytes), MAX_ENTRY_BYTES);
+                table, (_, _, value, offset, _, out) -> out.writeRaw(value, offset, columnBytes), MAX_ENTRY_BYTES);
         SplittableRandom random = new SplittableRandom(1);
         Set<Integer> taken = new HashSet<>();
         int recognised = 0;
@@ -145,7 +145,7 @@ class SecondaryIndexTest {
         long plain = bytesOfRows(store.createHashed(), count);
         MemoryTable indexed = store.createHashed();
         var _ = store.createIndex(
-                indexed, (_, _, value, offset, out) -> out.writeRaw(value, offset, 1 + Long.BYTES), MAX_ENTRY_BYTES);
+                indexed, (_, _, value, offset, _, out) -> out.writeRaw(value, offset, 1 + Long.BYTES), MAX_ENTRY_BYTES);
 
         assertThat((bytesOfRows(indexed, count) - plain) / count).isLessThanOrEqualTo(24 + Long.BYTES);
     }
@@ -199,14 +199,14 @@ class SecondaryIndexTest {
         return value;
     }
 
-    private static void name(byte[] key, int keyOffset, byte[] value, int valueOffset, ByteSink out) {
+    private static void name(byte[] key, int keyOffset, byte[] value, int valueOffset, int valueLength, ByteSink out) {
         int at = valueOffset;
         do {
             out.writeByte(value[++at]);
         } while (value[at] != 0);
     }
 
-    private static void digit(byte[] key, int keyOffset, byte[] value, int valueOffset, ByteSink out) {
+    private static void digit(byte[] key, int keyOffset, byte[] value, int valueOffset, int valueLength, ByteSink out) {
         out.writeByte(key[keyOffset + "key/".length()]);
     }
 
@@ -215,7 +215,7 @@ class SecondaryIndexTest {
         rows.forEach((name, value) -> {
             byte[] key = keyOf(name).array();
             ByteSink entry = new ByteSink();
-            columns.append(key, 0, value, 0, entry);
+            columns.append(key, 0, value, 0, value.length, entry);
             if (entry.writeRaw(key).size() <= MAX_ENTRY_BYTES) {
                 expected.add(HexFormat.of().formatHex(entry.toByteArray()));
                 assertThat(index.get(new RowKey(entry.toByteArray()), new ByteSink()))

@@ -20,4 +20,12 @@ public sealed interface Expression {
 
     /** Two strings, or two byte strings, joined. Null counts as empty. */
     record Concat(Expression left, Expression right) implements Expression {}
+
+    /** What the node knows of the call itself. */
+    enum Context implements Expression {
+        /** The name of the caller's credential, as a string. */
+        CALLER,
+        /** As bytes: a version that is earlier than this transaction's, and then the results of the steps so far. */
+        RESULTS
+    }
 }

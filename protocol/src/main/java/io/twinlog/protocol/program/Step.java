@@ -34,7 +34,7 @@ public sealed interface Step {
     /**
      * Works on one row, and returns it as it was before.
      *
-     * @param values the whole key, and for a write any other columns
+     * @param values the whole key, and for a write any other columns, among which may be {@link io.twinlog.protocol.Table#TTL}
      * @param expect if given, the transaction fails unless the row exists with these values
      * @param lease for a write to a memory table, the {@link io.twinlog.protocol.LeaseId#toValue lease} of the row
      */
@@ -71,6 +71,24 @@ public sealed interface Step {
             int limit,
             boolean quiet)
             implements OnTable {
+        @Override
+        public boolean writes() {
+            return false;
+        }
+    }
+
+    /**
+     * Counts the rows that a scan would find. If the scan's limit is {@link #ALL} it counts them all or fails, and otherwise it
+     * counts a page.
+     */
+    record Count(Scan scan) implements OnTable {
+        public static final int ALL = 0;
+
+        @Override
+        public String table() {
+            return scan.table();
+        }
+
         @Override
         public boolean writes() {
             return false;

@@ -51,16 +51,8 @@ public final class ProgramDecoder {
                         in.readBoolean() ? columns() : null,
                         in.readBoolean() ? expression(1) : null,
                         in.readBoolean());
-            case Tags.SCAN_STEP ->
-                new Step.Scan(
-                        in.readString(),
-                        in.readBoolean() ? in.readString() : null,
-                        columns(),
-                        columns(),
-                        columns(),
-                        columns(),
-                        in.readVarInt(),
-                        in.readBoolean());
+            case Tags.SCAN_STEP -> scan();
+            case Tags.COUNT_STEP -> new Step.Count(scan());
             case Tags.DELETE_PREFIX_STEP -> new Step.DeletePrefix(in.readString(), columns(), in.readBoolean());
             case Tags.LOCK_TABLE_STEP -> new Step.LockTable(in.readString(), in.readBoolean());
             case Tags.IF_STEP -> new Step.If(condition(1), steps(depth + 1), steps(depth + 1));
@@ -68,6 +60,18 @@ public final class ProgramDecoder {
             case Tags.CHECK_STEP -> new Step.Check(in.readVarInt());
             default -> throw new MalformedException("no step has the tag " + tag);
         };
+    }
+
+    private Step.Scan scan() {
+        return new Step.Scan(
+                in.readString(),
+                in.readBoolean() ? in.readString() : null,
+                columns(),
+                columns(),
+                columns(),
+                columns(),
+                in.readVarInt(),
+                in.readBoolean());
     }
 
     /** Sorted, so that the order in which a client listed the columns changes nothing. */
@@ -91,6 +95,7 @@ public final class ProgramDecoder {
             case Tags.LITERAL -> new Expression.Literal(literal(in));
             case Tags.ARGUMENT -> new Expression.Argument(in.readVarInt());
             case Tags.COLUMN_OF -> new Expression.ColumnOf(in.readVarInt(), in.readString());
+            case Tags.CONTEXT -> in.readEnum(Expression.Context.values());
             case Tags.SUM -> new Expression.Sum(expression(depth + 1), expression(depth + 1));
             case Tags.CONCAT -> new Expression.Concat(expression(depth + 1), expression(depth + 1));
             default -> throw new MalformedException("no expression has the tag " + tag);

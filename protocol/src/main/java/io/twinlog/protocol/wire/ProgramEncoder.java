@@ -58,7 +58,9 @@ public final class ProgramEncoder {
         if (step instanceof Step.Row row) {
             row(row);
         } else if (step instanceof Step.Scan scan) {
-            scan(scan);
+            scan(Tags.SCAN_STEP, scan);
+        } else if (step instanceof Step.Count count) {
+            scan(Tags.COUNT_STEP, count.scan());
         } else if (step instanceof Step.DeletePrefix delete) {
             out.writeByte(Tags.DELETE_PREFIX_STEP).writeString(delete.table());
             columns(delete.prefix());
@@ -94,8 +96,8 @@ public final class ProgramEncoder {
         out.writeBoolean(row.quiet());
     }
 
-    private void scan(Step.Scan scan) {
-        out.writeByte(Tags.SCAN_STEP).writeString(scan.table()).writeBoolean(scan.index() != null);
+    private void scan(int tag, Step.Scan scan) {
+        out.writeByte(tag).writeString(scan.table()).writeBoolean(scan.index() != null);
         if (scan.index() != null) {
             out.writeString(scan.index());
         }
@@ -133,6 +135,8 @@ public final class ProgramEncoder {
             out.writeByte(Tags.COLUMN_OF);
             number(column.step(), "the number of a step");
             out.writeString(column.column());
+        } else if (expression instanceof Expression.Context context) {
+            out.writeByte(Tags.CONTEXT).writeByte(context.ordinal());
         } else if (expression instanceof Expression.Sum sum) {
             pair(Tags.SUM, sum.left(), sum.right(), depth);
         } else {

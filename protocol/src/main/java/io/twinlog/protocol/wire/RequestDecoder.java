@@ -8,6 +8,7 @@ import io.twinlog.protocol.LeaseId;
 import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.MalformedException;
 import io.twinlog.protocol.Request;
+import io.twinlog.protocol.TableChange;
 import io.twinlog.protocol.TableDefinition;
 import io.twinlog.protocol.Version;
 
@@ -86,6 +87,8 @@ public final class RequestDecoder {
     static Command plainCommand(int tag, ByteSource in) {
         return switch (tag) {
             case Tags.CREATE_TABLE -> new Command.CreateTable(TableDefinition.read(in));
+            case Tags.CHANGE_TABLE ->
+                new Command.ChangeTable(in.readString(), TableChange.read(in, ProgramDecoder::literal));
             case Tags.DROP_TABLE -> new Command.DropTable(in.readString());
             case Tags.CREATE_INDEX -> new Command.CreateIndex(in.readString(), IndexDefinition.read(in));
             case Tags.DROP_INDEX -> new Command.DropIndex(in.readString(), in.readString());

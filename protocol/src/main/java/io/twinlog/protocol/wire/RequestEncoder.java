@@ -84,6 +84,10 @@ public final class RequestEncoder {
         if (command instanceof Command.CreateTable create) {
             create.definition().write(out);
             return Tags.CREATE_TABLE;
+        } else if (command instanceof Command.ChangeTable change) {
+            change.change().additions().forEach(addition -> Texts.requireWellFormed(addition.initial()));
+            change.change().write(out.writeString(change.table()));
+            return Tags.CHANGE_TABLE;
         } else if (command instanceof Command.DropTable drop) {
             out.writeString(drop.table());
             return Tags.DROP_TABLE;

@@ -25,6 +25,7 @@ final class Tags {
     static final int END_LEASE = 11;
     static final int WATCH = 12;
     static final int ADMIN = 13;
+    static final int CHANGE_TABLE = 14;
 
     static final int ROW_STEP = 1;
     static final int SCAN_STEP = 2;
@@ -33,12 +34,14 @@ final class Tags {
     static final int IF_STEP = 5;
     static final int ABORT_STEP = 6;
     static final int CHECK_STEP = 7;
+    static final int COUNT_STEP = 8;
 
     static final int LITERAL = 1;
     static final int ARGUMENT = 2;
     static final int COLUMN_OF = 3;
     static final int SUM = 4;
     static final int CONCAT = 5;
+    static final int CONTEXT = 6;
 
     static final int FOUND = 1;
     static final int COMPARE = 2;

@@ -1,6 +1,6 @@
 package io.twinlog.server.http;
 
-import io.twinlog.client.Tables;
+import io.twinlog.client.KeyedCall;
 import io.twinlog.client.Twinlog;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.LeaseId;
@@ -22,6 +22,11 @@ import java.util.function.Function;
 final class DataRoutes {
     private final Templates templates = new Templates();
 
+    /** A write that is no transaction. It yields its answer. */
+    private interface Write {
+        CompletableFuture<Json.Output> start(Twinlog client, HttpCall call);
+    }
+
     void addTo(Router router) {
         router.add("POST", "/v1/tx", this::transact);
         router.add("GET", "/v1/tables", call -> describe(call, SchemaJson::schemaFields));
@@ -29,26 +34,48 @@ final class DataRoutes {
                 "GET",
                 "/v1/tables/{table}",
                 call -> describe(call, schema -> SchemaJson.tableFields(schema.table(call.variable(0)))));
-        router.add("PUT", "/v1/tables/{table}", this::createTable);
-        router.add("DELETE", "/v1/tables/{table}", call -> done(tables(call).dropAsync(call.variable(0))));
-        router.add("PUT", "/v1/tables/{table}/indexes/{index}", this::createIndex);
-        router.add(
+        add(router, "PUT", "/v1/tables/{table}", this::createTable);
+        add(router, "PATCH", "/v1/tables/{table}", this::changeTable);
+        add(
+                router,
+                "DELETE",
+                "/v1/tables/{table}",
+                (db, call) -> done(db.tables().dropAsync(call.variable(0))));
+        add(router, "PUT", "/v1/tables/{table}/indexes/{index}", this::createIndex);
+        add(
+                router,
                 "DELETE",
                 "/v1/tables/{table}/indexes/{index}",
-                call -> done(tables(call).dropIndexAsync(call.variable(0), call.variable(1))));
-        router.add("POST", "/v1/leases", this::grantLease);
-        router.add("POST", "/v1/leases/{lease}/renew", this::renewLease);
-        router.add(
+                (db, call) -> done(db.tables().dropIndexAsync(call.variable(0), call.variable(1))));
+        add(router, "POST", "/v1/leases", this::grantLease);
+        add(router, "POST", "/v1/leases/{lease}/renew", this::renewLease);
+        add(
+                router,
                 "DELETE",
                 "/v1/leases/{lease}",
-                call -> done(client(call).leases().endAsync(lease(call))));
+                (db, call) -> done(db.leases().endAsync(lease(call))));
         router.add("GET", "/v1/watch", this::watch, "table", "after", "prefix");
+    }
+
+    private static void add(Router router, String method, String path, Write write) {
+        router.add(method, path, call -> {
+            Twinlog client = client(call);
+            Function<Twinlog, KeyedCall> keyed = call.keyed();
+            if (keyed == null) {
+                return write.start(client, call).thenApply(Answer::json);
+            }
+            return keyed.apply(client)
+                    .callAsync(() -> write.start(client, call).thenApply(Json::text))
+                    .thenApply(text -> Answer.json(out -> out.writeRawValue(text.strip())));
+        });
     }
 
     private CompletableFuture<Answer> transact(HttpCall call) {
         Caller caller = call.caller();
-        return new Transactions(
-                        caller.untimedClient(), templates, call.content().parser(), caller.deadline())
+        Transactions transactions = new Transactions(
+                caller.untimedClient(), templates, call.content().parser(), caller.deadline());
+        Function<Twinlog, KeyedCall> keyed = call.keyed();
+        return (keyed == null ? transactions : transactions.keyed(keyed))
                 .run(call.content().body())
                 .thenApply(Answer::of);
     }
@@ -62,31 +89,31 @@ final class DataRoutes {
                         client.epoch(), fields.apply(client.tables().lastKnownSchema()))));
     }
 
-    private CompletableFuture<Answer> createTable(HttpCall call) {
-        Tables tables = tables(call);
-        return done(call.withJson(json -> tables.createAsync(SchemaJson.readTable(call.variable(0), json))));
+    private CompletableFuture<Json.Output> createTable(Twinlog db, HttpCall call) {
+        return done(call.withJson(json -> db.tables().createAsync(SchemaJson.readTable(call.variable(0), json))));
     }
 
-    private CompletableFuture<Answer> createIndex(HttpCall call) {
-        Tables tables = tables(call);
+    private CompletableFuture<Json.Output> changeTable(Twinlog db, HttpCall call) {
+        return done(call.withJson(json -> db.tables().changeAsync(call.variable(0), SchemaJson.readChange(json))));
+    }
+
+    private CompletableFuture<Json.Output> createIndex(Twinlog db, HttpCall call) {
         return done(call.withJson(
-                json -> tables.startIndexAsync(call.variable(0), SchemaJson.readIndex(call.variable(1), json))));
+                json -> db.tables().startIndexAsync(call.variable(0), SchemaJson.readIndex(call.variable(1), json))));
     }
 
-    private CompletableFuture<Answer> grantLease(HttpCall call) {
-        Twinlog client = client(call);
+    private CompletableFuture<Json.Output> grantLease(Twinlog db, HttpCall call) {
         return call.withJson(json -> {
             Duration ttl = Duration.ofMillis(json.allowOnly(List.of("ttlMs"))
                     .field("ttlMs")
                     .integer(Limits.LEASE_MIN_TTL_MS, Limits.LEASE_MAX_TTL_MS));
-            return client.leases().grantAsync(ttl).thenApply(lease -> Answer.json(ResultWriter.lease(lease, ttl)));
+            return db.leases().grantAsync(ttl).thenApply(lease -> ResultWriter.lease(lease, ttl));
         });
     }
 
-    private CompletableFuture<Answer> renewLease(HttpCall call) {
-        Twinlog client = client(call);
+    private CompletableFuture<Json.Output> renewLease(Twinlog db, HttpCall call) {
         LeaseId lease = lease(call);
-        return client.leases().renewAsync(lease).thenApply(ttl -> Answer.json(ResultWriter.lease(lease, ttl)));
+        return db.leases().renewAsync(lease).thenApply(ttl -> ResultWriter.lease(lease, ttl));
     }
 
     private CompletableFuture<Answer> watch(HttpCall call) {
@@ -113,11 +140,7 @@ final class DataRoutes {
         return call.caller().client();
     }
 
-    private static Tables tables(HttpCall call) {
-        return client(call).tables();
-    }
-
-    private static CompletableFuture<Answer> done(CompletableFuture<Version> change) {
-        return change.thenApply(version -> Answer.json(ResultWriter.answer(version)));
+    private static CompletableFuture<Json.Output> done(CompletableFuture<Version> change) {
+        return change.thenApply(ResultWriter::answer);
     }
 }

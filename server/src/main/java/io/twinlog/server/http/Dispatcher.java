@@ -89,7 +89,7 @@ final class Dispatcher {
         HttpRequest head = request.head();
         HttpMethod method = head.method().equals(HttpMethod.HEAD) ? HttpMethod.GET : head.method();
         try {
-            var content = new HttpCall.Content(caller, request.body(), largeBodies.parserFor(request.body()));
+            var content = new HttpCall.Content(caller, head, request.body(), largeBodies.parserFor(request.body()));
             Router.Match match = router.match(method.name(), head.uri(), content);
             return match.route().handler().apply(match.call());
         } catch (RuntimeException refusal) {

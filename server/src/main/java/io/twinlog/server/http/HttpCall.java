@@ -1,5 +1,9 @@
 package io.twinlog.server.http;
 
+import io.netty.handler.codec.http.HttpRequest;
+import io.twinlog.client.KeyedCall;
+import io.twinlog.client.Twinlog;
+import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import io.twinlog.server.json.Input;
@@ -17,8 +21,28 @@ import org.jspecify.annotations.Nullable;
  * @param variables the parts of the path that stand where the route has braces
  */
 record HttpCall(List<String> variables, Map<String, List<String>> query, Content content) {
+    private static final String KEY_HEADER = "Idempotency-Key";
+
     /** @param parser where the body may be parsed */
-    record Content(Caller caller, byte[] body, Executor parser) {}
+    record Content(Caller caller, HttpRequest head, byte[] body, Executor parser) {}
+
+    /** Null unless the request has an idempotency key. */
+    @Nullable
+    Function<Twinlog, KeyedCall> keyed() {
+        HttpRequest head = content.head;
+        if (!head.headers().contains(KEY_HEADER)) {
+            return null;
+        }
+        List<String> keys = head.headers().getAll(KEY_HEADER);
+        if (keys.size() > 1) {
+            throw ErrorCode.BAD_REQUEST.failure("the header " + KEY_HEADER + " is given twice");
+        }
+        byte[] request = new ByteSink(content.body.length + 64)
+                .writeString(head.method() + " " + head.uri())
+                .writeRaw(content.body)
+                .toByteArray();
+        return client -> client.keyed(keys.getFirst(), request);
+    }
 
     Caller caller() {
         return content.caller;

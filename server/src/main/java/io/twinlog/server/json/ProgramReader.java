@@ -22,7 +22,7 @@ public final class ProgramReader {
     public static final int DEFAULT_SCAN_LIMIT = 1000;
 
     /** Any other null is an error, so that a caller's unset variable cannot drop a condition or a bound. */
-    private static final List<String> MAY_BE_NULL = List.of("lease", "then", "else", "reason");
+    private static final List<String> MAY_BE_NULL = List.of("lease", "ttlMs", "then", "else", "reason");
 
     /** @param continued for each scan that goes on from an earlier page, by the number of its step */
     public record Parsed(
@@ -32,14 +32,15 @@ public final class ProgramReader {
     @SuppressWarnings("ImmutableEnumChecker") // List.of and toList give immutable lists.
     private enum Op {
         GET(onTable("key", "expect")),
-        PUT(onTable("row", "expect", "lease")),
-        INSERT(onTable("row", "lease")),
-        UPDATE(onTable("key", "set", "expect", "lease")),
-        UPSERT(onTable("key", "set", "expect", "lease")),
-        ADD(onTable("key", "by", "expect", "lease")),
+        PUT(onTable("row", "expect", "lease", "ttlMs")),
+        INSERT(onTable("row", "lease", "ttlMs")),
+        UPDATE(onTable("key", "set", "expect", "lease", "ttlMs")),
+        UPSERT(onTable("key", "set", "expect", "lease", "ttlMs")),
+        ADD(onTable("key", "by", "expect", "lease", "ttlMs")),
         DELETE(onTable("key", "expect")),
         DELETE_PREFIX(onTable("prefix")),
         SCAN(onTable("index", "prefix", "from", "to", "after", "limit")),
+        COUNT(onTable("index", "prefix", "from", "to", "after", "limit")),
         IF(List.of("op", "condition", "then", "else")),
         ABORT(List.of("op", "reason"));
 
@@ -104,7 +105,8 @@ public final class ProgramReader {
                 Table table = table(step, number);
                 yield new Step.DeletePrefix(table.name(), columns(step.field("prefix"), table), quiet(step));
             }
-            case SCAN -> scan(step, table(step, number), number);
+            case SCAN -> scan(step, number, DEFAULT_SCAN_LIMIT, Limits.SCAN_ROWS);
+            case COUNT -> new Step.Count(scan(step, number, Step.Count.ALL, Limits.COUNT_ROWS));
             case IF ->
                 new Step.If(
                         expressions.condition(step.field("condition")),
@@ -138,6 +140,10 @@ public final class ProgramReader {
     private Step row(RowOperation operation, Input step, Table table, Map<String, Expression> values) {
         Input expect = step.optional("expect");
         Input lease = step.optional("lease");
+        Input ttlMs = step.optional("ttlMs");
+        if (ttlMs != null) {
+            values.put(Table.TTL, expressions.expression(ttlMs, ColumnType.INT64));
+        }
         return new Step.Row(
                 operation,
                 table.name(),
@@ -147,9 +153,10 @@ public final class ProgramReader {
                 quiet(step));
     }
 
-    private Step scan(Input step, Table table, int number) {
+    private Step.Scan scan(Input step, int number, long usualLimit, int mostRows) {
+        Table table = table(step, number);
         Input index = step.optional("index");
-        long limit = step.optional("limit", given -> given.integer(1, Long.MAX_VALUE), (long) DEFAULT_SCAN_LIMIT);
+        long limit = step.optional("limit", given -> given.integer(1, Long.MAX_VALUE), usualLimit);
         return new Step.Scan(
                 table.name(),
                 index == null ? null : index.text(),
@@ -157,7 +164,7 @@ public final class ProgramReader {
                 bound(step, "from", table),
                 bound(step, "to", table),
                 step.optional("after", after -> position(after, table, number), Map.of()),
-                (int) Math.min(limit, Limits.SCAN_ROWS),
+                (int) Math.min(limit, mostRows),
                 quiet(step));
     }
 

@@ -6,6 +6,7 @@ import io.twinlog.protocol.LeaseId;
 import io.twinlog.protocol.StepResult;
 import io.twinlog.protocol.StoredRow;
 import io.twinlog.protocol.Table;
+import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Version;
 import io.twinlog.protocol.program.Program;
 import io.twinlog.protocol.program.Step;
@@ -13,6 +14,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.IntFunction;
 
@@ -105,9 +107,29 @@ public final class ResultWriter {
                 }
             }
             case StepResult.Rows page -> writePage((Step.Scan) step, page);
+            case StepResult.Tally tally -> writeTally(((Step.Count) step).scan(), tally);
             case StepResult.Count deleted -> out.writeNumberField("deleted", deleted.count());
         }
         out.writeEndObject();
+    }
+
+    private void writeTally(Step.Scan scan, StepResult.Tally tally) throws IOException {
+        byte[] last = tally.last();
+        out.writeNumberField("count", tally.count());
+        if (scan.limit() != Step.Count.ALL) {
+            out.writeBooleanField("more", last != null);
+        }
+        if (last != null) {
+            Table table = tablesById.apply(tally.tableId());
+            out.writeObjectFieldStart("next");
+            for (Map.Entry<String, Value> column :
+                    table.positionOf(scan.index(), last).entrySet()) {
+                out.writeFieldName(column.getKey());
+                ValueJson.write(column.getValue(), out);
+            }
+            out.writeStringField(PageMark.FIELD, PageMark.write(Scan.Origin.of(table, version.epoch())));
+            out.writeEndObject();
+        }
     }
 
     private void writePage(Step.Scan scan, StepResult.Rows page) throws IOException {

@@ -8,9 +8,13 @@ import io.twinlog.protocol.IndexDefinition;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.Storage;
 import io.twinlog.protocol.Table;
+import io.twinlog.protocol.TableChange;
 import io.twinlog.protocol.TableDefinition;
+import io.twinlog.protocol.Value;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Table and index definitions. */
 public final class SchemaJson {
@@ -26,6 +30,26 @@ public final class SchemaJson {
                 input.optional("ordered", Input::bool, true));
         definition.validate();
         return definition;
+    }
+
+    public static TableChange readChange(Input input) {
+        input.allowOnly(List.of("add", "drop", "rename"));
+        Map<String, String> renames = new HashMap<>();
+        Input rename = input.optional("rename");
+        if (rename != null) {
+            rename.forEachField((from, to) -> renames.put(from, to.text()));
+        }
+        return new TableChange(
+                input.optional("drop", names -> names.list(Input::text), List.of()),
+                input.optional("add", columns -> columns.list(SchemaJson::readAddition), List.of()),
+                renames);
+    }
+
+    private static TableChange.Addition readAddition(Input input) {
+        Column column =
+                readColumn(input.allowOnly(List.of("name", "type", "default")).without("default"));
+        return new TableChange.Addition(
+                column, input.optional("default", given -> ValueJson.read(given, column.type()), Value.NULL));
     }
 
     public static IndexDefinition readIndex(String name, Input input) {
@@ -57,6 +81,11 @@ public final class SchemaJson {
                 out.writeStartObject();
                 out.writeStringField("name", column.name());
                 out.writeStringField("type", column.type().label());
+                Value initial = table.defaultAt(table.slotOf(column.name()));
+                if (!(initial instanceof Value.Null)) {
+                    out.writeFieldName("default");
+                    ValueJson.write(initial, out);
+                }
                 out.writeEndObject();
             }
             out.writeEndArray();

@@ -1,5 +1,6 @@
 package io.twinlog.server.json;
 
+import io.twinlog.client.KeyedCall;
 import io.twinlog.client.Prepared;
 import io.twinlog.client.Result;
 import io.twinlog.client.Scan;
@@ -13,6 +14,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +52,7 @@ public final class Transactions {
     private final Templates templates;
     private final Executor parser;
     private final @Nullable Deadline deadline;
+    private final @Nullable Function<Twinlog, KeyedCall> keyed;
 
     /** Each call takes the client's own timeout, unless the request names one. */
     public Transactions(Twinlog client) {
@@ -58,10 +61,25 @@ public final class Transactions {
 
     /** For one request that arrived a moment ago. */
     public Transactions(Twinlog client, Templates templates, Executor parser, @Nullable Deadline deadline) {
+        this(client, templates, parser, deadline, null);
+    }
+
+    private Transactions(
+            Twinlog client,
+            Templates templates,
+            Executor parser,
+            @Nullable Deadline deadline,
+            @Nullable Function<Twinlog, KeyedCall> keyed) {
+        this.keyed = keyed;
         this.client = client;
         this.templates = templates;
         this.parser = parser;
         this.deadline = deadline;
+    }
+
+    /** The same, but a write runs at most once for the key that this function gives it. */
+    public Transactions keyed(Function<Twinlog, KeyedCall> newKeyed) {
+        return new Transactions(client, templates, parser, deadline, newKeyed);
     }
 
     /** Fails, at once or later, with a {@link Failure} or a {@link TwinlogException}. */
@@ -132,7 +150,10 @@ public final class Transactions {
             Map<Integer, Scan.Origin> continued = request.continued();
             Twinlog view = timed(terms).inEpoch(request.epoch());
             CompletableFuture<Result> result = switch (terms.read()) {
-                case null -> view.runAsync(program, request.arguments());
+                case null ->
+                    keyed == null
+                            ? view.runAsync(program, request.arguments())
+                            : keyed.apply(view).runAsync(program, request.arguments());
                 case LOCAL -> view.reads().runAsync(program, request.arguments());
                 case STALE -> view.staleReads().runAsync(program, request.arguments());
             };
@@ -163,6 +184,8 @@ public final class Transactions {
             for (StepResult step : result.steps()) {
                 Scan.Origin origin = continued.get(step.step());
                 if (origin != null && step instanceof StepResult.Rows page) {
+                    origin.check(result.table(page.tableId()).name(), page.tableId(), result.epoch());
+                } else if (origin != null && step instanceof StepResult.Tally page) {
                     origin.check(result.table(page.tableId()).name(), page.tableId(), result.epoch());
                 }
             }

@@ -105,7 +105,7 @@ public final class ValueJson {
         out.writeStartObject();
         for (Column column : table.definition().columns()) {
             out.writeFieldName(column.name());
-            write(values.get(table.slotOf(column.name())), out);
+            write(table.valueAt(values, table.slotOf(column.name())), out);
         }
         out.writeEndObject();
     }
@@ -121,7 +121,7 @@ public final class ValueJson {
             throws IOException {
         for (String column : columns) {
             out.writeFieldName(column);
-            write(values.get(table.slotOf(column)), out);
+            write(table.valueAt(values, table.slotOf(column)), out);
         }
     }
 

@@ -4,6 +4,10 @@ import io.twinlog.core.port.Access;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
+import io.twinlog.protocol.KeyedRequests;
+import io.twinlog.protocol.TableDefinition;
+import io.twinlog.protocol.Value;
+import io.twinlog.protocol.program.Expression;
 import io.twinlog.protocol.program.Program;
 import io.twinlog.protocol.program.Step;
 import io.twinlog.server.security.Rights.Level;
@@ -39,7 +43,7 @@ final class GrantedAccess implements Access {
     /** The node itself sees to it that a lease is used only by the name that it was granted to. */
     @Override
     public void check(Command command) {
-        if (runsCluster) {
+        if (runsCluster || isForOwnKeyedRequests(command)) {
             return;
         }
         switch (command) {
@@ -47,6 +51,7 @@ final class GrantedAccess implements Access {
             case Command.Watch watch -> require(Level.READ, watch.table());
             case Command.CreateTable create ->
                 require(Level.ADMIN, create.definition().name());
+            case Command.ChangeTable change -> require(Level.ADMIN, change.table());
             case Command.DropTable drop -> require(Level.ADMIN, drop.table());
             case Command.CreateIndex create -> require(Level.ADMIN, create.table());
             case Command.DropIndex drop -> require(Level.ADMIN, drop.table());
@@ -69,10 +74,30 @@ final class GrantedAccess implements Access {
     @Override
     public void check(Program program) {
         for (Step step : runsCluster ? List.<Step>of() : program.allSteps()) {
-            if (step instanceof Step.OnTable onTable) {
+            if (step instanceof Step.OnTable onTable && !isOnOwnKeyedRequest(onTable)) {
                 require(needsWrite(onTable) ? Level.WRITE : Level.READ, onTable.table());
             }
         }
+    }
+
+    private boolean isForOwnKeyedRequests(Command command) {
+        return credential.rights().writesAnyTable()
+                && switch (command) {
+                    case Command.CreateTable(TableDefinition table) ->
+                        table.equals(KeyedRequests.IN_MEMORY) || table.equals(KeyedRequests.ON_DISK);
+                    case Command.Watch watch ->
+                        KeyedRequests.isTable(watch.table())
+                                && watch.prefix().size() == 2
+                                && watch.prefix().getLast().equals(Value.of(credential.name()));
+                    default -> false;
+                };
+    }
+
+    private boolean isOnOwnKeyedRequest(Step.OnTable step) {
+        return step instanceof Step.Row row
+                && KeyedRequests.isTable(row.table())
+                && row.values().get(KeyedRequests.CALLER) == Expression.Context.CALLER
+                && credential.rights().writesAnyTable();
     }
 
     /** A step that takes a writer's lock needs a writer's right. */

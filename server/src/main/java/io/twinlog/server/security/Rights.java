@@ -21,7 +21,7 @@ public record Rights(List<Grant> grants) {
     public enum Level {
         READ,
         WRITE,
-        /** Create, drop and index the table. */
+        /** Create, change, drop and index the table. */
         ADMIN;
 
         String label() {

@@ -62,13 +62,23 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     put:
       operationId: createTable
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}]
       summary: Create a table. Repeating the same definition succeeds
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/TableDefinition"}}}}
       responses:
         "200": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Error"}
+    patch:
+      operationId: changeTable
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}]
+      summary: Drop, add and rename columns, in that order, at once whatever the table's size
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/TableChange"}}}}
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
     delete:
       operationId: dropTable
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}]
       summary: Drop a table with its rows and indexes
       responses:
         "200": {$ref: "#/components/responses/Done"}
@@ -79,6 +89,7 @@ paths:
       - {name: index, in: path, required: true, schema: {type: string}}
     put:
       operationId: createIndex
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}]
       summary: Start to build an index. Its state in the table's description tells when it is ready
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/IndexDefinition"}}}}
       responses:
@@ -86,6 +97,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     delete:
       operationId: dropIndex
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}]
       summary: Drop an index
       responses:
         "200": {$ref: "#/components/responses/Done"}
@@ -93,6 +105,7 @@ paths:
   /v1/tx:
     post:
       operationId: transact
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}]
       summary: Run steps as one transaction
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Transaction"}}}}
       responses:
@@ -107,6 +120,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     post:
       operationId: grantLease
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}]
       summary: Grant a lease
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/LeaseRequest"}}}}
       responses:
@@ -116,6 +130,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/Lease"}]
     delete:
       operationId: endLease
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}]
       summary: End a lease. Its rows go soon after
       responses:
         "200": {$ref: "#/components/responses/Done"}
@@ -124,6 +139,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/Lease"}]
     post:
       operationId: renewLease
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}]
       summary: Make a lease last at least its TTL from when this was sent
       responses:
         "200": {$ref: "#/components/responses/Lease"}
@@ -168,6 +184,11 @@ components:
     token: {type: http, scheme: bearer}
   parameters:
     Table: {name: table, in: path, required: true, schema: {type: string}}
+    IdempotencyKey:
+      name: Idempotency-Key
+      in: header
+      schema: {type: string, minLength: 1, maxLength: 255}
+      description: Sent again to any node within five minutes, the request runs at most once and gets the first answer
     Lease: {name: lease, in: path, required: true, schema: {$ref: "#/components/schemas/Version"}}
   responses:
     Done: {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Done"}}}}
@@ -217,6 +238,21 @@ components:
       additionalProperties: false
       required: [name, type]
       properties: {name: {type: string}, type: {enum: [string, bytes, int64, double, bool]}}
+    ColumnWithDefault:
+      type: object
+      additionalProperties: false
+      required: [name, type]
+      properties:
+        name: {type: string}
+        type: {enum: [string, bytes, int64, double, bool]}
+        default: {description: "For the rows that are older than the column, and for a put that leaves it out"}
+    TableChange:
+      type: object
+      additionalProperties: false
+      properties:
+        add: {type: array, items: {$ref: "#/components/schemas/ColumnWithDefault"}}
+        drop: {$ref: "#/components/schemas/Names"}
+        rename: {type: object, additionalProperties: {type: string}, description: From the old name to the new}
     TableDefinition:
       type: object
       additionalProperties: false
@@ -240,7 +276,7 @@ components:
         storage: {enum: [memory, disk]}
         ordered: {type: boolean}
         key: {$ref: "#/components/schemas/Names"}
-        columns: {type: array, items: {$ref: "#/components/schemas/Column"}}
+        columns: {type: array, items: {$ref: "#/components/schemas/ColumnWithDefault"}}
         indexes:
           type: array
           items:
@@ -291,7 +327,7 @@ components:
       additionalProperties: false
       required: [op]
       properties:
-        op: {enum: [get, put, insert, update, upsert, add, delete, delete_prefix, scan, if, abort]}
+        op: {enum: [get, put, insert, update, upsert, add, delete, delete_prefix, scan, count, if, abort]}
         table: {type: string, description: All but if and abort}
         name: {type: string, description: By which later steps refer to this one}
         quiet: {type: boolean, description: Return null for this step}
@@ -301,12 +337,13 @@ components:
         by: {$ref: "#/components/schemas/Columns", description: add}
         expect: {$ref: "#/components/schemas/Columns", description: Fail unless the row exists with these values}
         lease: {type: [string, "null"], description: "put, insert, update, upsert, add"}
-        index: {type: string, description: scan}
-        prefix: {$ref: "#/components/schemas/Columns", description: "scan, delete_prefix"}
-        from: {$ref: "#/components/schemas/Columns", description: "scan: the lower bound, included"}
-        to: {$ref: "#/components/schemas/Columns", description: "scan: the upper bound, left out"}
-        after: {$ref: "#/components/schemas/Columns", description: "scan: the next of the page before"}
-        limit: {type: integer, minimum: 1, description: "scan: 1,000 by default; a page has at most 10,000 rows"}
+        ttlMs: {type: [integer, "null"], format: int64, minimum: 1, description: "put, insert, update, upsert, add: the row goes after this long"}
+        index: {type: string, description: "scan, count"}
+        prefix: {$ref: "#/components/schemas/Columns", description: "scan, count, delete_prefix"}
+        from: {$ref: "#/components/schemas/Columns", description: "scan, count: the lower bound, included"}
+        to: {$ref: "#/components/schemas/Columns", description: "scan, count: the upper bound, left out"}
+        after: {$ref: "#/components/schemas/Columns", description: "scan, count: the next of the page before"}
+        limit: {type: integer, minimum: 1, description: "scan: 1,000 by default; a page has at most 10,000 rows. count: makes it count a page, of at most 50,000"}
         condition: {$ref: "#/components/schemas/Condition", description: if}
         then: {$ref: "#/components/schemas/Branch", description: if}
         else: {$ref: "#/components/schemas/Branch", description: if}
@@ -331,6 +368,7 @@ components:
         rows: {type: array, items: {$ref: "#/components/schemas/Row"}}
         more: {type: boolean}
         next: {$ref: "#/components/schemas/Row"}
+        count: {$ref: "#/components/schemas/Count"}
         deleted: {$ref: "#/components/schemas/Count"}
         then: {$ref: "#/components/schemas/Results"}
         else: {$ref: "#/components/schemas/Results"}

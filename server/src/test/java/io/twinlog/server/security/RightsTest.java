@@ -13,6 +13,10 @@ import io.twinlog.protocol.ColumnType;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
+import io.twinlog.protocol.KeyedRequests;
+import io.twinlog.protocol.TableChange;
+import io.twinlog.protocol.Value;
+import io.twinlog.protocol.program.Expression;
 import io.twinlog.protocol.program.Program;
 import java.util.ArrayList;
 import java.util.List;
@@ -58,6 +62,28 @@ class RightsTest {
             assertThat(failure.code()).isEqualTo(ErrorCode.FORBIDDEN);
             return false;
         }
+    }
+
+    @Test
+    void aWriterMayUseTheRecordsOfItsOwnKeyedRequestsAndNoOthers() {
+        String table = KeyedRequests.ON_DISK.name();
+        Command own = run(steps -> steps.get(table, Columns.with("key", "k").and("caller", Expression.Context.CALLER)));
+        assertThat(allows(access("read:*"), own)).isFalse();
+
+        Access access = access("write:users");
+        assertThat(List.of(
+                        own,
+                        new Command.CreateTable(KeyedRequests.ON_DISK),
+                        new Command.Watch(table, List.of(Value.of("k"), Value.of("ada")), null)))
+                .allMatch(command -> allows(access, command));
+        assertThat(List.of(
+                        run(steps -> steps.get(table, Columns.with("key", "k").and("caller", "eve"))),
+                        run(steps -> steps.count(Scan.of(table))),
+                        new Command.Watch(table, List.of(Value.of("k")), null),
+                        new Command.Watch(table, List.of(Value.of("k"), Value.of("eve")), null),
+                        new Command.ChangeTable("users", TableChange.NONE.drop("key")),
+                        new Command.DropTable(table)))
+                .noneMatch(command -> allows(access, command));
     }
 
     @ParameterizedTest

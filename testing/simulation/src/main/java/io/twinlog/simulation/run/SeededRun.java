@@ -7,6 +7,7 @@ import io.twinlog.checker.Checker;
 import io.twinlog.checker.Report;
 import io.twinlog.checker.history.History;
 import io.twinlog.client.Twinlog;
+import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.simulation.SimulatedCluster;
 import io.twinlog.simulation.SimulatedNode;
 import io.twinlog.simulation.brokers.Brokers;
@@ -16,9 +17,12 @@ import io.twinlog.simulation.checks.NoDeadCall;
 import io.twinlog.simulation.checks.NoFalseAlarm;
 import io.twinlog.simulation.checks.NothingNewEarly;
 import io.twinlog.simulation.faults.Bursts;
+import io.twinlog.simulation.faults.FaultKind;
 import io.twinlog.simulation.faults.Nemesis;
 import io.twinlog.simulation.faults.Operator;
 import io.twinlog.simulation.faults.Upgrades;
+import io.twinlog.simulation.schema.ExpiringRows;
+import io.twinlog.simulation.schema.KeyedWrites;
 import io.twinlog.simulation.schema.SchemaChurn;
 import io.twinlog.simulation.world.Dice;
 import io.twinlog.simulation.world.Trace;
@@ -60,6 +64,8 @@ public final class SeededRun {
     private final Workload workload;
     private final SchemaChurn churn;
     private final @Nullable Brokers brokers;
+    private final @Nullable KeyedWrites keyedWrites;
+    private final @Nullable ExpiringRows expiringRows;
 
     private SeededRun(long seed, World world) {
         this.world = world;
@@ -89,13 +95,21 @@ public final class SeededRun {
         WorkloadSettings load = new WorkloadSettings(
                 "t_", dice.pick(2, 4, 4, 8, 8, 16), Duration.ofNanos(commit / 4), Set.copyOf(setup.features()));
         workload = new Workload(connectClients(), bursts, history, load, dice.nextLong());
-        churn = new SchemaChurn(world, cluster.connect(), bursts, setup.dropsSessions());
+        churn = new SchemaChurn(world, cluster.connect(), bursts, setup.dropsSessions(), this::isUpgraded);
         brokers = hasBrokers(seed) ? new Brokers(cluster, dice.fork(), bursts) : null;
+        boolean clocksJump = setup.faults().contains(FaultKind.CLOCK_JUMP);
+        expiringRows = hasExpiry(seed) ? new ExpiringRows(cluster, bursts, dice.fork(), clocksJump) : null;
+        keyedWrites = hasExpiry(seed) ? new KeyedWrites(cluster, bursts, dice.fork(), clocksJump) : null;
     }
 
     /** Waiting for leases to run out makes a run longer, so only one seed in eight has them. */
     static boolean hasBrokers(long seed) {
         return seed % 8 == 5;
+    }
+
+    /** Another seed in eight has rows that expire, and keyed requests, which rest on them. */
+    static boolean hasExpiry(long seed) {
+        return seed % 8 == 1;
     }
 
     public static Verdict run(long seed, Trace trace) {
@@ -114,6 +128,12 @@ public final class SeededRun {
                 world.now(),
                 run.history.transactions().size(),
                 trace.counts());
+    }
+
+    private boolean isUpgraded() {
+        return cluster.findLeader()
+                .filter(leader -> leader.node().cluster().featureLevel() == FeatureLevel.HIGHEST)
+                .isPresent();
     }
 
     private List<Twinlog> connectClients() {
@@ -241,6 +261,12 @@ public final class SeededRun {
         cluster.awaitReady(operator.inService());
         if (brokers != null) {
             brokers.check();
+        }
+        if (keyedWrites != null) {
+            keyedWrites.finish();
+        }
+        if (expiringRows != null) {
+            expiringRows.check();
         }
         epochs.check(operator.seatings(), history);
         Report report = Checker.check(history);

@@ -2,7 +2,9 @@ package io.twinlog.simulation.schema;
 
 import io.twinlog.protocol.Index;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -14,6 +16,10 @@ final class Model {
     record Item(long key, long tag, long value) {}
 
     private final NavigableMap<Long, Item> rows = new TreeMap<>();
+    /** By key, the rows that have another value than its default in the column that comes and goes. */
+    private final Map<Long, Long> extras = new HashMap<>();
+
+    private @Nullable Long extraDefault;
     private long epoch;
     private boolean exists;
     private boolean onDisk;
@@ -61,7 +67,28 @@ final class Model {
     void drop() {
         rows.clear();
         exists = false;
+        setExtra(null);
         dropIndex();
+    }
+
+    /** @param initial null to drop the column */
+    void setExtra(@Nullable Long initial) {
+        extraDefault = initial;
+        extras.clear();
+    }
+
+    boolean hasExtra() {
+        return extraDefault != null;
+    }
+
+    /** Adds one to a row's extra column. */
+    void raiseExtra(long key) {
+        extras.put(key, extraOf(key) + 1);
+    }
+
+    long extraOf(long key) {
+        expect(true, hasExtra(), "whether the table has the column");
+        return extras.getOrDefault(key, Objects.requireNonNull(extraDefault));
     }
 
     void createIndex(boolean isUnique) {
@@ -91,6 +118,7 @@ final class Model {
 
     void put(Item item) {
         table().put(item.key, item);
+        extras.remove(item.key);
     }
 
     void delete(long key) {

@@ -14,11 +14,14 @@ import io.twinlog.client.RowStep;
 import io.twinlog.client.Scan;
 import io.twinlog.client.Steps;
 import io.twinlog.client.TableBuilder;
+import io.twinlog.client.Terms;
 import io.twinlog.client.Transaction;
 import io.twinlog.client.Twinlog;
 import io.twinlog.protocol.Index;
 import io.twinlog.protocol.IndexDefinition;
 import io.twinlog.protocol.Table;
+import io.twinlog.protocol.TableChange;
+import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Version;
 import io.twinlog.simulation.schema.Model.Item;
 import io.twinlog.simulation.schema.Move.Success;
@@ -36,6 +39,7 @@ import org.jspecify.annotations.Nullable;
 /** Sends the calls on one table, and says for each what its answer means for the {@link Model}. */
 final class Moves {
     private static final String INDEX = "by_tag";
+    private static final String EXTRA = "extra";
     private static final int GROUP_SIZE = 3;
     private static final int GROUPS = 2;
     private static final int TAGS = 10;
@@ -72,6 +76,36 @@ final class Moves {
                 "create index " + index,
                 db.tables().startIndexAsync(table, index),
                 state -> state.createIndex(index.unique()));
+    }
+
+    /** It comes under another name and is renamed, in one change. */
+    Move addOrDropExtra(Model model) {
+        Long initial = model.hasExtra() ? null : ++lastValue;
+        TableChange change = initial == null
+                ? TableChange.NONE.drop(EXTRA)
+                : TableChange.NONE.add("new", INT64, Value.of(initial)).rename("new", EXTRA);
+        return change("change " + change, db.tables().changeAsync(table, change), state -> state.setExtra(initial));
+    }
+
+    /** The row may be older than the column, or hold a value of one that was dropped. */
+    Move raiseExtra() {
+        long key = anyItem().key();
+        Steps steps = new Steps();
+        RowStep before = steps.get(table, key(key));
+        steps.update(table, key(key).and(EXTRA, Terms.sum(before.column(EXTRA), Terms.value(1))))
+                .quiet();
+        // It is read from the stored bytes, since the column may be dropped before the answer is judged.
+        return run("raise " + key, List.of(), steps, result -> {
+            Optional<Value> found =
+                    result.row(before).map(row -> row.stored().columns().getLast());
+            return new Success(result.version(), found.isPresent(), model -> {
+                Value expected = model.get(key) == null ? null : Value.of(model.extraOf(key));
+                expect(found.orElse(null), expected, "the column that was added");
+                if (expected != null) {
+                    model.raiseExtra(key);
+                }
+            });
+        });
     }
 
     private static Move change(String name, CompletableFuture<Version> answer, Consumer<Model> effect) {
@@ -154,6 +188,31 @@ final class Moves {
                         model.sawIndex(Index.State.READY);
                         expect(items(result.page(entries)), model.byTag(), "the rows of the index");
                     }
+                })));
+    }
+
+    Move count(boolean byIndex) {
+        long group = dice.nextInt(GROUPS);
+        long tag = dice.nextInt(TAGS);
+        Steps steps = new Steps();
+        RangeStep count = steps.count(
+                byIndex
+                        ? Scan.of(table).index(INDEX).from(Columns.with("tag", tag))
+                        : Scan.of(table).prefix(Columns.with("group", group)));
+        CompletableFuture<Result> answer = dice.nextBoolean()
+                ? db.runAsync(steps)
+                : db.reads().runAsync(Prepared.once(steps.toProgram()), Arguments.none());
+        return new Move(
+                byIndex ? "count from tag " + tag : "count group " + group,
+                List.of(),
+                answer.thenApply(result -> new Success(result.version(), false, model -> {
+                    long expected = byIndex
+                            ? model.byTag().stream()
+                                    .filter(row -> row.tag() >= tag)
+                                    .count()
+                            : model.range(group * GROUP_SIZE, (group + 1) * GROUP_SIZE)
+                                    .size();
+                    expect(result.count(count), expected, "a count");
                 })));
     }
 

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /**
  * Works in rounds. Each sends several calls at once, one of which may change the schema, and then replays their answers
@@ -33,6 +34,7 @@ public final class SchemaChurn {
     private final Scheduler scheduler;
     private final Dice dice;
     private final boolean recordsMayBeDropped;
+    private final BooleanSupplier upgraded;
     private final boolean dawdles;
     private final boolean loadsInBulk;
     private final CompletableFuture<Boolean> finished = new CompletableFuture<>();
@@ -43,7 +45,9 @@ public final class SchemaChurn {
     private boolean running;
 
     /** @param recordsMayBeDropped whether sessions end so soon that an unknown outcome is a fair answer */
-    public SchemaChurn(World world, Twinlog db, Scheduler scheduler, boolean recordsMayBeDropped) {
+    public SchemaChurn(
+            World world, Twinlog db, Scheduler scheduler, boolean recordsMayBeDropped, BooleanSupplier upgraded) {
+        this.upgraded = upgraded;
         this.world = world;
         this.db = db.withTimeout(TIMEOUT);
         this.scheduler = scheduler;
@@ -97,11 +101,20 @@ public final class SchemaChurn {
             return;
         }
         boolean changesNow = changesSchema && dice.nextInt((left + 1) / 2) == 0;
-        round.add(changesNow ? moves.changeSchema(model) : anyMove());
+        round.add(changesNow ? anyChange() : anyMove());
         world.after(dice.spread(1000, SPREAD), () -> sendRound(round, left - 1, changesSchema && !changesNow));
     }
 
+    private Move anyChange() {
+        return model.exists() && isUpgraded() && dice.chance(0.4)
+                ? moves.addOrDropExtra(model)
+                : moves.changeSchema(model);
+    }
+
     private Move anyMove() {
+        if (dice.chance(model.hasExtra() ? 0.25 : 0.03)) {
+            return moves.raiseExtra();
+        }
         if (dawdles && dice.chance(0.02)) {
             world.trace().note("* a transaction is abandoned with its locks");
             moves.abandon();
@@ -113,10 +126,16 @@ public final class SchemaChurn {
             case 0, 1, 2 -> moves.put();
             case 3, 4 -> moves.delete();
             case 5 -> moves.deleteGroup();
-            case 6, 7 -> moves.audit(true);
+            case 6 -> moves.audit(true);
+            case 7 -> isUpgraded() ? moves.count(dice.nextBoolean()) : moves.audit(true);
             case 8 -> moves.audit(false);
             default -> moves.interact(this::pause);
         };
+    }
+
+    /** Until then a newer kind of call would wait, and hold up the round. */
+    private boolean isUpgraded() {
+        return upgraded.getAsBoolean();
     }
 
     /** Now and then longer than a transaction may be idle. */
@@ -182,6 +201,7 @@ public final class SchemaChurn {
         ErrorCode code = error(move).code();
         return switch (code) {
             case NO_SUCH_TABLE -> !model.exists();
+            case NO_SUCH_COLUMN -> model.exists() && !model.hasExtra();
             case NO_SUCH_INDEX -> model.exists() && (!model.indexed() || model.mayHaveFailed());
             case INDEX_NOT_READY -> model.mayBeUnready();
             case UNIQUE_VIOLATION -> move.puts().stream().anyMatch(model::wouldBreakUniqueness);

@@ -64,6 +64,7 @@ final class Model {
             switch (step) {
                 case Step.Row row -> row(number, row);
                 case Step.Scan scan -> scan(number, scan);
+                case Step.Count _ -> throw new IllegalArgumentException("no random program counts");
                 case Step.DeletePrefix delete -> deletePrefix(number, delete);
                 case Step.LockTable _ -> {}
                 case Step.Check _ -> throw new IllegalArgumentException("no random program has a check");
@@ -198,6 +199,7 @@ final class Model {
                         .findFirst()
                         .orElse(Value.NULL);
             case Expression.Sum sum -> Value.of(number(evaluate(sum.left())) + number(evaluate(sum.right())));
+            case Expression.Context _ -> throw new IllegalArgumentException("no random program uses its context");
             case Expression.Concat concat -> {
                 Value left = evaluate(concat.left());
                 Value right = evaluate(concat.right());

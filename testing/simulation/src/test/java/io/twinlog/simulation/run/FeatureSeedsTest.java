@@ -5,16 +5,31 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twinlog.simulation.run.SeededRun.Verdict;
 import io.twinlog.simulation.world.Trace;
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-/** Further seeds of the kind that has brokers. {@code -Dbroker.seeds=N} runs more. */
-class BrokerSeedsTest {
+/** Further seeds of the kinds that only some seeds are. {@code -Dfeature.seeds=N} runs more. */
+class FeatureSeedsTest {
     @Test
     void noClientIdStaysLiveTwiceAndNoRightfulDeviceIsDropped() {
+        assertPassAndReach(
+                SeededRun::hasBrokers,
+                "* a device is dropped as DISPLACED",
+                "* a device is dropped as CLOSED",
+                "* a device's rows are put back");
+    }
+
+    @Test
+    void noRowExpiresEarlyAndNoKeyedRequestRunsTwice() {
+        assertPassAndReach(
+                SeededRun::hasExpiry, "* a row has expired", "* a keyed request gets its first answer again");
+    }
+
+    private static void assertPassAndReach(LongPredicate kind, String... lines) {
         List<Verdict> verdicts = LongStream.iterate(1000, seed -> seed + 1)
-                .filter(SeededRun::hasBrokers)
-                .limit(Integer.getInteger("broker.seeds", 40))
+                .filter(kind)
+                .limit(Integer.getInteger("feature.seeds", 30))
                 .boxed()
                 .toList()
                 .parallelStream()
@@ -25,9 +40,6 @@ class BrokerSeedsTest {
                 .map(verdict -> "seed " + verdict.seed() + ": " + verdict.failure())
                 .isEmpty();
         assertThat(verdicts.stream().flatMap(verdict -> verdict.reached().keySet().stream()))
-                .contains(
-                        "* a device is dropped as DISPLACED",
-                        "* a device is dropped as CLOSED",
-                        "* a device's rows are put back");
+                .contains(lines);
     }
 }

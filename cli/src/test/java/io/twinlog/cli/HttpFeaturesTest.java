@@ -1,0 +1,148 @@
+package io.twinlog.cli;
+
+import static io.twinlog.cli.Http.json;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.twinlog.launcher.LocalCluster;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Changes of tables, counts, expiry and safe retries, over HTTP on three real nodes. */
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class HttpFeaturesTest {
+    private static final String TABLE = """
+            {"storage": "%s", "key": ["id"],
+             "columns": [{"name": "id", "type": "int64"}, {"name": "old", "type": "string"}]}""";
+
+    private static LocalCluster cluster;
+    private static Http http;
+
+    @BeforeAll
+    static void start(@TempDir Path folder) {
+        cluster = LocalCluster.up(folder, 3);
+        http = new Http(cluster.node("n1").http());
+    }
+
+    @AfterAll
+    static void stop() {
+        cluster.close();
+    }
+
+    private static String create(String purpose, String storage) {
+        String table = purpose + "_" + storage;
+        http.send("PUT", "/v1/tables/" + table, TABLE.formatted(storage)).ok();
+        return table;
+    }
+
+    /** The fields are written with single quotes. */
+    private static String step(String op, String table, String fields) {
+        return "{'op': '%s', 'table': '%s'%s}"
+                .formatted(op, table, fields.isEmpty() ? "" : ", " + fields)
+                .replace('\'', '"');
+    }
+
+    private static Http keyed(String node, String key) {
+        return new Http(cluster.node(node).http(), "Idempotency-Key", key);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"memory", "disk"})
+    void aTableChangesUnderItsWatchAndItsOldDefinitionStillSucceedsAfterAnAdd(String storage) {
+        String table = create("changed", storage);
+        String path = "/v1/tables/" + table;
+        String put = step("put", table, "'row': {'id': 1, 'old': 'x'}");
+        http.tx(put).ok();
+        try (Stream<JsonNode> events = http.watch("table=" + table)) {
+            new Http(cluster.node("n2").http())
+                    .send("PATCH", path, "{\"add\": [{\"name\": \"tier\", \"type\": \"int64\", \"default\": 7}]}")
+                    .ok();
+            http.send("PUT", path, TABLE.formatted(storage)).ok();
+            JsonNode whole = json("{\"id\": 1, \"old\": \"x\", \"tier\": 7}");
+            assertThat(http.tx(put).ok().at("/results/0/row")).isEqualTo(whole);
+            JsonNode event = events.findFirst().orElseThrow();
+            assertThat(List.of(event.get("row"), event.get("old"))).containsOnly(whole);
+        }
+
+        http.send("PATCH", path, "{\"drop\": [\"old\"], \"rename\": {\"tier\": \"level\"}}")
+                .ok();
+        assertThat(http.tx(step("scan", table, "")).ok().at("/results/0/rows/0"))
+                .isEqualTo(json("{\"id\": 1, \"level\": 7}"));
+        assertThat(http.get(path).ok().at("/columns/1"))
+                .isEqualTo(json("{\"name\": \"level\", \"type\": \"int64\", \"default\": 7}"));
+        http.tx(put).refused(400, "no_such_column");
+        String mistyped = "{\"add\": [{\"name\": \"n\", \"type\": \"int64\", \"default\": \"7\"}]}";
+        assertThat(http.send("PATCH", path, mistyped).refused(400, "wrong_type"))
+                .contains("add[0].default");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"memory", "disk"})
+    void rowsAreCountedWholeOrInPagesAndExpire(String storage) {
+        String table = create("counted", storage);
+        http.tx(IntStream.range(0, 2501)
+                        .mapToObj(id -> step("put", table, "'quiet': true, 'row': {'id': " + id + "}"))
+                        .collect(Collectors.joining(",")))
+                .ok();
+        assertThat(http.tx(step("count", table, "")).ok().at("/results/0")).isEqualTo(json("{\"count\": 2501}"));
+        JsonNode next = http.tx(step("count", table, "'limit': 2000")).ok().at("/results/0/next");
+        assertThat(http.tx(step("count", table, "'limit': 2000, 'after': " + next))
+                        .ok()
+                        .at("/results/0"))
+                .isEqualTo(json("{\"count\": 501, \"more\": false}"));
+
+        try (Stream<JsonNode> events = http.watch("table=" + table)) {
+            http.tx(step("update", table, "'key': {'id': 5}, 'set': {}, 'ttlMs': 300"))
+                    .ok();
+            assertThat(events.skip(1).findFirst().orElseThrow().get("cause").asText())
+                    .isEqualTo("expiry");
+        }
+        assertThat(http.tx(step("count", table, "'to': {'id': 10}"))
+                        .ok()
+                        .at("/results/0/count")
+                        .asInt())
+                .isEqualTo(9);
+        assertThat(http.tx(step("put", table, "'row': {'id': 1}, 'ttlMs': 0")).refused(400, "bad_request"))
+                .contains("ttlMs");
+        assertThat(http.get("/v1/tables/" + table).ok().toString()).doesNotContain("ttl");
+    }
+
+    @Test
+    void aKeyedRequestRunsOnceOnAnyNodeAndAcrossAFailover() {
+        String table = create("claimed", "memory");
+        String claim = step("put", table, "'row': {'id': 1, 'old': 'first'}");
+        String manager = cluster.awaitLockManager();
+        String other = manager.equals("n2") ? "n3" : "n2";
+        JsonNode first = keyed(manager, "claim").tx(claim).ok();
+        JsonNode lease = keyed(manager, "grant")
+                .send("POST", "/v1/leases", "{\"ttlMs\": 9000}")
+                .ok();
+        http.tx(claim.replace("first", "second")).ok();
+        cluster.restart(manager);
+        cluster.awaitReady();
+
+        assertThat(keyed(other, "claim").tx(claim).ok()).isEqualTo(first);
+        assertThat(keyed(other, "grant")
+                        .send("POST", "/v1/leases", "{\"ttlMs\": 9000}")
+                        .ok())
+                .isEqualTo(lease);
+        assertThat(keyed(other, "claim").tx(claim.replace("first", "third")).refused(400, "bad_request"))
+                .contains("another request");
+        keyed(other, "x".repeat(256)).tx(claim).refused(400, "bad_request");
+        assertThat(http.tx(step("get", table, "'key': {'id': 1}"))
+                        .ok()
+                        .at("/results/0/row/old")
+                        .asText())
+                .isEqualTo("second");
+    }
+}

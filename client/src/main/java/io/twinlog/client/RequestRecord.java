@@ -1,0 +1,163 @@
+package io.twinlog.client;
+
+import static io.twinlog.client.Columns.with;
+
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Failure;
+import io.twinlog.protocol.KeyedRequests;
+import io.twinlog.protocol.Limits;
+import io.twinlog.protocol.Reply;
+import io.twinlog.protocol.Schema;
+import io.twinlog.protocol.Storage;
+import io.twinlog.protocol.program.Expression;
+import io.twinlog.protocol.program.Program;
+import io.twinlog.protocol.program.Step;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The row that remembers one keyed request, in one of the tables of {@link KeyedRequests}. Its {@code answer} is a transaction's
+ * version, the text of other work, or an {@code error}'s message. Until that is known it is null.
+ */
+final class RequestRecord {
+    static final String IN_MEMORY = KeyedRequests.IN_MEMORY.name();
+    static final String ON_DISK = KeyedRequests.ON_DISK.name();
+
+    private static final String EXISTS = "the request's key has been used";
+
+    private final Twinlog db;
+    /** For what must be noted even if the caller has gone. */
+    private final Twinlog regardless;
+
+    private final String key;
+    private final Columns id;
+    private final byte[] digest;
+
+    RequestRecord(Calls calls, String key, byte[] request) {
+        if (key.isEmpty() || key.length() > Limits.REQUEST_KEY_LENGTH) {
+            throw TwinlogException.of(
+                    ErrorCode.BAD_REQUEST,
+                    "an idempotency key has 1 to " + Limits.REQUEST_KEY_LENGTH + " characters, not " + key.length());
+        }
+        this.db = new Twinlog(calls.inEpoch(0));
+        this.regardless = db.onlyWhile(() -> true).withTimeout(Duration.ofSeconds(10));
+        this.key = key;
+        this.id = with("key", key).and(KeyedRequests.CALLER, Expression.Context.CALLER);
+        try {
+            this.digest = MessageDigest.getInstance("SHA-256").digest(request);
+        } catch (NoSuchAlgorithmException impossible) {
+            throw new IllegalStateException(impossible);
+        }
+    }
+
+    /** Creates the tables if it must, and yields the one for a program's record. */
+    CompletableFuture<String> tableFor(Program program) {
+        List<String> written = program.allSteps().stream()
+                .filter(step -> step instanceof Step.OnTable onTable && onTable.writes())
+                .map(step -> ((Step.OnTable) step).table())
+                .distinct()
+                .toList();
+        Schema known = db.tables().lastKnownSchema();
+        CompletableFuture<Schema> schema = has(known, written) && has(known, List.of(IN_MEMORY, ON_DISK))
+                ? CompletableFuture.completedFuture(known)
+                : db.tables()
+                        .createAsync(KeyedRequests.IN_MEMORY)
+                        .thenCompose(created -> db.tables().createAsync(KeyedRequests.ON_DISK))
+                        .exceptionally(RequestRecord::notApplied)
+                        .thenCompose(created -> db.tables().schemaAsync());
+        return schema.thenApply(tables -> written.stream()
+                        .flatMap(name -> tables.find(name).stream())
+                        .anyMatch(table -> table.definition().storage() == Storage.DISK)
+                ? ON_DISK
+                : IN_MEMORY);
+    }
+
+    /** Whatever became of a step that only prepares, the request itself has not run. */
+    private static <T> T notApplied(Throwable error) {
+        Throwable cause = TwinlogException.unwrap(error);
+        throw cause instanceof TwinlogException.UnknownOutcome
+                ? TwinlogException.of(ErrorCode.UNAVAILABLE, "the tables for keyed requests are not made yet")
+                : new CompletionException(cause);
+    }
+
+    private static boolean has(Schema schema, List<String> tables) {
+        return tables.stream().allMatch(name -> schema.find(name).isPresent());
+    }
+
+    /** The program, followed by steps that keep its results, or that fail it if the key has been used. */
+    Prepared keeping(Program program, String table) {
+        Steps steps = Steps.after(program);
+        RowStep other =
+                steps.get(table.equals(ON_DISK) ? IN_MEMORY : ON_DISK, id).quiet();
+        RowStep earlier = put(steps, table, with("results", Expression.Context.RESULTS));
+        steps.when(Terms.any(other.found(), earlier.found()), () -> steps.abort(EXISTS));
+        return Prepared.once(steps.toProgram());
+    }
+
+    static boolean saysThatItExists(TwinlogException error) {
+        return error.code() == ErrorCode.ABORTED && error.detail().equals(EXISTS);
+    }
+
+    private RowStep put(Steps steps, String table, Columns content) {
+        return steps.put(table, id.and("digest", digest).and(content))
+                .ttl(Duration.ofMillis(Limits.REQUEST_KEY_TTL_MS))
+                .quiet();
+    }
+
+    /**
+     * Fails if the key was used for another request, or with the error that is remembered.
+     *
+     * @param otherwise what to write into the table if there is no record, or null for nothing
+     */
+    CompletableFuture<Optional<Row>> find(String table, @Nullable Columns otherwise) {
+        Steps steps = new Steps();
+        RowStep inMemory = steps.get(IN_MEMORY, id);
+        RowStep onDisk = steps.get(ON_DISK, id);
+        if (otherwise != null) {
+            steps.when(Terms.all(inMemory.missing(), onDisk.missing()), () -> put(steps, table, otherwise));
+        }
+        return db.runAsync(steps)
+                .thenApply(read -> read.row(inMemory).or(() -> read.row(onDisk)).map(row -> checked(row, read)));
+    }
+
+    private Row checked(Row row, Result read) {
+        if (!Arrays.equals(row.getBytes("digest"), digest)) {
+            throw TwinlogException.of(
+                    ErrorCode.BAD_REQUEST,
+                    "the idempotency key " + Failure.quote(key) + " was used for another request");
+        }
+        if (!row.isNull("error")) {
+            throw TwinlogException.of(new Reply.Failed(
+                    0, read.epoch(), ErrorCode.valueOf(row.getString("error")), row.getString("answer")));
+        }
+        return row;
+    }
+
+    static Columns refusal(TwinlogException error) {
+        return with("error", error.code().name()).and("answer", error.detail());
+    }
+
+    /**
+     * Never fails: a record with no answer is still safe.
+     *
+     * @param epoch zero for any
+     */
+    CompletableFuture<Boolean> note(String table, long epoch, Columns content) {
+        Steps steps = new Steps();
+        steps.update(table, id.and(content)).expect(with("digest", digest)).quiet();
+        return regardless.inEpoch(epoch).runAsync(steps).handle((result, error) -> error == null);
+    }
+
+    CompletableFuture<Boolean> erase(String table) {
+        Steps steps = new Steps();
+        steps.delete(table, id).quiet();
+        return regardless.runAsync(steps).handle((result, error) -> error == null);
+    }
+}

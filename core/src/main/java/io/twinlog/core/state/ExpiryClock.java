@@ -1,0 +1,122 @@
+package io.twinlog.core.state;
+
+import io.twinlog.core.memory.MemoryTable;
+import io.twinlog.core.memory.RowKey;
+import io.twinlog.core.port.Clock;
+import io.twinlog.protocol.ByteSink;
+import io.twinlog.protocol.ByteSource;
+import io.twinlog.protocol.Keys;
+import io.twinlog.protocol.Table;
+import io.twinlog.protocol.Value;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The cluster's time, by which rows expire. It runs on the lock manager's steady clock, and the lock manager notes it in the log.
+ * Followers compare those notes with their own steady clocks, so the next lock manager carries on from no later than the truth,
+ * whatever any wall clock says. Only a new epoch, which has no note, starts from the wall clock.
+ */
+public final class ExpiryClock {
+    /** Its row of {@link TableRef#NOTES}. */
+    public static final byte[] NOTE = Keys.encode(List.of(Value.of(-1), Value.of(0)));
+
+    /** Out of step with the notes, so that some look comes just after one. */
+    private static final long LOOK_NANOS = TimeUnit.MILLISECONDS.toNanos(37);
+
+    /** Few enough that the steady clocks cannot drift apart meanwhile. */
+    private static final int SAMPLES = 16;
+
+    private final MemoryState memory;
+    /** How far the cluster's time is at least ahead of the steady clock, by each of the latest notes. */
+    private final Deque<Long> leads = new ArrayDeque<>();
+
+    private long sampledRegistration;
+    private long sampledMillis;
+    private long nextLookNanos;
+    private long checkedRevision = -1;
+    private List<Table> expiring = List.of();
+    private volatile @Nullable Running running;
+
+    private record Running(Clock steady, long leadMillis) {}
+
+    ExpiryClock(MemoryState memory) {
+        this.memory = memory;
+    }
+
+    /** The tables whose rows can expire. With none, nothing here does any work. */
+    public List<Table> tables() {
+        if (memory.schema().revision() != checkedRevision) {
+            checkedRevision = memory.schema().revision();
+            expiring = memory.schema().tables().stream().filter(Table::expires).toList();
+        }
+        return expiring;
+    }
+
+    /** On a node that does not lead. Returns the nanoseconds until it wants to look again. */
+    public long follow(long nowNanos) {
+        if (tables().isEmpty()) {
+            return Long.MAX_VALUE;
+        }
+        if (nowNanos >= nextLookNanos) {
+            nextLookNanos = nowNanos + LOOK_NANOS;
+            look(nowNanos);
+        }
+        return nextLookNanos - nowNanos;
+    }
+
+    private void look(long nowNanos) {
+        ByteSink row = new ByteSink();
+        if (memory.tables().owned(TableRef.NOTES.id()).get(new RowKey(NOTE), row) != MemoryTable.ABSENT) {
+            ByteSource note = new ByteSource(row.array(), 1, row.size() - 1);
+            sample(note.readLong(), note.readLong(), nowNanos);
+        }
+    }
+
+    private void sample(long registration, long millis, long nowNanos) {
+        // A lock manager's time may be behind that of the one before it.
+        if (registration != sampledRegistration) {
+            leads.clear();
+        }
+        if (leads.isEmpty() || millis != sampledMillis) {
+            leads.add(millis - TimeUnit.NANOSECONDS.toMillis(nowNanos));
+        }
+        if (leads.size() > SAMPLES) {
+            leads.remove();
+        }
+        sampledRegistration = registration;
+        sampledMillis = millis;
+    }
+
+    /** This node has become the lock manager. */
+    public void start(Clock clock) {
+        long nowNanos = clock.nowNanos();
+        look(nowNanos);
+        OptionalLong aheadOfWall =
+                tables().stream().mapToLong(Table::clockLeadMillis).min();
+        long byWall = clock.wallMillis() + aheadOfWall.orElse(0) - TimeUnit.NANOSECONDS.toMillis(nowNanos);
+        running = new Running(clock, leads.isEmpty() ? byWall : Collections.max(leads));
+    }
+
+    /** On the lock manager, from any thread. */
+    public long nowMillis() {
+        Running now = Objects.requireNonNull(running);
+        return now.leadMillis() + TimeUnit.NANOSECONDS.toMillis(now.steady().nowNanos());
+    }
+
+    /** The lock manager's next note, as a row. */
+    public byte[] newNote(long registration) {
+        long millis = nowMillis();
+        sample(registration, millis, Objects.requireNonNull(running).steady().nowNanos());
+        return new ByteSink()
+                .writeByte(0)
+                .writeLong(registration)
+                .writeLong(millis)
+                .toByteArray();
+    }
+}

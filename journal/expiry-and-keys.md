@@ -1,0 +1,37 @@
+# Rows that expire, and keyed requests
+
+## Where the time is kept
+
+| option | verdict |
+| --- | --- |
+| A lease for each row | 100,000 leases at most, and none on disk |
+| The deadline in the lease's field, and a table of deadlines of the store's own | Copies, checksums and rosters would each need a case for it |
+| A hidden column and a hidden index | Chosen |
+
+Adding a column is instant, and an index that leaves out nulls needs no build. So the first write that asks makes its table ready, and a table that never asks pays nothing. That
+write is refused as `unavailable` for one flush, which clients retry by themselves. A step names its time to live as that column, so the wire format did not change.
+
+A watch must tell an expiry from a delete, but a disk commit's record does not say who made it. The expiry also writes a note, and the note is the sign.
+
+## Which clock
+
+A wall clock is the usual choice, and one node that boots in the wrong year would then empty every table when it takes over. A count of steady time that stands still between
+lock managers is safe, but runs later with each failover and each restart.
+
+The lock manager notes its time ten times a second, and followers compare the notes with their own steady clocks. Each comparison is a lower bound, and the best of the last sixteen is
+a few milliseconds short. A new lock manager forgets the comparisons with the one before the last, since that one's time may be ahead of what rows were last stamped with.
+
+A reset loses the notes, and only a wall clock knows how long the cluster was down. The schema therefore keeps how far the cluster's time was ahead of the wall clock. Without it, a cluster that
+was founded in 1970 and then had its clocks set would lose every such row at its first restart.
+
+## Idempotency keys
+
+The exactly-once records of the binary protocol belong to a client's session, and a session for each request would cost a commit to open and a place among the clients.
+A record that the gateway writes after the answer is lost exactly when it is needed.
+
+So the transaction writes its own record, through one new expression: the results so far. The rest is in the Java client, where the simulator can run it.
+Any final failure is looked up before it is believed, since a request that has run before usually fails its own conditions.
+
+A transaction cannot know its version, and a retry must not get a later one, which would outrank the claims that followed. The version is noted by a second transaction. If that
+never came, a retry watches the record from a version just before it, and the first change has the answer. If the history has moved on as well, the answer is `unknown_outcome`.
+Patching the version into the row as positions are taken would close that gap, at a cost on the path of every commit.

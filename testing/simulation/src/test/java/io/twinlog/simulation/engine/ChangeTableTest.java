@@ -1,0 +1,146 @@
+package io.twinlog.simulation.engine;
+
+import static io.twinlog.client.Columns.with;
+import static io.twinlog.client.Terms.arg;
+import static io.twinlog.client.Terms.value;
+import static io.twinlog.protocol.ColumnType.INT64;
+import static io.twinlog.protocol.ColumnType.STRING;
+import static io.twinlog.protocol.TableChange.NONE;
+import static io.twinlog.simulation.world.Time.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinlog.client.Arguments;
+import io.twinlog.client.Mirror;
+import io.twinlog.client.Prepared;
+import io.twinlog.client.Row;
+import io.twinlog.client.Scan;
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.IndexDefinition;
+import io.twinlog.protocol.Limits;
+import io.twinlog.protocol.TableChange;
+import io.twinlog.protocol.TableDefinition;
+import io.twinlog.protocol.Value;
+import io.twinlog.protocol.Version;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ChangeTableTest extends EngineScenario {
+    private static final TableChange ADD_TIER = NONE.add("tier", INT64, Value.of(7));
+
+    private CompletableFuture<Version> change(String table, TableChange change) {
+        return db.tables().changeAsync(table, change);
+    }
+
+    private Row get(String table, String id) {
+        return await(db.reads().getAsync(table, id(id))).orElseThrow();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {MEMORY, DISK})
+    void anOlderBuildGoesOnAfterAnAddAndEveryRowHasTheDefault(String table) {
+        TableDefinition created = await(db.tables().schemaAsync()).table(table).definition();
+        Prepared put = steps(steps -> steps.put(table, with("id", arg(0)).and("count", 1)))
+                .prepare();
+        await(db.runAsync(put, Arguments.of("before")));
+        Mirror mirror = await(db.mirrorAsync(table, List.of()));
+
+        await(change(table, ADD_TIER));
+        await(change(table, ADD_TIER));
+        await(db.tables().createAsync(created));
+        await(db.runAsync(put, Arguments.of("after")));
+        run(steps -> {
+            steps.get(table, id("before")).expect(with("tier", 7));
+            steps.upsert(table, row("upserted", 1));
+            steps.put(table, id("null").and("tier", Value.NULL));
+        });
+        cluster.runFor(SECOND);
+
+        for (String id : List.of("before", "after", "upserted")) {
+            assertThat(get(table, id).getLong("tier")).isEqualTo(7);
+            assertThat(mirror.get(id).orElseThrow().getLong("tier")).isEqualTo(7);
+        }
+        assertThat(get(table, "null").isNull("tier")).isTrue();
+        run(steps -> steps.add(table, id("before"), "tier", value(1)));
+        failOver();
+        assertThat(get(table, "before"))
+                .hasToString(table
+                        + "{id=%s, count=%s, data=%s, tier=%s}"
+                                .formatted(Value.of("before"), Value.of(1), Value.NULL, Value.of(8)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {MEMORY, DISK})
+    void anIndexOnAnAddedColumnHoldsTheOlderRowsAndFollowsARename(String table) {
+        load(300, (steps, number) -> steps.put(table, row(numbered(number), 0)));
+        await(change(table, ADD_TIER));
+        await(db.tables().createIndexAsync(table, new IndexDefinition("by_tier", List.of("tier"), false)));
+        await(change(table, NONE.rename("tier", "level").rename("id", "name")));
+        run(steps -> {
+            steps.update(table, with("name", numbered(0)).and("level", 8));
+            steps.delete(table, with("name", numbered(1)));
+            steps.deletePrefix(table, with("name", numbered(2)));
+        });
+
+        assertThat(list(Scan.of(table).index("by_tier").prefix(with("level", 7)).limit(100)))
+                .hasSize(297);
+        assertThat(await(db.reads().countAsync(Scan.of(table).index("by_tier"))))
+                .isEqualTo(298);
+        assertFails(change(table, NONE.drop("level")), ErrorCode.BAD_REQUEST, "by_tier");
+        assertFails(db.reads().getAsync(table, id("x")), ErrorCode.NO_SUCH_COLUMN, "id");
+    }
+
+    @Test
+    void aDroppedColumnsValuesDoNotComeBackWithItsNameAndTheChangeOutlivesAReset() {
+        run(steps -> steps.put(DISK, row("a", 5).and("data", new byte[] {1})));
+        await(change(DISK, NONE.drop("count").add("count", STRING, Value.of("new"))));
+        reset();
+        assertThat(get(DISK, "a").getString("count")).isEqualTo("new");
+        assertThat(get(DISK, "a").getBytes("data")).containsExactly(1);
+
+        run(steps -> steps.update(DISK, id("a").and("data", new byte[] {2})));
+        assertThat(get(DISK, "a").stored().columns()).doesNotContain(Value.of(5));
+    }
+
+    @Test
+    void anAddNeitherWaitsForNorUndoesATransactionThatHoldsLocks() {
+        CompletableFuture<Boolean> changed = new CompletableFuture<>();
+        int[] attempts = {0};
+        var transaction = db.transactAsync(tx -> {
+            attempts[0]++;
+            tx.takeLocks();
+            tx.put(DISK, row("a", 1));
+            return tx.getAsync(DISK, id("a")).thenCompose(_ -> changed);
+        });
+        assertWaits(transaction);
+        await(change(DISK, ADD_TIER));
+        changed.complete(true);
+        await(transaction);
+
+        assertThat(attempts[0]).isOne();
+        assertThat(get(DISK, "a").getLong("tier")).isEqualTo(7);
+    }
+
+    @Test
+    void aBadChangeIsNamedAndNoPartOfItIsMade() {
+        assertFails(change(DISK, NONE), ErrorCode.BAD_REQUEST, "give a column");
+        assertFails(change("none", ADD_TIER), ErrorCode.NO_SUCH_TABLE, "none");
+        assertFails(change(DISK, ADD_TIER.drop("id")), ErrorCode.BAD_REQUEST, "key");
+        assertFails(change(DISK, ADD_TIER.drop("absent")), ErrorCode.NO_SUCH_COLUMN, "absent");
+        assertFails(change(DISK, ADD_TIER.rename("count", "data")), ErrorCode.BAD_REQUEST, "two columns");
+        assertFails(change(DISK, ADD_TIER.rename("count", "-1")), ErrorCode.BAD_REQUEST, "-1");
+        assertFails(change(DISK, NONE.add("count", STRING)), ErrorCode.ALREADY_DEFINED, "count");
+        assertFails(change(DISK, NONE.add("x", INT64, Value.of("7"))), ErrorCode.WRONG_TYPE, "default");
+        assertFails(
+                change(DISK, NONE.add("x", STRING, Value.of("x".repeat(Limits.DEFAULT_BYTES)))),
+                ErrorCode.TOO_LARGE,
+                "default");
+        assertThat(await(db.tables().schemaAsync()).table(DISK).slotCount()).isEqualTo(3);
+
+        TableDefinition created = await(db.tables().schemaAsync()).table(DISK).definition();
+        await(change(DISK, NONE.drop("data")));
+        assertFails(db.tables().createAsync(created), ErrorCode.ALREADY_DEFINED);
+    }
+}

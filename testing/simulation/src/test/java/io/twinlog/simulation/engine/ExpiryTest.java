@@ -1,0 +1,142 @@
+package io.twinlog.simulation.engine;
+
+import static io.twinlog.client.Terms.value;
+import static io.twinlog.simulation.world.Time.MILLISECOND;
+import static io.twinlog.simulation.world.Time.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinlog.client.Scan;
+import io.twinlog.client.WatchEvent;
+import io.twinlog.protocol.DeleteCause;
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.IndexDefinition;
+import io.twinlog.protocol.Table;
+import io.twinlog.protocol.Value;
+import io.twinlog.simulation.SimulatedNode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ExpiryTest extends EngineScenario {
+    private static final long YEAR_MILLIS = 365L * 86_400_000;
+
+    private long putFor(String table, String id, int seconds) {
+        long sentAt = cluster.world().now();
+        run(steps -> steps.put(table, row(id, 1)).ttl(Duration.ofSeconds(seconds)));
+        return sentAt + seconds * SECOND;
+    }
+
+    private void assertGoesWithinASecondOf(long due, String table, String id) {
+        cluster.runFor(due - 10 * MILLISECOND - cluster.world().now());
+        assertThat(count(table, id)).isOne();
+        cluster.runFor(due + 950 * MILLISECOND - cluster.world().now());
+        assertThat(count(table, id)).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {MEMORY, DISK})
+    void aRowGoesOnTimeWithItsIndexEntriesAndAWatchIsToldWhy(String table) {
+        await(db.tables().createIndexAsync(table, new IndexDefinition("by_count", List.of("count"), false)));
+        run(steps -> steps.put(table, row("older", 2)));
+        List<DeleteCause> causes = new ArrayList<>();
+        await(on(follower()).watchAsync(table, List.of(), null, event -> {
+            if (event instanceof WatchEvent.Changes batch) {
+                batch.changes().stream()
+                        .filter(change -> change.newRow() == null)
+                        .forEach(change -> causes.add(change.cause()));
+            }
+        }));
+
+        assertGoesWithinASecondOf(putFor(table, "brief", 4), table, "brief");
+
+        assertThat(ids(Scan.of(table).index("by_count"))).containsExactly("older");
+        run(steps -> steps.delete(table, id("older")));
+        cluster.runFor(SECOND);
+        assertThat(causes).containsExactly(DeleteCause.EXPIRY, DeleteCause.DELETE);
+        Table shown = await(db.tables().schemaAsync()).table(table);
+        assertThat(shown.indexes()).hasSize(1);
+        assertThat(shown.definition().columns()).hasSize(3);
+        assertThat(cluster.verify().flawless()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {MEMORY, DISK})
+    void aPutReplacesTheTimeToLiveAndAnUpdateKeepsItUnlessItGivesOne(String table) {
+        List.of("put", "updated", "extended", "cleared", "deleted").forEach(id -> putFor(table, id, 2));
+        run(steps -> {
+            steps.put(table, row("put", 2));
+            steps.update(table, row("updated", 2));
+            steps.update(table, id("extended")).ttl(Duration.ofSeconds(5));
+            steps.update(table, id("cleared")).ttlMillis(value(Value.NULL));
+            steps.delete(table, id("deleted"));
+            steps.insert(table, row("deleted", 2));
+        });
+        cluster.runFor(3 * SECOND);
+        assertThat(ids(Scan.of(table))).containsExactly("cleared", "deleted", "extended", "put");
+        cluster.runFor(3 * SECOND);
+        assertThat(ids(Scan.of(table))).containsExactly("cleared", "deleted", "put");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {MEMORY, DISK})
+    void failoversBetweenNodesWhoseClocksAreYearsApartChangeNothing(String table) {
+        long due = putFor(table, "a", 40);
+        for (int failovers = 0; failovers < 6; failovers++) {
+            for (SimulatedNode node : cluster.nodes()) {
+                node.host().jumpWallClock(cluster.world().dice().between(-YEAR_MILLIS, YEAR_MILLIS));
+            }
+            cluster.runFor(2 * SECOND);
+            failOver();
+        }
+        assertGoesWithinASecondOf(due, table, "a");
+    }
+
+    @Test
+    void aDiskRowsTimeRunsOnWhileEveryNodeIsDownThoughTheClocksWereSetBefore() {
+        long due = putFor(DISK, "a", 30);
+        cluster.nodes().forEach(node -> node.host().jumpWallClock(YEAR_MILLIS));
+        cluster.runFor(SECOND);
+        cluster.nodes().forEach(SimulatedNode::kill);
+        cluster.runFor(10 * SECOND);
+        cluster.nodes().forEach(SimulatedNode::start);
+        cluster.awaitReady(cluster.nodes());
+        assertGoesWithinASecondOf(due, DISK, "a");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {MEMORY, DISK})
+    void manyRowsAndVeryLargeOnesAllGo(String table) {
+        Duration ttl = Duration.ofSeconds(5);
+        load(
+                10_000,
+                (steps, number) ->
+                        steps.put(table, row(numbered(number), 1)).ttl(ttl).quiet());
+        for (int number = 0; number < 80; number++) {
+            String id = "large" + number;
+            run(steps -> steps.put(table, id(id).and("data", new byte[1 << 20])).ttl(ttl));
+        }
+        cluster.runFor(10 * SECOND);
+        assertThat(ids(Scan.of(table))).isEmpty();
+    }
+
+    @Test
+    void aBadTimeToLiveIsNamedAndNothingIsWritten() {
+        assertFails(
+                db.runAsync(steps(steps -> steps.put(MEMORY, id("a")).ttl(Duration.ZERO))),
+                ErrorCode.BAD_REQUEST,
+                "ttlMs is 0");
+        assertFails(
+                db.runAsync(steps(steps -> steps.put(MEMORY, id("a")).ttlMillis(value("1")))),
+                ErrorCode.WRONG_TYPE,
+                "ttlMs");
+        assertFails(
+                db.runAsync(steps(steps -> steps.get(MEMORY, id("a")).ttl(Duration.ofSeconds(1)))),
+                ErrorCode.BAD_REQUEST,
+                "only a write");
+        assertFails(db.tables().dropIndexAsync(MEMORY, Table.TTL), ErrorCode.NO_SUCH_INDEX);
+        assertThat(ids(Scan.of(MEMORY))).isEmpty();
+    }
+}

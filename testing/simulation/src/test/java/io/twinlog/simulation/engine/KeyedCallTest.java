@@ -1,0 +1,119 @@
+package io.twinlog.simulation.engine;
+
+import static io.twinlog.simulation.world.Time.MILLISECOND;
+import static io.twinlog.simulation.world.Time.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinlog.client.Arguments;
+import io.twinlog.client.Result;
+import io.twinlog.client.Scan;
+import io.twinlog.client.Steps;
+import io.twinlog.client.Twinlog;
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.KeyedRequests;
+import io.twinlog.protocol.Limits;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class KeyedCallTest extends EngineScenario {
+    private static final byte[] REQUEST = {1};
+
+    private static CompletableFuture<Result> keyed(Twinlog client, String key, Consumer<Steps> writer) {
+        return client.keyed(key, REQUEST).runAsync(steps(writer).prepare(), Arguments.none());
+    }
+
+    private static CompletableFuture<Result> claim(Twinlog client, String table, long owner) {
+        return keyed(client, "claim-" + owner, steps -> steps.put(table, row("id", owner)));
+    }
+
+    private static void assertSame(Result again, Result first) {
+        assertThat(again.version()).isEqualTo(first.version());
+        assertThat(again.encoded()).isEqualTo(first.encoded());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {MEMORY, DISK})
+    void aLateCopyOfAClaimGetsTheFirstAnswerAndLeavesTheNewOwnerAlone(String table) {
+        await(claim(db, table, 1));
+        Result first = await(claim(db, table, 2));
+        await(claim(db, table, 3));
+        failOver();
+
+        assertSame(await(claim(cluster.connect(), table, 2)), first);
+        assertThat(count(table, "id")).isEqualTo(3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {MEMORY, DISK})
+    void theVersionIsFoundThoughTheFirstClientAndTheLockManagerDiedAtTheCommit(String table) {
+        await(claim(db, table, 1));
+        Twinlog dying = cluster.connect();
+        var process = cluster.clients().getLast().task();
+        Result first = await(claim(dying, table, 2).whenComplete((_, _) -> process.kill()));
+        await(claim(db, table, 3));
+        failOver();
+        String records = (table.equals(DISK) ? KeyedRequests.ON_DISK : KeyedRequests.IN_MEMORY).name();
+        assertThat(list(Scan.of(records)))
+                .filteredOn(row -> row.isNull("answer"))
+                .hasSize(1);
+
+        assertSame(await(claim(db, table, 2)), first);
+        assertThat(count(table, "id")).isEqualTo(3);
+    }
+
+    @Test
+    void aFailedConditionIsTheAnswerForGoodAndASuccessIsNotFailedByItsOwnEffect() {
+        Consumer<Steps> insert = steps -> steps.insert(MEMORY, row("id", 1));
+        Result first = await(keyed(db, "winner", insert));
+        assertSame(await(keyed(db, "winner", insert)), first);
+        assertFails(keyed(db, "loser", insert), ErrorCode.ROW_EXISTS, MEMORY);
+
+        run(steps -> steps.delete(MEMORY, id("id")));
+        assertFails(keyed(db, "loser", insert), ErrorCode.ROW_EXISTS, MEMORY);
+        assertThat(count(MEMORY, "id")).isZero();
+    }
+
+    @Test
+    void aKeyServesOneRequestInEitherKindOfTableAndIsForgottenInTime() {
+        await(claim(db, MEMORY, 1));
+        var other = steps(steps -> steps.put(DISK, row("id", 9))).prepare();
+        assertFails(
+                db.keyed("claim-1", new byte[] {2}).runAsync(other, Arguments.none()),
+                ErrorCode.BAD_REQUEST,
+                "another request");
+        assertThat(count(DISK, "id")).isZero();
+
+        cluster.runFor(Limits.REQUEST_KEY_TTL_MS * MILLISECOND + SECOND);
+        assertThat(list(Scan.of(KeyedRequests.IN_MEMORY.name()))).isEmpty();
+    }
+
+    @Test
+    void aDiskRequestIsRememberedThroughAReset() {
+        Result first = await(claim(db, DISK, 1));
+        await(claim(db, DISK, 2));
+        reset();
+        assertSame(await(claim(db, DISK, 1)), first);
+        assertThat(count(DISK, "id")).isEqualTo(2);
+    }
+
+    @Test
+    void otherWorkRunsOnceAndACopyThatComesMeanwhileWaitsForItsAnswer() {
+        AtomicInteger runs = new AtomicInteger();
+        CompletableFuture<String> work = new CompletableFuture<>();
+        var calls = many(
+                2,
+                _ -> cluster.connect().keyed("work", REQUEST).callAsync(() -> {
+                    runs.incrementAndGet();
+                    return work;
+                }));
+        cluster.runFor(SECOND);
+        work.complete("done");
+
+        assertThat(calls).allSatisfy(call -> assertThat(await(call)).isEqualTo("done"));
+        assertThat(runs).hasValue(1);
+    }
+}
