@@ -57,9 +57,10 @@ final class Dispatcher {
             spread(entries, patience, now);
             dispatchedIndex = entries.getLast().index();
         }
+        Member heir = successor != null ? successor : firstInLine(now);
         long next = NEVER;
         for (Feed feed : feeds) {
-            long sendAt = feed.isBehind() && !feed.member.equals(successor) ? sendAt(feed, flow) : now;
+            long sendAt = feed.isBehind() && !feed.member.equals(heir) ? sendAt(feed, flow) : now;
             if (sendAt > now) {
                 next = Math.min(next, sendAt);
             } else if (flow.rotating()) {
@@ -85,12 +86,23 @@ final class Dispatcher {
                 stalledSince == NEVER ? NEVER : stalledSince + 2 * flow.commitNanos());
     }
 
-    /** Whether it is among the quickest majority, or would stand first in an election, which it cannot win from behind. */
+    /** The follower that would stand first in an election, which it cannot win from behind. */
+    private Member firstInLine(long now) {
+        List<Member> voters = log.configuration().voters();
+        for (int i = 1, own = voters.indexOf(self); i < voters.size(); i++) {
+            Member next = voters.get((own + i) % voters.size());
+            for (Feed feed : feeds) {
+                if (feed.member.equals(next) && now - feed.heardAt() < tuning.silenceNanos()) {
+                    return next;
+                }
+            }
+        }
+        return self;
+    }
+
+    /** Whether it is among the quickest majority. */
     private boolean isNeeded(Feed feed) {
         List<Member> voters = log.configuration().voters();
-        if (feed.member.equals(voters.get((voters.indexOf(self) + 1) % voters.size()))) {
-            return true;
-        }
         int ahead = 0;
         boolean earlier = true;
         for (Feed other : feeds) {
