@@ -77,7 +77,7 @@ final class ServerOptions {
     @Option(
             names = "--delivery",
             paramLabel = "HOW",
-            description = "How a leader sends the memory log: direct, paired, rotating, or auto to choose by load."
+            description = "How a leader sends the memory log: direct, rotating, or auto to choose by load."
                     + " Default: auto, or direct on loopback.")
     private @Nullable String delivery;
 

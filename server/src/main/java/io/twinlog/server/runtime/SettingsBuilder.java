@@ -105,7 +105,7 @@ public final class SettingsBuilder {
         return this;
     }
 
-    /** How a leader sends the memory log: direct, paired, rotating or auto. */
+    /** How a leader sends the memory log: direct, rotating or auto. */
     public SettingsBuilder delivery(@Nullable String delivery) {
         this.delivery = delivery;
         return this;

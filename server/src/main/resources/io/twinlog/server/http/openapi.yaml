@@ -465,7 +465,7 @@ components:
       type: object
       required: [delivery, racks, mayLoseRack]
       properties:
-        delivery: {type: [string, "null"], description: "How this node sends the memory log: direct, paired or rotating. Null unless it leads"}
+        delivery: {type: [string, "null"], description: "How this node sends the memory log: direct or rotating. Null unless it leads"}
         racks: {type: object, additionalProperties: {type: string}, description: The rack of each seat that has named one}
         mayLoseRack: {type: boolean, description: Both groups would outlast any one rack going down}
     Features:

@@ -40,6 +40,11 @@ public final class Middleboxes {
                                 .formatted(network.hardwareAddressOf(node), percent)));
     }
 
+    /** Drops what the node is sent in packets of over 1,400 bytes, and tells nobody. */
+    public void dropFullPackets(String node) {
+        addRule(node, "filter", "input", "iifname != lo meta length > 1400 drop");
+    }
+
     /** Sends the other nodes' new connections to this one through a proxy. */
     public void startProxy(String node) {
         proxies.add(Commands.start(

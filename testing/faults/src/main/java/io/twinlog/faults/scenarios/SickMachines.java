@@ -6,6 +6,7 @@ import io.twinlog.bench.load.Figures;
 import io.twinlog.faults.stage.Stage;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /** Machines that are slow but not dead. The lead must leave one, and stay if all are alike. */
 final class SickMachines {
@@ -25,7 +26,12 @@ final class SickMachines {
                             "the lock manager's machine loses 5% of its packets",
                             (stage, node) -> stage.links().lose(node, 5))
                     .cutting(),
-            leaves("narrow-link", "the lock manager's link carries half of what the load needs", SickMachines::narrow)
+            leaves("narrow-link", "the lock manager's link carries half of what the load needs", (stage, node) -> stage.links().narrow(node, halfOfTheLoad(stage)))
+                    .cutting(),
+            leaves(
+                            "no-full-packets",
+                            "the lock manager's port drops packets of over 1,400 bytes",
+                            (stage, node) -> stage.links().dropFullPackets(node))
                     .cutting(),
             leaves(
                     "starved",
@@ -34,7 +40,9 @@ final class SickMachines {
             Scenario.of(
                             "all-lossy",
                             "every machine loses 2% of its packets; the lead must stay",
-                            SickMachines::allLossy)
+                            stage -> stays(stage, node -> stage.links().lose(node, 2)))
+                    .cutting(),
+            Scenario.of("all-narrow", "no link carries what the load needs; the lead must stay", SickMachines::allNarrow)
                     .cutting());
 
     private SickMachines() {}
@@ -61,13 +69,20 @@ final class SickMachines {
     }
 
     /** With relays, a lock manager sends about 400 bytes for each transaction of the wave. */
-    private static void narrow(Stage stage, String node) {
-        stage.links().narrow(node, (int) Math.max(1, lastSecond(stage).committed() * 200 * 8 / 1_000_000));
+    private static int halfOfTheLoad(Stage stage) {
+        return (int) Math.max(1, lastSecond(stage).committed() * 200 * 8 / 1_000_000);
     }
 
-    private static void allLossy(Stage stage) {
+    private static void allNarrow(Stage stage) {
+        stage.pass(2);
+        int megabits = halfOfTheLoad(stage);
+        stays(stage, node -> stage.links().narrow(node, megabits));
+        stage.note("%,d commits a second on %d Mbit/s".formatted(lastSecond(stage).committed(), megabits));
+    }
+
+    private static void stays(Stage stage, Consumer<String> sicken) {
         String leader = stage.lockManager().getFirst();
-        stage.seats().forEach(node -> stage.links().lose(node, 2));
+        stage.seats().forEach(sicken);
         for (int second = 0; second < STAY_SECONDS; second++) {
             stage.pass(1);
             expect(stage.lockManager().contains(leader), "the lead left " + leader);

@@ -53,6 +53,11 @@ public final class Links {
         disturbed().middleboxes().lose(node, percent);
     }
 
+    public void dropFullPackets(String node) {
+        chronicle.fault("drop the full packets that " + node + " is sent");
+        disturbed().middleboxes().dropFullPackets(node);
+    }
+
     public void narrow(String node, int megabits) {
         chronicle.fault("narrow the link of " + node + " to " + megabits + " Mbit/s");
         disturbed().poorLinks().narrow(node, megabits);
