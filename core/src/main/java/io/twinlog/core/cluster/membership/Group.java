@@ -51,7 +51,9 @@ public final class Group implements Host {
     public Group(Context context, long epoch, Member self, Ballot ballot, RaftLog log, LogStorage storage) {
         this.context = context;
         this.epoch = epoch;
-        this.raft = new Raft(self, ballot, log, storage, this, context.pace.tuning(context.settings.sizes()));
+        // No caller waits for a follower to learn of a commit in the disk log.
+        long notice = epoch == DISK_EPOCH ? context.pace.urgent() : context.pace.notice();
+        this.raft = new Raft(self, ballot, log, storage, this, context.pace.tuning(context.settings.sizes(), notice));
     }
 
     public void receive(String from, Consensus consensus) {
@@ -86,9 +88,7 @@ public final class Group implements Host {
     public long propose(byte[] payload) {
         flushDue = true;
         long index = raft.propose(payload);
-        if (epoch != DISK_EPOCH) {
-            control().onProposed(index, payload.length);
-        }
+        control().onProposed(index, payload.length);
         return index;
     }
 
@@ -102,7 +102,7 @@ public final class Group implements Host {
             flushDue = false;
             raft.flush();
             deadline = raft.nextDeadline();
-            if (epoch != DISK_EPOCH && raft.isLeader()) {
+            if (raft.isLeader()) {
                 control().onCommitted(raft.log().commitIndex());
             }
             announceLeader();
@@ -206,10 +206,12 @@ public final class Group implements Host {
 
     @Override
     public Flow flow() {
-        return epoch == DISK_EPOCH ? Flow.DIRECT : control().flow();
+        Flow chosen = control().flow();
+        // The disk log is too small for relays. Each of its appends costs a follower a flush, so its batches are longer.
+        return epoch == DISK_EPOCH ? new Flow(false, Integer.MAX_VALUE, chosen.commitNanos(), context.pace.urgent()) : chosen;
     }
 
-    /** For the memory log, while this member leads it. */
+    /** While this member leads. */
     public FlowControl control() {
         if (control == null || controlledTerm != raft.term()) {
             control = new FlowControl(context);

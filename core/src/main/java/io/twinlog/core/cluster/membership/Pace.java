@@ -59,7 +59,7 @@ public record Pace(long silence) {
         return silence * 1500;
     }
 
-    Tuning tuning(ClusterSettings.Sizes sizes) {
-        return new Tuning(heartbeat(), silence, silence / 40, notice(), sizes.appendBytes(), sizes.inFlightBytes());
+    Tuning tuning(ClusterSettings.Sizes sizes, long commitNotice) {
+        return new Tuning(heartbeat(), silence, silence / 40, commitNotice, sizes.appendBytes(), sizes.inFlightBytes());
     }
 }
