@@ -6,6 +6,7 @@ import static io.twinlog.client.Terms.arg;
 import static io.twinlog.client.Terms.concat;
 import static io.twinlog.client.Terms.value;
 import static io.twinlog.simulation.world.Time.MILLISECOND;
+import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
@@ -83,6 +84,8 @@ class CheckedReadsTest extends EngineScenario {
                 steps.put(table, id("long").and("data", filler(0)));
             });
         }
+        // The builds of the indexes take locks of their own.
+        cluster.runFor(SECOND);
     }
 
     private OpenTransaction open() {
