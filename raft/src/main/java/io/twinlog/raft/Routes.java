@@ -11,7 +11,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the followers that pass entries on. Each is charged the bytes that it is given, and those that had to wait for
+ * Chooses the followers that pass entries on. Each is charged the bytes that it is given, and some of those that had to wait for
  * them, and the one with the least charges goes next. So they share the work evenly, but a slow one gets less.
  */
 final class Routes {
@@ -29,6 +29,9 @@ final class Routes {
     }
 
     private record Turn(Feed relay, long lastIndex, long bytes) {}
+
+    /** On full links every relay is waited for now and then. Charging that in full would make their turns uneven. */
+    private static final int WAITING_DISCOUNT = 8;
 
     private final Member leader;
     private final Host host;
@@ -69,7 +72,7 @@ final class Routes {
         Turn first = uncommitted.peekFirst();
         while (first != null && !uncommitted.isEmpty() && uncommitted.getFirst().lastIndex <= commitIndex) {
             Turn turn = uncommitted.removeFirst();
-            first.relay.charge += turn == first ? 0 : turn.bytes;
+            first.relay.charge += turn == first ? 0 : turn.bytes / WAITING_DISCOUNT;
         }
     }
 
@@ -102,6 +105,8 @@ final class Routes {
                 (stop.feed.avoids(relay, now) ? heads : head.onward).add(stop);
             }
         }
+        // Those that avoid it cost another copy each.
+        relay.charge += (heads.size() - 1) * bytes;
         return heads;
     }
 

@@ -207,8 +207,11 @@ public final class Group implements Host {
     @Override
     public Flow flow() {
         Flow chosen = control().flow();
-        // The disk log is too small for relays. Each of its appends costs a follower a flush, so its batches are longer.
-        return epoch == DISK_EPOCH ? new Flow(false, Integer.MAX_VALUE, chosen.commitNanos(), context.pace.urgent()) : chosen;
+        // The disk log is too small for relays. Each of its appends costs a follower a flush, so its batches are
+        // longer.
+        return epoch == DISK_EPOCH
+                ? new Flow(false, Integer.MAX_VALUE, chosen.commitNanos(), context.pace.urgent())
+                : chosen;
     }
 
     /** While this member leads. */

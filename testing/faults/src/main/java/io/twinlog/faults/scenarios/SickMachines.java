@@ -26,7 +26,10 @@ final class SickMachines {
                             "the lock manager's machine loses 5% of its packets",
                             (stage, node) -> stage.links().lose(node, 5))
                     .cutting(),
-            leaves("narrow-link", "the lock manager's link carries half of what the load needs", (stage, node) -> stage.links().narrow(node, halfOfTheLoad(stage)))
+            leaves(
+                            "narrow-link",
+                            "the lock manager's link carries half of what the load needs",
+                            (stage, node) -> stage.links().narrow(node, halfOfTheLoad(stage)))
                     .cutting(),
             leaves(
                             "no-full-packets",
@@ -42,7 +45,10 @@ final class SickMachines {
                             "every machine loses 2% of its packets; the lead must stay",
                             stage -> stays(stage, node -> stage.links().lose(node, 2)))
                     .cutting(),
-            Scenario.of("all-narrow", "no link carries what the load needs; the lead must stay", SickMachines::allNarrow)
+            Scenario.of(
+                            "all-narrow",
+                            "no link carries what the load needs; the lead must stay",
+                            SickMachines::allNarrow)
                     .cutting());
 
     private SickMachines() {}
@@ -77,7 +83,8 @@ final class SickMachines {
         stage.pass(2);
         int megabits = halfOfTheLoad(stage);
         stays(stage, node -> stage.links().narrow(node, megabits));
-        stage.note("%,d commits a second on %d Mbit/s".formatted(lastSecond(stage).committed(), megabits));
+        stage.note(
+                "%,d commits a second on %d Mbit/s".formatted(lastSecond(stage).committed(), megabits));
     }
 
     private static void stays(Stage stage, Consumer<String> sicken) {
