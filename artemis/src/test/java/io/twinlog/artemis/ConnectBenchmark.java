@@ -1,5 +1,6 @@
 package io.twinlog.artemis;
 
+import java.net.InetAddress;
 import static io.twinlog.client.Columns.with;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -67,7 +68,7 @@ final class ConnectBenchmark {
     }
 
     private static void connect(int port, String clientId) {
-        try (Socket socket = new Socket("127.0.0.1", port)) {
+        try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
             // A reset leaves no port waiting, of which there would soon be too few.
             socket.setSoLinger(true, 0);
             socket.getOutputStream().write(connectPacket(clientId));

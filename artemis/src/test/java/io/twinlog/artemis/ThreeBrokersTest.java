@@ -1,5 +1,6 @@
 package io.twinlog.artemis;
 
+import java.net.InetAddress;
 import static io.twinlog.client.Columns.with;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -222,7 +223,7 @@ class ThreeBrokersTest {
 
     @Test
     void anMqtt5ClientIsToldThatItsSessionWasTakenOver() throws IOException {
-        try (Socket socket = new Socket("127.0.0.1", BROKERS.get(0).port)) {
+        try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), BROKERS.get(0).port)) {
             // A CONNECT as dev-0, for the user ada.
             socket.getOutputStream()
                     .write(HexFormat.of()

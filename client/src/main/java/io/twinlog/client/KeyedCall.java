@@ -1,5 +1,6 @@
 package io.twinlog.client;
 
+import java.util.Optional;
 import static io.twinlog.client.Columns.with;
 
 import io.twinlog.protocol.ByteSource;
@@ -164,13 +165,13 @@ public final class KeyedCall {
     private CompletableFuture<String> call(Supplier<CompletableFuture<String>> work) {
         CompletableFuture<String> answer =
                 CompletableFuture.completedFuture(work).thenCompose(Supplier::get);
-        return answer.handle(this::noteAnswer).thenCompose(noting -> noting).thenCompose(noted -> answer);
+        return answer.handle((text, thrown) -> Optional.ofNullable(thrown))
+                .thenCompose(thrown -> thrown.map(this::noteFailure)
+                        .orElseGet(() -> record.note(RequestRecord.ON_DISK, 0, with("answer", answer.join()))))
+                .thenCompose(done -> answer);
     }
 
-    private CompletableFuture<Boolean> noteAnswer(String answer, @Nullable Throwable thrown) {
-        if (thrown == null) {
-            return record.note(RequestRecord.ON_DISK, 0, with("answer", answer));
-        }
+    private CompletableFuture<Boolean> noteFailure(Throwable thrown) {
         Throwable cause = TwinlogException.unwrap(thrown);
         Throwable known = cause instanceof Failure bad ? TwinlogException.of(bad.code(), bad.getMessage()) : cause;
         if (!(known instanceof TwinlogException error) || error.outcome() == Outcome.UNKNOWN) {

@@ -1,5 +1,6 @@
 package io.twinlog.client;
 
+import io.twinlog.protocol.Version;
 import static io.twinlog.client.Columns.with;
 
 import io.twinlog.protocol.ErrorCode;
@@ -80,7 +81,7 @@ final class RequestRecord {
     }
 
     /** Whatever became of a step that only prepares, the request itself has not run. */
-    private static <T> T notApplied(Throwable error) {
+    private static Version notApplied(Throwable error) {
         Throwable cause = TwinlogException.unwrap(error);
         throw cause instanceof TwinlogException.UnknownOutcome
                 ? TwinlogException.of(ErrorCode.UNAVAILABLE, "the tables for keyed requests are not made yet")

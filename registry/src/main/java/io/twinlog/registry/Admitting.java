@@ -67,7 +67,7 @@ final class Admitting {
         registration.onAdmitted(result.version());
         if (!outcome.complete(new Admission(registration, result, registry.programs.admitted))) {
             // The caller has cancelled the future, or let it time out.
-            var unused = registration.release();
+            registration.release();
         }
         registration.onHandedOver();
     }

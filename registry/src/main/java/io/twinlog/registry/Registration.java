@@ -1,5 +1,6 @@
 package io.twinlog.registry;
 
+import java.util.concurrent.CompletionStage;
 import io.twinlog.client.Arguments;
 import io.twinlog.client.Result;
 import io.twinlog.client.TwinlogException;
@@ -48,7 +49,8 @@ public final class Registration {
     /** If so, a notice of its displacement may be older than its row. */
     private boolean everRestored;
 
-    private @Nullable CompletableFuture<Boolean> released;
+    private boolean rowsAreGone;
+    private @Nullable CompletableFuture<Boolean> gone;
 
     Registration(Registry registry, String clientId, long number, Listener listener, @Nullable Arguments kept) {
         this.registry = registry;
@@ -75,18 +77,25 @@ public final class Registration {
     }
 
     /**
-     * Gives the client ID up, unless a later connection has taken it. Call it when the connection has closed. The registry
-     * repeats it until it is done, so nobody need wait. It may be called again, and after a loss.
-     *
-     * @return completes with true when no row names the connection any more, or with false if that is left to the end of the
-     *     broker's lease
+     * Gives the client ID up, unless a later connection has taken it. Call it when the connection has closed. It returns at once,
+     * and the registry repeats it until it is done. It may be called again, and after a loss.
      */
-    public synchronized CompletableFuture<Boolean> release() {
-        if (released == null) {
-            released = state == State.GONE ? CompletableFuture.completedFuture(true) : registry.threads.newFuture();
-            leave();
+    public synchronized void release() {
+        if (state == State.LIVE) {
+            state = State.LEAVING;
+            next();
         }
-        return released;
+    }
+
+    /**
+     * Completes after a release or a loss: with true when no row names the connection any more, or with false if that is left to the
+     * end of the broker's lease.
+     */
+    public synchronized CompletionStage<Boolean> gone() {
+        if (gone == null) {
+            gone = state == State.GONE ? CompletableFuture.completedFuture(rowsAreGone) : registry.threads.newFuture();
+        }
+        return gone;
     }
 
     /**
@@ -152,7 +161,7 @@ public final class Registration {
             if (why == Loss.DISPLACED && !everRestored) {
                 forget(true);
             } else {
-                leave();
+                release();
             }
         }
     }
@@ -178,13 +187,6 @@ public final class Registration {
         lose(why);
         if (state == State.LEAVING) {
             forget(false);
-        }
-    }
-
-    private void leave() {
-        if (state == State.LIVE) {
-            state = State.LEAVING;
-            next();
         }
     }
 
@@ -252,12 +254,13 @@ public final class Registration {
         next();
     }
 
-    private synchronized void forget(boolean rowsAreGone) {
+    private synchronized void forget(boolean noRowIsLeft) {
         state = State.GONE;
+        rowsAreGone = noRowIsLeft;
         registry.forget(this);
-        CompletableFuture<Boolean> waiting = released;
+        CompletableFuture<Boolean> waiting = gone;
         if (waiting != null) {
-            registry.threads.execute(() -> waiting.complete(rowsAreGone));
+            registry.threads.execute(() -> waiting.complete(noRowIsLeft));
         }
     }
 

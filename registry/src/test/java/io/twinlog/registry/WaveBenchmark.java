@@ -269,7 +269,8 @@ final class WaveBenchmark {
 
         @Override
         public void release(Lane lane) {
-            var unused = registration.release().whenComplete((result, error) -> lane.onDone(error));
+            var unused = registration.gone().whenComplete((result, error) -> lane.onDone(error));
+            registration.release();
         }
 
         @Override

@@ -47,7 +47,7 @@ public final class TwinlogServer implements AutoCloseable {
     // Made in advance, since the heap may be full when they are needed.
     private final AutoCloseable whatIsLeft = this::closeServer;
     private final AutoCloseable allClients = this::closeClients;
-    private final AutoCloseable clientsThread = () -> Sockets.stop(clientThread);
+    private final AutoCloseable clientsThread = this::stopClientThread;
     private final AutoCloseable news = this::announceEnd;
 
     private TwinlogServer(ServerSettings settings) {
@@ -111,6 +111,10 @@ public final class TwinlogServer implements AutoCloseable {
         if (started.isDone()) {
             started.join().close();
         }
+    }
+
+    private void stopClientThread() {
+        Sockets.stop(clientThread);
     }
 
     private void announceEnd() {

@@ -1,6 +1,6 @@
 package io.twinlog.server.runtime;
 
-import java.lang.ref.Reference;
+import org.jspecify.annotations.Nullable;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
@@ -16,6 +16,10 @@ public final class Teardown {
     private static final long PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     /** A part that still fails with room in the heap is short of something else. */
     private static final int MOST_TRIES = 20;
+
+    /** A field, so that the compiler cannot leave the allocation out. */
+    @SuppressWarnings("UnusedVariable")
+    private volatile byte @Nullable [] room;
 
     /** Make it in advance. The first use of a class needs room too, so it uses here all that it needs in order to wait. */
     public Teardown() {
@@ -40,10 +44,11 @@ public final class Teardown {
         }
     }
 
-    private static void awaitRoom() {
+    private void awaitRoom() {
         while (true) {
             try {
-                Reference.reachabilityFence(new byte[ROOM_BYTES]);
+                room = new byte[ROOM_BYTES];
+                room = null;
                 return;
             } catch (OutOfMemoryError full) {
                 pause(PAUSE_NANOS);

@@ -121,7 +121,7 @@ final class Broker {
         task.deliver(() -> {
             if (device.registration != null) {
                 device.released = true;
-                var _ = device.registration.release();
+                device.registration.release();
             }
         });
     }

@@ -45,7 +45,7 @@ final class Device {
         if (this == loser || !clientId.equals(loser.clientId) || !mayHaveDisplaced || askedAt > loser.lostAt) {
             return false;
         }
-        return admittedAt != null && loser.admittedAt != null
+        return (admittedAt != null && loser.admittedAt != null)
                 ? admittedAt.compareTo(loser.admittedAt) > 0
                 : answeredAt >= loser.askedAt;
     }
