@@ -101,6 +101,7 @@
         <version>3.6.2</version>
         <configuration>
           <outputFile>${embedded.jar}</outputFile>
+          <createDependencyReducedPom>false</createDependencyReducedPom>
           <artifactSet>
             <includes>
               <include>io.netty:*</include>

@@ -1,6 +1,5 @@
 package io.twinlog.client;
 
-import java.util.Optional;
 import static io.twinlog.client.Columns.with;
 
 import io.twinlog.protocol.ByteSource;
@@ -13,9 +12,9 @@ import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Version;
 import io.twinlog.protocol.program.Program;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A write that runs at most once for its key. {@link Twinlog#keyed} makes one. A refusal that is retryable is not remembered, and

@@ -1,6 +1,5 @@
 package io.twinlog.client;
 
-import io.twinlog.protocol.Version;
 import static io.twinlog.client.Columns.with;
 
 import io.twinlog.protocol.ErrorCode;
@@ -10,6 +9,7 @@ import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.Storage;
+import io.twinlog.protocol.Version;
 import io.twinlog.protocol.program.Expression;
 import io.twinlog.protocol.program.Program;
 import io.twinlog.protocol.program.Step;

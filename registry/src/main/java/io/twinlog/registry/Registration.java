@@ -1,6 +1,5 @@
 package io.twinlog.registry;
 
-import java.util.concurrent.CompletionStage;
 import io.twinlog.client.Arguments;
 import io.twinlog.client.Result;
 import io.twinlog.client.TwinlogException;
@@ -9,6 +8,7 @@ import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Version;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import org.jspecify.annotations.Nullable;
 
 /**
