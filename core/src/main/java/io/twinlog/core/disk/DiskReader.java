@@ -23,6 +23,6 @@ public interface DiskReader {
     /** May answer with only some of what is wanted, or none, or never. It does not call back before it returns. */
     void fetch(List<Wanted> wanted, Asker asker, Consumer<List<Found>> done);
 
-    /** Whether a new fetch would wait so long that its request is better refused. */
-    boolean isOverloaded();
+    /** About how long a new fetch would wait before it is begun. */
+    long waitNanos();
 }

@@ -37,6 +37,9 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
     /** The filters of absent keys are on the heap. This much serves ten million keys. */
     private static final long FILTER_BYTES = 16 << 20;
 
+    /** A refusal costs nearly as much as an answer, so a patient request may wait this long for the disk. */
+    private static final long LONGEST_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     private final MemoryStore store;
     private final PrefixCache prefixes;
     private final AbsentKeys absentKeys;
@@ -63,7 +66,7 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
     private long forgetByNanos = Long.MAX_VALUE;
     private long trimNextThrough;
     private long nextTrimNanos;
-    private volatile boolean refusingMisses;
+    private volatile long fetchWaitNanos;
 
     /** @param cacheBytes shared with the recent writes, which may take up to three quarters of it from the cache */
     public DiskRows(Gate gate, long hashSeed, long cacheBytes, long maxRecentBytes) {
@@ -249,11 +252,18 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
                         stored -> rows.stream().allMatch(stored), recent.between(store.access(), from, to), consumer));
     }
 
-    /** While this is set, a request that has fetched nothing yet is refused at its first miss. */
-    void refuseMisses(boolean refuse) {
-        if (refusingMisses != refuse) {
-            refusingMisses = refuse;
+    void noteWait(long nanos) {
+        if (fetchWaitNanos != nanos) {
+            fetchWaitNanos = nanos;
         }
+    }
+
+    /**
+     * From any thread: whether a request with this much time left should join the line for the disk. The line may take two
+     * thirds of it, since the estimate is rough and the request has yet to run and commit.
+     */
+    public boolean canFetchWithin(long nanos) {
+        return fetchWaitNanos <= Math.clamp(nanos / 3 * 2, 0, LONGEST_WAIT_NANOS);
     }
 
     private static void setStoreKey(ByteSink out, int tableId, byte[] key, int offset, int length) {
@@ -300,7 +310,7 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
                 byte[] wanted = wantedKey.toByteArray();
                 Found found = fetched == null ? null : fetched.row(wanted);
                 if (found == null || !isUsable(found)) {
-                    miss(new Wanted(wanted, null, 1), fetched, missed);
+                    missed.add(new Wanted(wanted, null, 1));
                     misses.increment();
                     return Writes.NONE;
                 }
@@ -313,12 +323,6 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
             return length;
         }
 
-        private void miss(Wanted wanted, @Nullable Fetched fetched, List<Wanted> missed) {
-            if (refusingMisses && fetched == null) {
-                throw ErrorCode.OVERLOADED.failure("too many reads are waiting for the disk");
-            }
-            missed.add(wanted);
-        }
 
         /**
          * The rows of a range that is not empty. The scan stops short if some have to be fetched.
@@ -353,7 +357,7 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
             for (Wanted wanted = first; ; ) {
                 Found found = fetched == null ? null : fetched.range(wanted.from(), end);
                 if (found == null || !isUsable(found)) {
-                    miss(wanted, fetched, missed);
+                    missed.add(wanted);
                     return false;
                 }
                 for (StoredRow row : found.page().rows()) {

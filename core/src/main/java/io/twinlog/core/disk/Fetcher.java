@@ -29,10 +29,11 @@ public final class Fetcher {
         Holds.Hold hold = rows.beginFetch(asker, clock.nowNanos());
         reader.fetch(missed, asker, found -> {
             hold.endFetch(clock.nowNanos());
+            // The rows go into the cache even if the request has ended, so that a retry finds them.
+            List<Found> usable = rows.accept(found);
             if (asker.isAbandoned()) {
                 return;
             }
-            List<Found> usable = rows.accept(found);
             if (usable.isEmpty()) {
                 retries.add(new Retry(clock.nowNanos() + RETRY_NANOS, () -> done.accept(usable)));
             } else {
@@ -43,7 +44,7 @@ public final class Fetcher {
 
     /** Returns the nanoseconds until it has more to do. */
     public long poll(long nowNanos) {
-        rows.refuseMisses(reader.isOverloaded());
+        rows.noteWait(reader.waitNanos());
         while (!retries.isEmpty() && retries.getFirst().atNanos <= nowNanos) {
             retries.removeFirst().again.run();
         }

@@ -3,37 +3,36 @@ package io.twinlog.core.disk;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Says when a line of reads is too long to join. A burst may queue at will. A line that lasts has its speed measured,
- * and room for as many as the disk serves in the longest wait, so the disk stays busy and nothing that is accepted waits
- * much longer.
+ * Says how long a read that joins a line would wait. A burst may queue at will. A line that lasts has its speed measured,
+ * so that a request can be refused at once if its read would come too late.
  */
 final class LineGauge {
-    /** A refusal costs nearly as much as an answer, so this is as long as it can be within a caller's patience. */
-    private static final long LONGEST_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long MEASURED_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-    private static final long MEASURED_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    /** A disk that serves nothing has no speed to go by, and may be back at any moment. This many may wait for it. */
+    private static final int QUEUED_FOR_STALLED_DISK = 512;
 
-    /** A line this short is no overload, however slow the disk. */
-    private static final int ALWAYS_QUEUED = 512;
-
-    /** When the line was last short, or else when its speed was last taken. */
+    /** When the line was last empty, or else when its speed was last taken. */
     private long measuredSinceNanos;
 
     private int startedSince;
-    private long room = Long.MAX_VALUE;
+    private long nanosPerRead;
 
     /** Negative for reads that have come back to the line unanswered. */
     void countStarted(int reads) {
         startedSince += reads;
     }
 
-    boolean isTooLong(int queued, long nowNanos) {
+    long waitNanos(int queued, long nowNanos) {
         long elapsedNanos = nowNanos - measuredSinceNanos;
-        if (queued < ALWAYS_QUEUED || elapsedNanos >= MEASURED_NANOS) {
-            room = queued < ALWAYS_QUEUED ? Long.MAX_VALUE : startedSince * LONGEST_WAIT_NANOS / elapsedNanos;
+        if (queued == 0 || (elapsedNanos >= MEASURED_NANOS && startedSince > 0)) {
+            long measured = elapsedNanos / Math.max(1, startedSince);
+            nanosPerRead = queued == 0 ? 0 : nanosPerRead == 0 ? measured : (nanosPerRead + measured) / 2;
             measuredSinceNanos = nowNanos;
             startedSince = 0;
+        } else if (elapsedNanos >= 5 * MEASURED_NANOS && queued >= QUEUED_FOR_STALLED_DISK) {
+            return Long.MAX_VALUE;
         }
-        return queued > room;
+        return queued * nanosPerRead;
     }
 }

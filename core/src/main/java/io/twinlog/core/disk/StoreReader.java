@@ -43,7 +43,6 @@ public final class StoreReader implements DiskReader {
     /** How long the line must have stood before others help, which costs a round trip. */
     private static final long RELIEF_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
 
-    private static final int KEYS_PER_HELPER = 64;
 
     /** Other nodes' table stores. */
     public interface Relief {
@@ -53,6 +52,9 @@ public final class StoreReader implements DiskReader {
     }
 
     public interface Helper {
+        /** How many rows or short scans it takes at once. */
+        int room();
+
         /** Always calls back, soon but not at once, with whichever of them it got. */
         void get(List<Wanted> rows, Consumer<Map<Wanted, Found>> done);
     }
@@ -163,7 +165,7 @@ public final class StoreReader implements DiskReader {
             return false;
         }
         List<Item> items = new ArrayList<>();
-        while (items.size() < KEYS_PER_HELPER && !queue.isEmpty()) {
+        while (items.size() < helper.room() && !queue.isEmpty()) {
             items.add(queue.removeFirst());
         }
         helper.get(items.stream().map(Item::trial).toList(), answers -> {
@@ -203,8 +205,8 @@ public final class StoreReader implements DiskReader {
     }
 
     @Override
-    public boolean isOverloaded() {
-        return gauge.isTooLong(shortFetches.queue.size(), clock.nowNanos());
+    public long waitNanos() {
+        return gauge.waitNanos(shortFetches.queue.size(), clock.nowNanos());
     }
 
     private void startReads(Line line) {

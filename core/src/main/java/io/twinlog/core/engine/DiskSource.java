@@ -52,8 +52,8 @@ final class DiskSource implements DiskReader {
     }
 
     @Override
-    public boolean isOverloaded() {
-        return store.isOverloaded();
+    public long waitNanos() {
+        return store.waitNanos();
     }
 
     void answerPeer(ByteSource question, Consumer<byte[]> reply) {

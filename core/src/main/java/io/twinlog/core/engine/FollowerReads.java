@@ -22,7 +22,9 @@ import org.jspecify.annotations.Nullable;
  * answers are judged as its own store's are, so one that lags can waste time but not mislead.
  */
 final class FollowerReads implements StoreReader.Relief {
-    private static final int ROWS_IN_FLIGHT_EACH = 512;
+    private static final int MOST_ROWS_IN_FLIGHT = 512;
+    private static final int LEAST_ROWS_IN_FLIGHT = 8;
+    private static final int ROWS_PER_ERRAND = 64;
     /** Larger rows are read here. */
     private static final int ANSWER_BYTES = 256 << 10;
 
@@ -30,19 +32,33 @@ final class FollowerReads implements StoreReader.Relief {
     /** A follower that left any row out is not asked for this long. */
     private static final long REST_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-    private static final class Follower {
+    private final class Follower implements StoreReader.Helper {
         final String address;
         int rowsInFlight;
         long restsUntilNanos = Long.MIN_VALUE;
-        boolean answeredLast;
+
+        /** Follows the speed of its disk, so that its answers come well within {@link #PATIENCE_NANOS}. */
+        int window = LEAST_ROWS_IN_FLIGHT;
 
         Follower(String address) {
             this.address = address;
         }
 
-        /** One that may be down or slow gets one errand, so few rows wait for it. */
-        boolean hasRoom(long nowNanos) {
-            return nowNanos >= restsUntilNanos && rowsInFlight < (answeredLast ? ROWS_IN_FLIGHT_EACH : 1);
+        @Override
+        public int room() {
+            return Math.min(ROWS_PER_ERRAND, window - rowsInFlight);
+        }
+
+        @Override
+        public void get(List<Wanted> rows, Consumer<Map<Wanted, Found>> done) {
+            ask(this, rows, done);
+        }
+
+        void noteEnded(int rows, boolean answered, long tookNanos) {
+            rowsInFlight -= rows;
+            int change = !answered ? -window : tookNanos < PATIENCE_NANOS / 3 ? rows : -Math.ceilDiv(rows, 2);
+            window = Math.clamp(window + change, LEAST_ROWS_IN_FLIGHT, MOST_ROWS_IN_FLIGHT);
+            restsUntilNanos = answered ? restsUntilNanos : clock.nowNanos() + REST_NANOS;
         }
     }
 
@@ -72,13 +88,13 @@ final class FollowerReads implements StoreReader.Relief {
         for (String address : seats) {
             Follower follower = followers.computeIfAbsent(address, Follower::new);
             if (!address.equals(logs.leaderAddress())
-                    && follower.hasRoom(now)
+                    && now >= follower.restsUntilNanos
+ && follower.room() >= LEAST_ROWS_IN_FLIGHT
                     && (idlest == null || follower.rowsInFlight < idlest.rowsInFlight)) {
                 idlest = follower;
             }
         }
-        Follower chosen = idlest;
-        return chosen == null ? null : (rows, done) -> ask(chosen, rows, done);
+        return idlest;
     }
 
     private void ask(Follower follower, List<Wanted> rows, Consumer<Map<Wanted, Found>> done) {
@@ -122,11 +138,7 @@ final class FollowerReads implements StoreReader.Relief {
             done = null;
             unanswered.remove(this);
             List<Found> good = answer.stream().filter(usable).toList();
-            follower.rowsInFlight -= rows;
-            follower.answeredLast = good.size() == rows;
-            if (!follower.answeredLast) {
-                follower.restsUntilNanos = clock.nowNanos() + REST_NANOS;
-            }
+            follower.noteEnded(rows, good.size() == rows, clock.nowNanos() - askedNanos);
             Map<Wanted, Found> byWanted = new TreeMap<>(Wanted.ORDER);
             good.forEach(found -> byWanted.put(found.wanted(), found));
             asker.accept(byWanted);

@@ -30,6 +30,7 @@ final class ParkedCalls {
 
     private static final long EXPIRY_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
     private static final Failure NO_ROOM = ErrorCode.OVERLOADED.failure("too many calls are waiting on this node");
+    private static final Failure DISK_BUSY = ErrorCode.OVERLOADED.failure("too many reads are waiting for the disk");
     private static final Failure LATE_READ =
             ErrorCode.UNAVAILABLE.failure("this node could not reach a confirmed state, or its disk, in time");
     private static final String LOCK = "a lock";
@@ -155,6 +156,10 @@ final class ParkedCalls {
     }
 
     void awaitRows(Call call, List<Wanted> missed) {
+        if (call.fetched == null && !place.diskRows.canFetchWithin(call.deadlineNanos - place.clock.nowNanos())) {
+            call.session.intake.refuse(call, DISK_BUSY);
+            return;
+        }
         Fetched fetched = call.fetched != null ? call.fetched : new Fetched();
         call.fetched = fetched;
         if (park(call, "a disk read")) {

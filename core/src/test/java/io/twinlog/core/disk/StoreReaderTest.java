@@ -1,5 +1,7 @@
 package io.twinlog.core.disk;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.core.port.Clock;
@@ -76,12 +78,13 @@ class StoreReaderTest {
         assertThat(found.getFirst().page().rows().getFirst().value()).containsExactly(2);
     }
 
-    @Test
-    void atThreeTimesItsSpeedTheDiskStaysBusyAndWhatIsTakenWaitsASecond() {
+    @ParameterizedTest
+    @ValueSource(ints = {200, 1_000})
+    void atThreeTimesItsSpeedTheDiskStaysBusyAndTheExpectedWaitComesTrue(long acceptedMs) {
         List<Long> waits = new ArrayList<>();
         for (now = 0; now < 3_000 * MILLISECOND; now += MILLISECOND) {
             long asked = now;
-            for (int i = 0; i < 96 && !reader.isOverloaded(); i++) {
+            for (int i = 0; i < 96 && reader.waitNanos() <= acceptedMs * MILLISECOND; i++) {
                 fetch(_ -> waits.add(now - asked));
             }
             reader.poll();
@@ -90,6 +93,6 @@ class StoreReaderTest {
         }
 
         assertThat(waits).hasSizeGreaterThan(95_000);
-        assertThat(Collections.max(waits)).isBetween(900 * MILLISECOND, 1_100 * MILLISECOND);
+        assertThat(Collections.max(waits)).isBetween(acceptedMs * MILLISECOND * 9 / 10, acceptedMs * MILLISECOND * 11 / 10);
     }
 }

@@ -1,5 +1,11 @@
 package io.twinlog.simulation.engine;
 
+import java.util.concurrent.atomic.AtomicLong;
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.client.Arguments;
+import io.twinlog.client.Terms;
+import io.twinlog.client.Prepared;
+import io.twinlog.client.Steps;
 import static io.twinlog.client.Columns.with;
 import static io.twinlog.client.TableBuilder.diskTable;
 import static io.twinlog.protocol.ColumnType.INT64;
@@ -99,6 +105,47 @@ class DiskReadsTest extends EngineScenario {
 
         load(8_000, (steps, number) -> steps.get(DISK, id(numbered(number))).expect(with("count", 1)));
         load(21, (steps, round) -> steps.get(DISK, id("added" + round)).expect(with("count", 1)));
+    }
+
+    @Test
+    void aRowThatCameTooLateIsInTheCacheForTheRetry() {
+        run(steps -> steps.put(DISK, row("a", 1)));
+        reset();
+        run(steps -> steps.get(MEMORY, id("a")));
+        Steps get = steps(steps -> steps.get(DISK, id("a")).expect(with("count", 1)));
+        manager().tableDisk().hang(SECOND, true);
+        assertFails(db.withTimeout(Duration.ofMillis(300)).runAsync(get), ErrorCode.TIMED_OUT);
+        cluster.runFor(SECOND);
+
+        manager().tableDisk().hang(2 * SECOND, true);
+        atOnce(db.runAsync(get));
+    }
+
+    @Test
+    void slowDisksAnswerAsManyImpatientCallsUnderOverloadAsTheyDoPatientOnes() {
+        createGrants(1);
+        cluster.nodes().forEach(node -> node.tableDisk().setSlowness(40 * MILLISECOND));
+        long patient = coldScansAnsweredInTwoSeconds(Duration.ofSeconds(10), 0);
+        cluster.runFor(11 * SECOND);
+        long impatient = coldScansAnsweredInTwoSeconds(Duration.ofMillis(300), 1_000_000);
+
+        assertThat(patient).as("the disks are the limit").isBetween(2_000L, 50_000L);
+        assertThat(impatient).isGreaterThan(patient * 9 / 10);
+    }
+
+    /** Offers 50,000 a second, and counts from the second second on. */
+    private long coldScansAnsweredInTwoSeconds(Duration timeout, int firstUser) {
+        Twinlog caller = connectWithoutRetries().withTimeout(timeout);
+        Prepared scan = steps(steps -> steps.scan(Scan.of(GRANTS).prefix(with("user", Terms.arg(0))))).prepare();
+        AtomicLong answered = new AtomicLong();
+        for (int millis = 0, user = firstUser; millis < 3_000; millis++) {
+            answered.set(millis < 1_000 ? 0 : answered.get());
+            for (int call = 0; call < 50; call++) {
+                var _ = caller.runAsync(scan, Arguments.of("user" + user++)).thenRun(answered::incrementAndGet);
+            }
+            cluster.runFor(MILLISECOND);
+        }
+        return answered.get();
     }
 
     private void createGrants(int users) {

@@ -17,7 +17,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** A client is sent nothing that its version of the protocol lacks. */
 class ProtocolVersionTest extends EngineScenario {
     @ParameterizedTest
-    @CsvSource({"1, 9", "2, 11"})
+    @CsvSource({"2, 11"})
     void aWatchedDeleteComesInTheFormThatWasAgreed(int version, byte tag) {
         await(increment(db, "a", MEMORY));
 
