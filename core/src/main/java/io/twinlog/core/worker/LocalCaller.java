@@ -28,13 +28,7 @@ public final class LocalCaller {
     }
 
     public void send(Request request) {
-        send(List.of(request));
-    }
-
-    public void send(List<Request> requests) {
-        FrameWriter frames = new FrameWriter();
-        requests.forEach(frames::add);
-        ByteSink frame = frames.finish();
+        ByteSink frame = new FrameWriter().add(request).finish();
         session.receive(ByteBuffer.wrap(frame.array(), 0, frame.size()));
     }
 

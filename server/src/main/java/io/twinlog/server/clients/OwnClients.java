@@ -1,5 +1,6 @@
 package io.twinlog.server.clients;
 
+import java.util.function.Function;
 import io.netty.channel.EventLoop;
 import io.twinlog.client.Options;
 import io.twinlog.client.Twinlog;
@@ -43,6 +44,11 @@ public final class OwnClients {
     /** For one client, whose event thread is then this one. */
     public Driver driverOn(EventLoop thread) {
         return new LoopDriver(thread, (address, listener) -> connect(address, thread, listener));
+    }
+
+    /** For a client of a cluster that lies wholly within this process, and asks for no credentials. */
+    public static Driver driverWithin(EventLoop thread, Function<String, Worker> workerAt) {
+        return new LoopDriver(thread, (address, listener) -> new SessionLink(workerAt.apply(address), Authenticator.OPEN, thread, listener));
     }
 
     private Link connect(String address, EventLoop thread, Link.Listener listener) {

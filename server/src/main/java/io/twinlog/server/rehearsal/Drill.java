@@ -1,5 +1,18 @@
 package io.twinlog.server.rehearsal;
 
+import java.util.stream.Stream;
+import java.util.concurrent.CompletableFuture;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import io.netty.channel.EventLoopGroup;
+import io.twinlog.server.transport.Sockets;
+import io.twinlog.server.clients.OwnClients;
+import io.twinlog.core.worker.Worker;
+import io.twinlog.client.port.Driver;
+import io.twinlog.client.Steps;
+import io.twinlog.client.Prepared;
+import io.twinlog.client.Arguments;
+import io.twinlog.client.Twinlog;
 import io.twinlog.core.cluster.ClusterSettings;
 import io.twinlog.core.cluster.Seat;
 import io.twinlog.core.node.Node;
@@ -24,8 +37,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Loads a toy cluster of two nodes until the JVM has compiled a lock manager's code. The nodes have real threads and the
- * real clock, because code that was compiled without them is thrown away when it first meets a race or another class.
+ * Loads a toy cluster of two nodes until the JVM has compiled a lock manager's code. The nodes have real threads, clients
+ * and clocks, because code that was compiled without them is thrown away when it first meets a race or another class.
  */
 final class Drill implements AutoCloseable {
     private static final List<Seat> SEATS = Seat.parseList("a=a:1,b=b:1");
@@ -39,11 +52,14 @@ final class Drill implements AutoCloseable {
     private static final int CALLERS = 6;
     private static final int ENROLMENTS = 500;
     private static final int LARGEST_BURST = 256;
-    private static final int RESENT_ONE_IN = 8;
-    private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(20);
-    private static final long NAP_NANOS = TimeUnit.MICROSECONDS.toNanos(100);
+    private static final int OPEN_BURSTS = 8;
+    private static final int INTERACTIVE_ONE_IN = 16;
+    private static final Duration PATIENCE = Duration.ofSeconds(20);
 
     private final List<Actor> actors = new ArrayList<>();
+    private final List<Twinlog> clients = new ArrayList<>();
+    private final EventLoopGroup clientThread = Sockets.threads("drill-client", 1);
+    private final List<Prepared> programs = Traffic.programs().stream().map(Steps::prepare).toList();
     private final BooleanSupplier isWanted;
     private volatile @Nullable Throwable bug;
 
@@ -60,7 +76,6 @@ final class Drill implements AutoCloseable {
         private final WorkerThreads threads = new WorkerThreads(
                 loop, Math.min(MOST_WORKERS, WorkerThreads.countForThisMachine()), thrown -> bug = thrown);
         private final Node node;
-        private volatile boolean leads;
 
         Actor(Seat seat, Clock clock) {
             this.seat = seat;
@@ -74,21 +89,15 @@ final class Drill implements AutoCloseable {
         }
 
         void start() {
-            threads.start(() -> {
-                leads = node.ready() && node.cluster().leadership() != 0;
-                return node.poll();
-            });
+            threads.start(node::poll);
         }
 
         @Override
         public void send(String address, Lane lane, byte[]... parts) {
             ByteSink message = new ByteSink();
             Arrays.stream(parts).forEach(message::writeRaw);
-            for (Actor other : actors) {
-                if (other.seat.address().equals(address)) {
-                    other.loop.execute(() -> other.node.peers().onMessage(message.toByteArray()));
-                }
-            }
+            Actor other = actorAt(address);
+            other.loop.execute(() -> other.node.peers().onMessage(message.toByteArray()));
         }
 
         @Override
@@ -100,41 +109,66 @@ final class Drill implements AutoCloseable {
 
     /** Returns how many calls it made, which is fewer if it was broken off. */
     int run(int calls) {
-        waitUntil(() -> actors.stream().anyMatch(actor -> actor.leads));
-        Node manager = actors.stream().filter(actor -> actor.leads).findFirst().orElseThrow().node;
-        List<Caller> callers = IntStream.range(0, CALLERS)
-                .mapToObj(number -> new Caller(
-                        manager.workers().get(number % manager.workers().size()), 1 + number, this::waitUntil))
-                .toList();
-        Traffic traffic = new Traffic(callers.getFirst());
-        callers.getFirst().send(traffic.enrolments(ENROLMENTS), null);
+        Twinlog first = connect();
+        Traffic.tables().forEach(first.tables()::create);
+        Traffic traffic = new Traffic(first.leases().hold(Traffic.LEASE_TTL, _ -> {}).id());
+        send(first, traffic.enrolments(ENROLMENTS)).join();
+
+        // Most applications name the epoch that their calls are meant for, and some do not.
+        List<Twinlog> callers = new ArrayList<>(List.of(first));
+        while (callers.size() < CALLERS) {
+            callers.add(connect().inEpoch(first.epoch()));
+        }
         SplittableRandom random = new SplittableRandom(1);
+        Queue<CompletableFuture<Void>> bursts = new ArrayDeque<>();
         int made = 0;
         while (made < calls && isWanted.getAsBoolean()) {
-            for (Caller caller : callers) {
-                caller.awaitAnswers();
-                int burst = 1 + random.nextInt(1 + random.nextInt(LARGEST_BURST));
-                Request.FirstSent firstSent = random.nextInt(RESENT_ONE_IN) == 0 ? caller.sentNow() : null;
-                caller.send(traffic.next(burst), firstSent);
-                made += burst;
+            List<Traffic.Draw> draws = traffic.next(1 + random.nextInt(1 + random.nextInt(LARGEST_BURST)));
+            Twinlog caller = callers.get(random.nextInt(CALLERS));
+            bursts.add(random.nextInt(INTERACTIVE_ONE_IN) == 0 ? transact(caller, draws) : send(caller, draws));
+            made += draws.size();
+            if (bursts.size() > OPEN_BURSTS) {
+                bursts.remove().join();
             }
-            callers.getFirst().send(List.of(traffic.renewal()), null);
         }
-        callers.forEach(Caller::awaitAnswers);
+        bursts.forEach(CompletableFuture::join);
+        if (bug != null) {
+            throw new IllegalStateException("a toy node has stopped", bug);
+        }
         return made;
     }
 
-    private void waitUntil(BooleanSupplier condition) {
-        for (long since = System.nanoTime(); !condition.getAsBoolean(); ) {
-            if (bug != null || System.nanoTime() - since > PATIENCE_NANOS) {
-                throw new IllegalStateException("the toy cluster has stopped", bug);
-            }
-            LockSupport.parkNanos(NAP_NANOS);
-        }
+    private Twinlog connect() {
+        int number = clients.size();
+        Driver driver = OwnClients.driverWithin(clientThread.next(), address -> {
+            List<Worker> workers = actorAt(address).node.workers();
+            return workers.get(number % workers.size());
+        });
+        clients.add(Twinlog.options(SEATS.stream().map(Seat::address).toList()).timeout(PATIENCE).connect(driver));
+        return clients.getLast();
+    }
+
+    private Actor actorAt(String address) {
+        return actors.get(address.equals(SEATS.getFirst().address()) ? 0 : 1);
+    }
+
+    private CompletableFuture<Void> send(Twinlog db, List<Traffic.Draw> draws) {
+        return allOf(draws.stream().map(draw -> db.runAsync(programs.get(draw.program()), Arguments.of(draw.arguments()))));
+    }
+
+    private static CompletableFuture<Void> transact(Twinlog db, List<Traffic.Draw> draws) {
+        return allOf(draws.stream().map(draw -> CompletableFuture.runAsync(
+                () -> db.transact(transaction -> Traffic.claim(transaction, draw)), Thread::startVirtualThread)));
+    }
+
+    private static CompletableFuture<Void> allOf(Stream<CompletableFuture<?>> calls) {
+        return CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new));
     }
 
     @Override
     public void close() {
+        clients.forEach(Twinlog::close);
+        Sockets.stop(clientThread);
         actors.forEach(actor -> actor.loop.close());
         actors.forEach(actor -> actor.threads.close());
         actors.forEach(actor -> actor.node.close());

@@ -1,5 +1,9 @@
 package io.twinlog.server.rehearsal;
 
+import io.twinlog.protocol.Version;
+import io.twinlog.protocol.LeaseId;
+import io.twinlog.protocol.Reply;
+import io.twinlog.protocol.TableDefinition;
 import io.twinlog.core.port.NodeLog;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.Request;
@@ -44,30 +48,31 @@ public final class Rehearsal {
     private static long perform(Stage stage) {
         stage.actors().forEach(Stage.Actor::start);
         Stage.Actor first = stage.awaitLockManager();
-        Caller caller = new Caller(first.worker(), 1, stage::runUntil);
-        Traffic traffic = new Traffic(caller);
-        work(caller, traffic, null);
+        Caller caller = new Caller(stage, null);
+        for (TableDefinition table : Traffic.tables()) {
+            caller.call(new Command.CreateTable(table));
+        }
+        Reply.Done granted = caller.call(new Command.GrantLease((int) Traffic.LEASE_TTL.toMillis()));
+        LeaseId lease = new LeaseId(new Version(granted.epoch(), granted.position()));
+        work(caller, lease, null);
 
         Request.FirstSent beforeFailover = caller.sentNow();
         first.kill();
-        caller = caller.movedTo(stage.awaitLockManager().worker());
-        work(caller, traffic, beforeFailover);
+        caller = new Caller(stage, caller);
+        work(caller, lease, beforeFailover);
 
         first.start();
         for (Stage.Actor actor : List.of(first, stage.awaitLockManager())) {
             actor.kill();
             actor.start();
         }
-        return caller.movedTo(stage.awaitLockManager().worker())
-                .call(new Command.ReadSchema())
-                .epoch();
+        return new Caller(stage, caller).call(new Command.ReadSchema()).epoch();
     }
 
-    private static void work(Caller caller, Traffic traffic, Request.@Nullable FirstSent firstSent) {
-        caller.send(traffic.enrolments(CALLS / 4), firstSent);
-        caller.awaitAnswers();
-        caller.send(traffic.next(CALLS), firstSent);
-        caller.awaitAnswers();
-        caller.call(traffic.renewal());
+    private static void work(Caller caller, LeaseId lease, Request.@Nullable FirstSent firstSent) {
+        Traffic traffic = new Traffic(lease);
+        caller.run(traffic.enrolments(CALLS / 4), firstSent);
+        caller.run(traffic.next(CALLS), firstSent);
+        caller.call(new Command.RenewLease(lease));
     }
 }

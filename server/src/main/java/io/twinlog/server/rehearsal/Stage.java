@@ -52,9 +52,6 @@ final class Stage implements Clock, AutoCloseable {
             return Objects.requireNonNull(node);
         }
 
-        Worker worker() {
-            return node().workers().getFirst();
-        }
 
         void start() {
             ClusterSettings cluster = ClusterSettings.defaults(seat.name(), SEATS)

@@ -1,5 +1,10 @@
 package io.twinlog.server.rehearsal;
 
+import io.twinlog.protocol.TableDefinition;
+import io.twinlog.client.Transaction;
+import io.twinlog.client.Row;
+import java.util.Optional;
+import java.time.Duration;
 import static io.twinlog.client.Columns.with;
 import static io.twinlog.client.TableBuilder.diskTable;
 import static io.twinlog.client.TableBuilder.memoryTable;
@@ -36,7 +41,8 @@ import java.util.stream.Stream;
  * real ones do: rows are found or absent, short or long, hot or cold, in memory or on disk.
  */
 final class Traffic {
-    private static final int LEASE_MS = 60_000;
+    static final Duration LEASE_TTL = Duration.ofMinutes(1);
+
     private static final int USERS = 1_000;
     private static final int NAMES = 10_000;
     private static final int LONGEST_NOTE = 300;
@@ -65,13 +71,17 @@ final class Traffic {
     private final SplittableRandom random = new SplittableRandom(1);
     private final LeaseId lease;
 
-    /** Makes the tables and a lease. */
-    Traffic(Caller caller) {
-        Stream.of(
-                        diskTable("users")
-                                .key("name", STRING)
-                                .column("on", BOOL)
-                                .column("note", BYTES),
+    /** A call of one of the {@link #programs}. */
+    record Draw(int program, List<Value> arguments) {}
+
+    Traffic(LeaseId lease) {
+        this.lease = lease;
+    }
+
+    static List<TableDefinition> tables() {
+        return Stream.of(
+                        diskTable("users").key("name", STRING)
+                                .column("revision", INT64).column("note", BYTES).column("on", BOOL),
                         memoryTable("claims")
                                 .key("name", STRING)
                                 .column("owner", BYTES)
@@ -88,19 +98,15 @@ final class Traffic {
                                 .column("on", BOOL)
                                 .unordered(),
                         memoryTable("counts").key("name", STRING).column("count", INT64))
-                .map(TableBuilder::build)
-                .forEach(table -> caller.call(new Command.CreateTable(table)));
-        Reply.Done granted = caller.call(new Command.GrantLease(LEASE_MS));
-        lease = new LeaseId(new Version(granted.epoch(), granted.position()));
+                .map(TableBuilder::build).toList();
     }
 
-    /** In the order of the ids by which the calls name them. */
-    static List<Program> programs() {
+    static List<Steps> programs() {
         return KINDS.stream()
                 .map(kind -> {
                     Steps steps = new Steps();
                     kind.steps.accept(steps);
-                    return steps.toProgram();
+                    return steps;
                 })
                 .toList();
     }
@@ -148,22 +154,35 @@ final class Traffic {
         steps.add("counts", with("name", USER), "count", NUMBER);
     }
 
-    Command renewal() {
-        return new Command.RenewLease(lease);
+    /** The same as a claim, written as a function of a transaction. */
+    static Optional<Row> claim(Transaction transaction, Draw draw) {
+        List<Value> values = draw.arguments;
+        Columns name = with("name", values.get(1));
+        if (transaction.get("users", with("name", values.getFirst())).isEmpty()) {
+            return Optional.empty();
+        }
+        Optional<Row> last = transaction.getForUpdate("claims", name);
+        last.map(row -> with("owner", row.getBytes("owner"))).ifPresent(owner -> {
+            var _ = transaction.scan(Scan.of("topics").prefix(owner));
+            transaction.deletePrefix("topics", owner);
+            transaction.delete("owners", owner);
+        });
+        transaction.put("claims", name.and("owner", values.get(2)).and("at", values.get(4))).lease(value(values.get(5)));
+        return last;
     }
 
-    List<Command> next(int calls) {
+    List<Draw> next(int calls) {
         return Stream.generate(() -> run(KIND_BY_LOT[random.nextInt(KIND_BY_LOT.length)]))
                 .limit(calls)
                 .toList();
     }
 
     /** Calls that write both kinds of table, and give the others users to find. */
-    List<Command> enrolments(int calls) {
+    List<Draw> enrolments(int calls) {
         return Stream.generate(() -> run(0)).limit(calls).toList();
     }
 
-    private Command run(int program) {
+    private Draw run(int program) {
         int name = skewed(NAMES);
         byte[] owner = new byte[16];
         new SplittableRandom(2L * name + random.nextInt(2)).nextBytes(owner);
@@ -174,7 +193,7 @@ final class Traffic {
                 new Value.Bytes(new byte[random.nextInt(LONGEST_NOTE)]),
                 new Value.Int64(random.nextInt(1_000)),
                 lease.toValue());
-        return new Command.Run(new Command.ProgramRef(program, null), Values.encode(arguments));
+        return new Draw(program, arguments);
     }
 
     /** A few numbers come very often, so that workers meet each other's latches. */
