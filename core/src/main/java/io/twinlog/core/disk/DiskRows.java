@@ -9,7 +9,6 @@ import io.twinlog.core.state.DiskKeys;
 import io.twinlog.core.state.PublishedRows;
 import io.twinlog.core.state.Writes;
 import io.twinlog.protocol.ByteSink;
-import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Keys;
 import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.StoredRow;
@@ -322,7 +321,6 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
 
             return length;
         }
-
 
         /**
          * The rows of a range that is not empty. The scan stops short if some have to be fetched.

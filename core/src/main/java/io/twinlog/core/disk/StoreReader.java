@@ -43,7 +43,6 @@ public final class StoreReader implements DiskReader {
     /** How long the line must have stood before others help, which costs a round trip. */
     private static final long RELIEF_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
 
-
     /** Other nodes' table stores. */
     public interface Relief {
         /** Null if none can take more now. */

@@ -89,7 +89,7 @@ final class FollowerReads implements StoreReader.Relief {
             Follower follower = followers.computeIfAbsent(address, Follower::new);
             if (!address.equals(logs.leaderAddress())
                     && now >= follower.restsUntilNanos
- && follower.room() >= LEAST_ROWS_IN_FLIGHT
+                    && follower.room() >= LEAST_ROWS_IN_FLIGHT
                     && (idlest == null || follower.rowsInFlight < idlest.rowsInFlight)) {
                 idlest = follower;
             }

@@ -10,7 +10,6 @@ import io.twinlog.protocol.wire.FrameWriter;
 import io.twinlog.protocol.wire.ReplyCodec;
 import io.twinlog.protocol.wire.Wire;
 import java.nio.ByteBuffer;
-import java.util.List;
 import java.util.function.Consumer;
 
 /** A session for a part of the node itself, which speaks in requests and replies. Only its worker's thread may use it. */

@@ -1,7 +1,5 @@
 package io.twinlog.core.disk;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.core.port.Clock;
@@ -17,6 +15,8 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StoreReaderTest {
     private static final long MILLISECOND = 1_000_000;
@@ -93,6 +93,7 @@ class StoreReaderTest {
         }
 
         assertThat(waits).hasSizeGreaterThan(95_000);
-        assertThat(Collections.max(waits)).isBetween(acceptedMs * MILLISECOND * 9 / 10, acceptedMs * MILLISECOND * 11 / 10);
+        assertThat(Collections.max(waits))
+                .isBetween(acceptedMs * MILLISECOND * 9 / 10, acceptedMs * MILLISECOND * 11 / 10);
     }
 }

@@ -1,6 +1,5 @@
 package io.twinlog.server.clients;
 
-import java.util.function.Function;
 import io.netty.channel.EventLoop;
 import io.twinlog.client.Options;
 import io.twinlog.client.Twinlog;
@@ -13,6 +12,7 @@ import io.twinlog.core.worker.Worker;
 import io.twinlog.server.transport.SeatLinks;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Makes clients that open a session on one of this node's workers, and dial only the other nodes. Safe on any thread. */
@@ -48,7 +48,9 @@ public final class OwnClients {
 
     /** For a client of a cluster that lies wholly within this process, and asks for no credentials. */
     public static Driver driverWithin(EventLoop thread, Function<String, Worker> workerAt) {
-        return new LoopDriver(thread, (address, listener) -> new SessionLink(workerAt.apply(address), Authenticator.OPEN, thread, listener));
+        return new LoopDriver(
+                thread,
+                (address, listener) -> new SessionLink(workerAt.apply(address), Authenticator.OPEN, thread, listener));
     }
 
     private Link connect(String address, EventLoop thread, Link.Listener listener) {

@@ -51,7 +51,8 @@ final class Caller {
     /** @param firstSent null unless the calls are to pass for ones that an earlier lock manager was sent */
     void run(List<Traffic.Draw> draws, Request.@Nullable FirstSent firstSent) {
         for (Traffic.Draw draw : draws) {
-            Command run = new Command.Run(new Command.ProgramRef(draw.program(), null), Values.encode(draw.arguments()));
+            Command run =
+                    new Command.Run(new Command.ProgramRef(draw.program(), null), Values.encode(draw.arguments()));
             session.send(new Request.Call(++sequence, TIMEOUT_MS, 0, firstSent, run));
         }
         draws.forEach(_ -> await(Reply.Done.class));

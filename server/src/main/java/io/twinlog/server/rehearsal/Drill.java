@@ -1,18 +1,11 @@
 package io.twinlog.server.rehearsal;
 
-import java.util.stream.Stream;
-import java.util.concurrent.CompletableFuture;
-import java.util.ArrayDeque;
-import java.util.Queue;
 import io.netty.channel.EventLoopGroup;
-import io.twinlog.server.transport.Sockets;
-import io.twinlog.server.clients.OwnClients;
-import io.twinlog.core.worker.Worker;
-import io.twinlog.client.port.Driver;
-import io.twinlog.client.Steps;
-import io.twinlog.client.Prepared;
 import io.twinlog.client.Arguments;
+import io.twinlog.client.Prepared;
+import io.twinlog.client.Steps;
 import io.twinlog.client.Twinlog;
+import io.twinlog.client.port.Driver;
 import io.twinlog.core.cluster.ClusterSettings;
 import io.twinlog.core.cluster.Seat;
 import io.twinlog.core.node.Node;
@@ -21,19 +14,22 @@ import io.twinlog.core.port.Clock;
 import io.twinlog.core.port.Lane;
 import io.twinlog.core.port.PeerNetwork;
 import io.twinlog.core.port.Ports;
+import io.twinlog.core.worker.Worker;
 import io.twinlog.protocol.ByteSink;
-import io.twinlog.protocol.Request;
+import io.twinlog.server.clients.OwnClients;
 import io.twinlog.server.transport.Loop;
+import io.twinlog.server.transport.Sockets;
 import io.twinlog.server.transport.WorkerThreads;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Queue;
 import java.util.SplittableRandom;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,7 +55,8 @@ final class Drill implements AutoCloseable {
     private final List<Actor> actors = new ArrayList<>();
     private final List<Twinlog> clients = new ArrayList<>();
     private final EventLoopGroup clientThread = Sockets.threads("drill-client", 1);
-    private final List<Prepared> programs = Traffic.programs().stream().map(Steps::prepare).toList();
+    private final List<Prepared> programs =
+            Traffic.programs().stream().map(Steps::prepare).toList();
     private final BooleanSupplier isWanted;
     private volatile @Nullable Throwable bug;
 
@@ -111,7 +108,8 @@ final class Drill implements AutoCloseable {
     int run(int calls) {
         Twinlog first = connect();
         Traffic.tables().forEach(first.tables()::create);
-        Traffic traffic = new Traffic(first.leases().hold(Traffic.LEASE_TTL, _ -> {}).id());
+        Traffic traffic =
+                new Traffic(first.leases().hold(Traffic.LEASE_TTL, _ -> {}).id());
         send(first, traffic.enrolments(ENROLMENTS)).join();
 
         // Most applications name the epoch that their calls are meant for, and some do not.
@@ -144,7 +142,9 @@ final class Drill implements AutoCloseable {
             List<Worker> workers = actorAt(address).node.workers();
             return workers.get(number % workers.size());
         });
-        clients.add(Twinlog.options(SEATS.stream().map(Seat::address).toList()).timeout(PATIENCE).connect(driver));
+        clients.add(Twinlog.options(SEATS.stream().map(Seat::address).toList())
+                .timeout(PATIENCE)
+                .connect(driver));
         return clients.getLast();
     }
 
@@ -153,12 +153,15 @@ final class Drill implements AutoCloseable {
     }
 
     private CompletableFuture<Void> send(Twinlog db, List<Traffic.Draw> draws) {
-        return allOf(draws.stream().map(draw -> db.runAsync(programs.get(draw.program()), Arguments.of(draw.arguments()))));
+        return allOf(
+                draws.stream().map(draw -> db.runAsync(programs.get(draw.program()), Arguments.of(draw.arguments()))));
     }
 
     private static CompletableFuture<Void> transact(Twinlog db, List<Traffic.Draw> draws) {
-        return allOf(draws.stream().map(draw -> CompletableFuture.runAsync(
-                () -> db.transact(transaction -> Traffic.claim(transaction, draw)), Thread::startVirtualThread)));
+        return allOf(draws.stream()
+                .map(draw -> CompletableFuture.runAsync(
+                        () -> db.transact(transaction -> Traffic.claim(transaction, draw)),
+                        Thread::startVirtualThread)));
     }
 
     private static CompletableFuture<Void> allOf(Stream<CompletableFuture<?>> calls) {

@@ -1,12 +1,12 @@
 package io.twinlog.server.rehearsal;
 
-import io.twinlog.protocol.Version;
-import io.twinlog.protocol.LeaseId;
-import io.twinlog.protocol.Reply;
-import io.twinlog.protocol.TableDefinition;
 import io.twinlog.core.port.NodeLog;
 import io.twinlog.protocol.Command;
+import io.twinlog.protocol.LeaseId;
+import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Request;
+import io.twinlog.protocol.TableDefinition;
+import io.twinlog.protocol.Version;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;

@@ -11,7 +11,6 @@ import io.twinlog.core.port.PeerNetwork;
 import io.twinlog.core.port.Ports;
 import io.twinlog.core.port.Store;
 import io.twinlog.core.port.Threads;
-import io.twinlog.core.worker.Worker;
 import io.twinlog.protocol.ByteSink;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -51,7 +50,6 @@ final class Stage implements Clock, AutoCloseable {
         Node node() {
             return Objects.requireNonNull(node);
         }
-
 
         void start() {
             ClusterSettings cluster = ClusterSettings.defaults(seat.name(), SEATS)

@@ -1,10 +1,5 @@
 package io.twinlog.server.rehearsal;
 
-import io.twinlog.protocol.TableDefinition;
-import io.twinlog.client.Transaction;
-import io.twinlog.client.Row;
-import java.util.Optional;
-import java.time.Duration;
 import static io.twinlog.client.Columns.with;
 import static io.twinlog.client.TableBuilder.diskTable;
 import static io.twinlog.client.TableBuilder.memoryTable;
@@ -18,19 +13,19 @@ import static io.twinlog.protocol.ColumnType.INT64;
 import static io.twinlog.protocol.ColumnType.STRING;
 
 import io.twinlog.client.Columns;
+import io.twinlog.client.Row;
 import io.twinlog.client.RowStep;
 import io.twinlog.client.Scan;
 import io.twinlog.client.Steps;
 import io.twinlog.client.TableBuilder;
-import io.twinlog.protocol.Command;
+import io.twinlog.client.Transaction;
 import io.twinlog.protocol.LeaseId;
-import io.twinlog.protocol.Reply;
+import io.twinlog.protocol.TableDefinition;
 import io.twinlog.protocol.Value;
-import io.twinlog.protocol.Values;
-import io.twinlog.protocol.Version;
 import io.twinlog.protocol.program.Expression;
-import io.twinlog.protocol.program.Program;
+import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -80,8 +75,11 @@ final class Traffic {
 
     static List<TableDefinition> tables() {
         return Stream.of(
-                        diskTable("users").key("name", STRING)
-                                .column("revision", INT64).column("note", BYTES).column("on", BOOL),
+                        diskTable("users")
+                                .key("name", STRING)
+                                .column("revision", INT64)
+                                .column("note", BYTES)
+                                .column("on", BOOL),
                         memoryTable("claims")
                                 .key("name", STRING)
                                 .column("owner", BYTES)
@@ -98,7 +96,8 @@ final class Traffic {
                                 .column("on", BOOL)
                                 .unordered(),
                         memoryTable("counts").key("name", STRING).column("count", INT64))
-                .map(TableBuilder::build).toList();
+                .map(TableBuilder::build)
+                .toList();
     }
 
     static List<Steps> programs() {
@@ -167,7 +166,9 @@ final class Traffic {
             transaction.deletePrefix("topics", owner);
             transaction.delete("owners", owner);
         });
-        transaction.put("claims", name.and("owner", values.get(2)).and("at", values.get(4))).lease(value(values.get(5)));
+        transaction
+                .put("claims", name.and("owner", values.get(2)).and("at", values.get(4)))
+                .lease(value(values.get(5)));
         return last;
     }
 

@@ -1,11 +1,5 @@
 package io.twinlog.simulation.engine;
 
-import java.util.concurrent.atomic.AtomicLong;
-import io.twinlog.protocol.ErrorCode;
-import io.twinlog.client.Arguments;
-import io.twinlog.client.Terms;
-import io.twinlog.client.Prepared;
-import io.twinlog.client.Steps;
 import static io.twinlog.client.Columns.with;
 import static io.twinlog.client.TableBuilder.diskTable;
 import static io.twinlog.protocol.ColumnType.INT64;
@@ -14,13 +8,19 @@ import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.client.Arguments;
 import io.twinlog.client.Page;
+import io.twinlog.client.Prepared;
 import io.twinlog.client.Row;
 import io.twinlog.client.Scan;
+import io.twinlog.client.Steps;
+import io.twinlog.client.Terms;
 import io.twinlog.client.Twinlog;
+import io.twinlog.protocol.ErrorCode;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -136,7 +136,8 @@ class DiskReadsTest extends EngineScenario {
     /** Offers 50,000 a second, and counts from the second second on. */
     private long coldScansAnsweredInTwoSeconds(Duration timeout, int firstUser) {
         Twinlog caller = connectWithoutRetries().withTimeout(timeout);
-        Prepared scan = steps(steps -> steps.scan(Scan.of(GRANTS).prefix(with("user", Terms.arg(0))))).prepare();
+        Prepared scan = steps(steps -> steps.scan(Scan.of(GRANTS).prefix(with("user", Terms.arg(0)))))
+                .prepare();
         AtomicLong answered = new AtomicLong();
         for (int millis = 0, user = firstUser; millis < 3_000; millis++) {
             answered.set(millis < 1_000 ? 0 : answered.get());
