@@ -40,6 +40,16 @@ There is no end of absent keys, so caching them only evicts rows. Each went to t
 The filter is filled by a scan, and each fetch that finds nothing pays for 32 rows of it. So no setting chooses the tables, and a table of 40 GB that sees a few absent keys is hardly read.
 The first scan of a table of more than 5,000 keys only counts them. A table with too many keys gets no filter, and its absent keys cost what they did.
 
+## A line that ignored deadlines
+
+The line took as many reads as the disk serves in a second. With timeouts of 300 ms, each read reached the head of the line just as its caller gave up, and its row was then thrown away,
+so the retry missed again. The gauge now gives the expected wait, and a call joins only if that is at most two thirds of its time. A late row still goes into the cache.
+
+A follower used to get 512 rows at once, and 100 ms for them. A slow disk could not do that, so its work was wasted and it was left alone for half a second. Its share now grows
+while its answers take under 33 ms, and shrinks when they take longer.
+
+Merging equal reads that wait in the line was considered. The second read of a row is served from RocksDB's cache, so it would save processor time but no disk, and it was not built.
+
 ## Not done
 
-Followers' caches still do not add up by key, and a new lock manager starts with an empty row cache. Reads of cold 2 KB rows were not looked at.
+Followers' caches still do not add up by key.

@@ -37,3 +37,13 @@ Read replicas are in no roster, and are known only by their pulls. The leader wa
 An old replica that is cut off for longer than that is turned away when it returns.
 
 An automatic rise closes the way back five seconds after the last restart. `--max-feature-level` is for operators who want it open for longer.
+## Dropping level 1
+
+In 0.4 a running cluster is at level 2 or 3. A folder of level 1 is simply opened at level 2, since a rise only ever adds kinds of entry. What went is the code that
+wrote the old forms, or put up with a node that lacks the new ones. The code that reads them from a disk stays, and `scripts/test-upgrade` opens a folder and a backup of each release.
+
+The first byte of a message may still be 1, because a node of 0.3.0 sends that until it has read its disk. A node of 0.2.0 is turned away earlier, at the hello, where it shows no pass.
+
+A backup used to carry no level, so a node that was held at a lower one would start on it. The level is now in its first line, and `restore` puts it in the folder's mark.
+A backup of level 2 keeps the old first line, so that a cluster which is held at that level can still go back to 0.3.0 with it.
+
