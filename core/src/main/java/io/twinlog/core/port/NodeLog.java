@@ -8,7 +8,7 @@ import org.slf4j.helpers.SubstituteLogger;
 
 /** A logger that says nothing for toy nodes, whose elections and resets would be taken for the real node's. */
 public final class NodeLog extends SubstituteLogger {
-    private static final ThreadLocal<Boolean> MUTED = new InheritableThreadLocal<>();
+    private static final ScopedValue<Boolean> MUTED = ScopedValue.newInstance();
 
     private final Logger real;
 
@@ -21,18 +21,18 @@ public final class NodeLog extends SubstituteLogger {
         return new NodeLog(LoggerFactory.getLogger(source));
     }
 
-    /** Runs the work with logging off, on this thread and on those that the work starts. */
+    /** Runs the work with this thread's logging off. */
     public static <T> T muted(Supplier<T> work) {
-        MUTED.set(true);
-        try {
-            return work.get();
-        } finally {
-            MUTED.remove();
-        }
+        return ScopedValue.where(MUTED, true).call(work::get);
+    }
+
+    /** The same task for another thread, which logs only if this one does. */
+    public static Runnable asHere(Runnable task) {
+        return MUTED.isBound() ? () -> ScopedValue.where(MUTED, true).run(task) : task;
     }
 
     @Override
     public Logger delegate() {
-        return MUTED.get() != null ? NOPLogger.NOP_LOGGER : real;
+        return MUTED.isBound() ? NOPLogger.NOP_LOGGER : real;
     }
 }

@@ -3,6 +3,7 @@ package io.twinlog.server.transport;
 import io.netty.channel.EventLoop;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;
+import io.twinlog.core.port.NodeLog;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -30,7 +31,7 @@ public final class Loop implements Executor, AutoCloseable {
 
     /** @param onBug gets whatever the node throws; the node is never called again */
     public Loop(String name, Consumer<Throwable> onBug) {
-        this.thread = new FastThreadLocalThread(this::run, name);
+        this.thread = new FastThreadLocalThread(NodeLog.asHere(this::run), name);
         this.events = new ManualIoEventLoop(thread, Sockets.ioHandlers());
         this.onBug = onBug;
     }
