@@ -13,7 +13,7 @@ final class ImageWriter {
     /** The rows of this many images are loaded into the processor's cache together. */
     private static final int PREFETCHED = 128;
 
-    private static final int KEPT_OLD_BYTES = 1 << 20;
+    private static final int KEPT_OLD_BYTES = 2 << 20;
     private static final byte[] NOTHING = {};
 
     private final MemoryTables tables;

@@ -1,0 +1,61 @@
+package io.twinlog.simulation.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinlog.client.Result;
+import io.twinlog.core.engine.Engine;
+import io.twinlog.core.engine.EngineStatus;
+import io.twinlog.simulation.SimulatedNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** Each case catches a follower whose appliers are in the middle of one large transaction. */
+class AppliersTest extends EngineScenario {
+    private static final int ROWS = 5000;
+
+    private long positionBefore;
+
+    @Test
+    void theGateOpensOnlyAtTheEndOfARoundWhoeverShutIt() {
+        SimulatedNode follower = followerInTheMiddle();
+        Engine engine = follower.node().engine();
+
+        var _ = engine.shutGate();
+        engine.letWorkersIn();
+
+        assertThat(rowsOf(follower)).isEqualTo(ROWS);
+        assertThat(engine.memory().position()).isGreaterThan(positionBefore);
+    }
+
+    @Test
+    void aCopyIsReadOnlyOnceEveryEntryThatItNamesIsApplied() {
+        Engine engine = followerInTheMiddle().node().engine();
+        List<Long> positions = new ArrayList<>();
+
+        engine.readCopy(new byte[0], _ -> positions.add(engine.memory().position()));
+
+        assertThat(positions).hasSize(1).allMatch(position -> position > positionBefore);
+    }
+
+    private SimulatedNode followerInTheMiddle() {
+        List<SimulatedNode> followers = cluster.nodesExcept(List.of(manager()));
+        CompletableFuture<Result> _ = db.runAsync(
+                steps(steps -> many(ROWS, number -> steps.put(MEMORY, id(numbered(number)).and("data", new byte[600])))));
+        cluster.await("a follower has some of the rows", () -> followers.stream().anyMatch(AppliersTest::hasSome));
+        SimulatedNode follower =
+                followers.stream().filter(AppliersTest::hasSome).findFirst().orElseThrow();
+        positionBefore = status(follower).applied().position();
+        return follower;
+    }
+
+    private static boolean hasSome(SimulatedNode node) {
+        return rowsOf(node) > 0 && rowsOf(node) < ROWS;
+    }
+
+    private static long rowsOf(SimulatedNode node) {
+        EngineStatus status = status(node);
+        return status.memoryRows().getOrDefault(MEMORY, 0L);
+    }
+}
