@@ -44,9 +44,24 @@ Beside two million other leased rows on three nodes, a lease of ten rows was gon
 - The first sweep paused 250 µs after every 128 deletes. On an idle cluster a lease of two million rows then took 10 s, where it had taken 5.
   The pause now follows the number of transactions since the last step.
 
+## One way to find the rows
+
+A very large lease had a search of its own, which scanned the tables by key beside the workers and had its own rounds and retries. Ending 250,000 rows took 1.9 to 2.1 s on a good day.
+
+| option | why not |
+| --- | --- |
+| Rosters for every lease | The wave would pay what 1,000 leases pay above, on every node: a fifth more for a write, and 14 B a row. |
+| No rosters, and a walk through the heap, with a filter of leases for each chunk | Among 100,000 leases the filters fill up, and a trickle of small leases would keep the loop walking. |
+| **When a large lease ends, list it again, and refill its roster from a walk through the heap** | Chosen, and the only one built. |
+
+The walk (`memory.HeapWalk`) reads blocks in the order of their addresses. A row that moves behind it is enrolled by the move, and a row whose delete fails stays in the roster. So the sweeper knows only rosters, and `LeaseSearch` is gone.
+Deletes come 512 at a time, since each lease waits for a commit between them.
+
+In one run each of `bench measure lease`, the rows were gone in 1.26 s against 1.86 s for release 0.3.0. The wave's p99 meanwhile was 10.8 ms against 9.5.
+
 ## What is left
 
-- A lease that was once very large stays unlisted, however few rows it keeps.
-- A search latches rows like a worker and stops nobody, but each batch of 128 deletes still shuts the gate.
+- A lease that was once very large costs a whole walk when it ends, however few rows it keeps. Several such leases do not share one.
+- Each step of a walk shuts the gate.
 - A listed lease's other rows wait while one of its deletes waits for a lock.
 - The map from lease to list is on the heap, at about 40 B for each lease and thread that has written under it.

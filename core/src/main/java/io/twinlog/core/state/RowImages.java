@@ -38,7 +38,7 @@ final class RowImages {
 
     /** Which of so many appliers writes a part. */
     static int ownerOf(int part, int appliers) {
-        return part * appliers >> MemoryTable.PART_BITS;
+        return (part * appliers) >> MemoryTable.PART_BITS;
     }
 
     /** Says which array the next images lie in, and returns its number. */

@@ -1,14 +1,12 @@
 package io.twinlog.simulation.engine;
+import io.twinlog.core.cluster.MemoryMachine.CopyPart;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.client.Result;
 import io.twinlog.core.engine.Engine;
-import io.twinlog.core.engine.EngineStatus;
 import io.twinlog.simulation.SimulatedNode;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** Each case catches a follower whose appliers are in the middle of one large transaction. */
@@ -39,9 +37,24 @@ class AppliersTest extends EngineScenario {
         assertThat(positions).hasSize(1).allMatch(position -> position > positionBefore);
     }
 
+    @Test
+    void tablesAreWholeOnlyOnceTheLastPartOfACopyIsWritten() {
+        SimulatedNode follower = followerInTheMiddle();
+        Engine engine = follower.node().engine();
+        List<CopyPart> parts = new ArrayList<>();
+        for (byte[] cursor = new byte[0]; cursor != null; cursor = parts.getLast().next()) {
+            engine.readCopy(cursor, parts::add);
+        }
+
+        engine.clear(engine.epoch(), 1);
+        parts.forEach(engine::installCopy);
+
+        assertThat(rowsOf(follower)).isEqualTo(ROWS);
+    }
+
     private SimulatedNode followerInTheMiddle() {
         List<SimulatedNode> followers = cluster.nodesExcept(List.of(manager()));
-        CompletableFuture<Result> _ = db.runAsync(
+        var _ = db.runAsync(
                 steps(steps -> many(ROWS, number -> steps.put(MEMORY, id(numbered(number)).and("data", new byte[600])))));
         cluster.await("a follower has some of the rows", () -> followers.stream().anyMatch(AppliersTest::hasSome));
         SimulatedNode follower =
@@ -55,7 +68,6 @@ class AppliersTest extends EngineScenario {
     }
 
     private static long rowsOf(SimulatedNode node) {
-        EngineStatus status = status(node);
-        return status.memoryRows().getOrDefault(MEMORY, 0L);
+        return status(node).memoryRows().getOrDefault(MEMORY, 0L);
     }
 }
