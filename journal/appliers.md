@@ -42,7 +42,7 @@ The second machine's candidate also had that day's new request path and flow con
 **The wave did not double.** No thread is full any more: loops are at half, and the lock manager's workers at 45%. But the machine is three quarters busy, and a transaction costs about as much CPU as before.
 More calls in flight only queue: 30,000 gave 1,212,000 a second at a median of 21 ms. The bound of 1.4 million came from halving the CPU, not from freeing the loop.
 
-A follower's profile at 1.17 million a second, in cores:
+A follower's profile at 1.17 million a second, in cores. The sampler saw about 70% of the CPU time that the system counted.
 
 | | |
 | --- | --- |
@@ -54,7 +54,7 @@ A follower's profile at 1.17 million a second, in cores:
 | The compiler, still, after 25 s | 0.10 |
 | The disk log | 0.08 |
 
-No item is large. A write costs about 250 ns here against 150 alone, presumably because nine processes share the memory system. The misses on block headers, the directory and fresh blocks are each under 4% of a follower, and are still there.
+No item is large. A write costs about 200 ns here against 150 alone, presumably because nine processes share the memory system. The misses on block headers, the directory and fresh blocks are each under 4% of a follower, and are still there.
 
 On nine machines of eight cores, one run of 20 s with 24,000 calls in flight gave 579,000 a second, and no follower needed a copy. Followers' loops were at 35 to 45% and their applier at 30 to 40%. The lock manager's busiest workers were at 70 and 84%, and the
 machines' network costs each of them a core. With the default 4,096 calls in flight, the round trip alone held it to 380,000.

@@ -1,8 +1,8 @@
 package io.twinlog.simulation.engine;
-import io.twinlog.core.cluster.MemoryMachine.CopyPart;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.core.cluster.MemoryMachine.CopyPart;
 import io.twinlog.core.engine.Engine;
 import io.twinlog.simulation.SimulatedNode;
 import java.util.ArrayList;
@@ -42,7 +42,9 @@ class AppliersTest extends EngineScenario {
         SimulatedNode follower = followerInTheMiddle();
         Engine engine = follower.node().engine();
         List<CopyPart> parts = new ArrayList<>();
-        for (byte[] cursor = new byte[0]; cursor != null; cursor = parts.getLast().next()) {
+        for (byte[] cursor = new byte[0];
+                cursor != null;
+                cursor = parts.getLast().next()) {
             engine.readCopy(cursor, parts::add);
         }
 
@@ -54,9 +56,10 @@ class AppliersTest extends EngineScenario {
 
     private SimulatedNode followerInTheMiddle() {
         List<SimulatedNode> followers = cluster.nodesExcept(List.of(manager()));
-        var _ = db.runAsync(
-                steps(steps -> many(ROWS, number -> steps.put(MEMORY, id(numbered(number)).and("data", new byte[600])))));
-        cluster.await("a follower has some of the rows", () -> followers.stream().anyMatch(AppliersTest::hasSome));
+        var _ = db.runAsync(steps(steps ->
+                many(ROWS, number -> steps.put(MEMORY, id(numbered(number)).and("data", new byte[600])))));
+        cluster.await(
+                "a follower has some of the rows", () -> followers.stream().anyMatch(AppliersTest::hasSome));
         SimulatedNode follower =
                 followers.stream().filter(AppliersTest::hasSome).findFirst().orElseThrow();
         positionBefore = status(follower).applied().position();
