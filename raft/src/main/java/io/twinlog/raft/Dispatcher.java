@@ -48,7 +48,8 @@ final class Dispatcher {
             routes.onCommitted(seenCommit);
         }
         stalledSince = seenCommit < log.lastIndex() ? Math.min(stalledSince, now) : NEVER;
-        long patience = Math.max(tuning.relayPatienceNanos(), 3 * flow.commitNanos());
+        // A commit that waited for a relay makes the next wait longer, so that needs a limit.
+        long patience = Math.clamp(3 * flow.commitNanos(), tuning.relayPatienceNanos(), tuning.silenceNanos());
         int relayedBytes = Math.min(flow.relayedBytes(), tuning.relayedBytes());
 
         dispatchedIndex = flow.rotating() ? Math.max(dispatchedIndex, log.baseIndex()) : log.lastIndex();
@@ -100,7 +101,7 @@ final class Dispatcher {
         return self;
     }
 
-    /** Whether it is among the quickest majority. */
+    /** Whether it is among the quickest majority, or the next. With no spare, each commit would wait for the slowest. */
     private boolean isNeeded(Feed feed) {
         List<Member> voters = log.configuration().voters();
         int ahead = 0;
@@ -110,7 +111,7 @@ final class Dispatcher {
             long lead = other.acknowledged() - feed.acknowledged();
             ahead += (lead > 0 || (lead == 0 && earlier)) && voters.contains(other.member) ? 1 : 0;
         }
-        return ahead < voters.size() / 2 && voters.contains(feed.member);
+        return ahead <= voters.size() / 2 && voters.contains(feed.member);
     }
 
     private void spread(List<Entry> entries, long patience, long now) {

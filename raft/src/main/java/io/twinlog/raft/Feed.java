@@ -218,7 +218,7 @@ final class Feed {
             return dueAt;
         }
         if (reply != null) {
-            resend(missing, reply.matched(), now - since, now);
+            resend(missing, reply.matched(), now - since, now - dueAt > tuning.silenceNanos(), now);
             askedAt = now;
         } else if (heardAt < askedAt) {
             // It has yet to answer, and each heartbeat asks the same.
@@ -239,15 +239,16 @@ final class Feed {
         return null;
     }
 
-    private void resend(InFlight missing, long matched, long waitedNanos, long now) {
+    /** @param wasAway whether it took long to answer */
+    private void resend(InFlight missing, long matched, long waitedNanos, boolean wasAway, long now) {
         if (matched < acknowledged) {
             // The reply was overtaken, or the follower has restarted and no longer knows how far its log matches.
             host.send(member, new Append(term, attempt, missing.previous, List.of(), log.commitIndex()));
         } else if (missing.relays.isEmpty()) {
             // This travels behind it, so it is rejected only if that was lost.
             host.send(member, new Append(term, attempt, missing.last, List.of(), log.commitIndex()));
-        } else if (waitedNanos > tuning.silenceNanos() && inFlightBytes > tuning.appendBytes()) {
-            // It has been away, and is likely to lack everything since.
+        } else if (wasAway && inFlightBytes > tuning.appendBytes()) {
+            // It is likely to lack everything since.
             restartAfter(matched);
         } else {
             Feed late = missing.relays.stream()

@@ -69,10 +69,14 @@ final class Routes {
 
     /** Appends that are committed together were all waiting for the first. */
     void onCommitted(long commitIndex) {
-        Turn first = uncommitted.peekFirst();
-        while (first != null && !uncommitted.isEmpty() && uncommitted.getFirst().lastIndex <= commitIndex) {
+        Feed awaited = null;
+        while (!uncommitted.isEmpty() && uncommitted.getFirst().lastIndex <= commitIndex) {
             Turn turn = uncommitted.removeFirst();
-            first.relay.charge += turn == first ? 0 : turn.bytes / WAITING_DISCOUNT;
+            if (awaited == null) {
+                awaited = turn.relay;
+            } else {
+                awaited.charge += turn.bytes / WAITING_DISCOUNT;
+            }
         }
     }
 

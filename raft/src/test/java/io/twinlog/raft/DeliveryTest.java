@@ -53,7 +53,7 @@ class DeliveryTest {
         expectAllLevel();
         assertThat(group.sent.stream().filter(Message.Append.class::isInstance).count())
                 .as("of 6,400 appends")
-                .isBetween(4L * 800, 11L * 800 / 2);
+                .isBetween(5L * 800, 13L * 800 / 2);
     }
 
     @Test

@@ -10,6 +10,7 @@ import io.twinlog.core.port.Lane;
 import io.twinlog.protocol.Reply;
 import io.twinlog.server.security.Certificates;
 import io.twinlog.server.security.Tls;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -109,7 +110,7 @@ class KeptBuffersTest {
         return encrypted
                 ? Authority.trusting(new Certificates(folder).authority())
                         .getSocketFactory()
-                        .createSocket("127.0.0.1", node.port)
-                : new Socket("127.0.0.1", node.port);
+                        .createSocket(InetAddress.getLoopbackAddress(), node.port)
+                : new Socket(InetAddress.getLoopbackAddress(), node.port);
     }
 }

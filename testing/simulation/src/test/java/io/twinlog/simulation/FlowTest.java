@@ -35,6 +35,7 @@ class FlowTest {
     private Twinlog db;
     private SimulatedNode leader;
     private List<SimulatedNode> followers;
+    private int rowBytes = ROW_BYTES;
     private long calls;
     private int openCalls;
     private int committed;
@@ -113,6 +114,24 @@ class FlowTest {
         assertThat(status().links().delivery()).isEqualTo("direct");
     }
 
+    /** The pause makes the leader patient, and each commit that then waits for a relay must not make it more so. */
+    @Test
+    void commitsGoOnDirectlyWhenEveryRelayFailsJustAfterAPause() {
+        start(Links.DEFAULT.withDelivery("rotating"));
+        followers.forEach(SimulatedNode::pause);
+        run(350 * MILLISECOND);
+        followers.forEach(SimulatedNode::resume);
+        run(2 * MILLISECOND);
+        rowBytes = 4 * ROW_BYTES;
+        followers.forEach(one -> followers.forEach(other -> cluster.network().cut(one.host(), other.host())));
+        run(SECOND);
+
+        run(3 * SECOND);
+
+        assertThat(committed).isGreaterThan(2900);
+        assertThat(slowestCall).isLessThan(SECOND);
+    }
+
     /** Each follower can send a little less than the log, so no single source could ever finish. */
     @Test
     void aRestartedNodeDrawsOnSeveralFollowersAndNeedsOneCopy() {
@@ -177,7 +196,7 @@ class FlowTest {
 
     private void write() {
         Steps steps = new Steps();
-        steps.put("rows", with("id", calls++ % 2000).and("filler", new byte[ROW_BYTES]))
+        steps.put("rows", with("id", calls++ % 2000).and("filler", new byte[rowBytes]))
                 .quiet();
         long begun = cluster.world().now();
         openCalls++;

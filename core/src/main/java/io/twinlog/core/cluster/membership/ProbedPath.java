@@ -21,9 +21,6 @@ public final class ProbedPath {
     /** Whether the last large probe has yet to be answered. */
     public boolean owesLargeAnswer;
 
-    /** When a probe was last slow or lost. */
-    public long slowAt = Peer.NEVER;
-
     private @Nullable Vitals vitals;
     private long repliedAt = Peer.NEVER;
     private long lastAnswered = Peer.NEVER;

@@ -141,28 +141,25 @@ final class Checkup {
 
     /** Returns whether there is reason for an examination. */
     private boolean judge(FlowControl flow, long now) {
-        boolean suspicious = probes.slowPaths(now - SLICES * pace.slice()) > 0;
+        boolean suspicious = now - probes.slowAt() < SLICES * pace.slice();
         if (suspicious) {
             probes.examine();
         }
-        // A trouble that has followed the lead from a sick machine comes with the load, and is borne while it lasts.
-        boolean inherited = now - inheritedAt < 2 * pace.patience();
-        if (inherited
-                && 2 * probes.slowPaths(now - pace.patience()) > followers().size()) {
-            inheritedAt = now;
-        }
         noteWork(now);
         Symptom found = null;
-        if (!inherited
-                && probes.examinedFor() >= SLICES * pace.slice()
-                && followers().size() > 1) {
+        if (probes.examinedFor() >= SLICES * pace.slice() && followers().size() > 1) {
             own = new Vitals(lateness(now), delay(flow.isQueued(), now), loss(now));
             found = Stream.of(Symptom.values())
                     .filter(this::standsOut)
                     .findFirst()
                     .orElse(null);
         }
-        if (found != null) {
+        if (found != null && now - inheritedAt < 2 * SLICES * pace.slice()) {
+            // A trouble that has followed the lead from a sick machine comes with the load, and is borne while it
+            // lasts.
+            inheritedAt = now;
+            found = null;
+        } else if (found != null) {
             tryLinks(flow, now);
         }
         Symptom shown = found;

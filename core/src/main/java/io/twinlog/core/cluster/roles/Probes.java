@@ -36,7 +36,7 @@ final class Probes {
     private final Pace pace;
     private long examinedUntil = Peer.NEVER;
     private long examinedSince;
-    private long lateAt = Peer.NEVER;
+    private long slowAt = Peer.NEVER;
     private long largeSentAt = Peer.NEVER;
     private long dueAt = Long.MAX_VALUE;
     private long polledAt;
@@ -63,11 +63,9 @@ final class Probes {
         return examining() ? context.now() - examinedSince : 0;
     }
 
-    /** To how many seats a probe has been slow since then. All count if this node's own loop was late. */
-    long slowPaths(long since) {
-        return peers.present().stream()
-                .filter(peer -> Math.max(lateAt, peer.path.slowAt) > since)
-                .count();
+    /** When a probe or this node's loop was last slow enough to deserve a closer look. */
+    long slowAt() {
+        return slowAt;
     }
 
     /** Begins an examination, or makes it last a little longer. */
@@ -106,7 +104,7 @@ final class Probes {
     void sendRound(Probe probe) {
         long now = probe.sentAt();
         lateness.add(now, now - dueAt);
-        lateAt = now - dueAt > pace.sluggish() ? now : lateAt;
+        slowAt = now - dueAt > pace.sluggish() ? now : slowAt;
         boolean large = now - largeSentAt >= pace.calm() && context.levels.current() >= FeatureLevel.RELEASE_0_4;
         for (Peer peer : peers.present()) {
             peer.path.onSent(now);
@@ -125,7 +123,7 @@ final class Probes {
     private void sendLarge(Peer peer, long now) {
         if (peer.path.owesLargeAnswer && now - largeSentAt < pace.patience()) {
             peer.path.roundTrips.add(now, now - largeSentAt);
-            peer.path.slowAt = now;
+            slowAt = now;
         }
         peer.path.owesLargeAnswer = true;
         context.send(peer.seat, Lane.BULK, new LargeProbe(now, false, PADDING));
@@ -173,7 +171,7 @@ final class Probes {
         ProbedPath path = peers.get(from).path;
         if (path.take(reply, reply.timed() && examining(), awayNanos(), now)
                 && now - reply.sentAt() > pace.sluggish()) {
-            path.slowAt = now;
+            slowAt = now;
         }
     }
 

@@ -1,0 +1,87 @@
+# One controller for the log's flow
+
+**Result.** `FlowControl` sets the window, the pacing and the delivery from one measurement, the time from an entry's proposal to its commit. The Raft core only carries that out.
+[Consensus](../docs/consensus.md#the-leaders-link) has the rules. The flow and sickness logic went from 1,816 lines and 22 numeric constants in 18 files to 1,640 and 21 in 13.
+
+## The problem
+
+Each controller read a delay that another had caused. The pace of the only spare held commits below an open load, so one slow follower gave a p99 of 12 s, and the queue watch took that
+for a narrow link. On full links the followers took queueing for failed relays, the leader resent directly, and its checkup took the result for sickness.
+
+## How it was measured
+
+Nine virtual machines of six cores with `--workers 2`, and one for the driver. Their network is tunnelled, with a round trip of 2 ms or more, and a cap covers a node's clients too.
+The wave ran on 100,000 devices, or two million for a restart. Old and new alternated, but most rows have one run of each.
+
+| | 0.3.0 | new |
+| --- | --- | --- |
+| 70,000 a second, then every link capped at 150 Mbit/s | About 13,000 with three hand-overs; 13,000 with one; 70,000 with none | 63,000 to 70,000 once settled, in three runs with no hand-over. Two took 6 to 8 s to settle, at 37,000 to 65,000 |
+| More than 500 Mbit/s carries | 247,000 | 215,000 at first; about 255,000 after the change below |
+| 60,000 a second, one follower capped at 80% of the log | No change in rate or latency | The same, and with four slow followers, but for one second with a p99 of 228 ms |
+| A restarted node is ready, at 60,000 a second | 9.1 s | 6.1 s, so **the aim of 5 s is missed**. The copy took 4.5 s, and its limit was not found |
+| The same at 250,000 | 17.9 s | 9.3 s |
+| The leader's link gets 100 ms of delay, 5% loss, or a cap of 60 Mbit/s | | The lead moved once each time, in about 4 s |
+
+The old p99 of 12 s needs a follower that is the only spare, which one of nine is not. `FlowTest` has the case of four.
+
+## The window
+
+Each commit shows a rate: the bytes that were in flight when it was proposed, over the time that it took. The window is what the best recent rate carries in twice the quickest commit plus 16 ms.
+It always applies, where the old one began only after a queue had stood for 100 ms.
+
+| guess | what happened |
+| --- | --- |
+| The best rate may fade once for each commit | On a link that had just narrowed, commits were so rare that the window stayed open for seconds. It now fades by time |
+| The rate and the quickest commit can be kept apart | An old rate times a new, longer commit gave a window of 13 MB on a link of 1.5 MB/s. Each commit now gives a whole window |
+| The window is enough | It knows nothing while nothing commits. So it is also shut while an entry is 100 ms overdue |
+| Relays need a window of a few large entries | In the simulator, full links then carried 79 to 91% instead of 90 to 94% |
+| A larger window fills a link better | At 500 Mbit/s, twice the window carried about 42 MB/s against 45 to 49. Three quarters of it carried the same 49 |
+
+## Relays
+
+The leader now decides when a relay is late, since only it knows whether commits still go on. The follower has no timers, and answers when it is asked. A late entry that the majority already has waits 100 ms more.
+
+A relay that sends slowly would set the pace of the whole cluster, because everybody waits for its entries. So it is charged for those that wait behind its own, and gets fewer turns.
+Charged in full, that made the turns uneven when all links were full. Within one run at 500 Mbit/s, changing every few seconds:
+
+| charge for waiting entries | MB/s of log |
+| --- | --- |
+| In full (fb07b2e, "Run the memory log's flow from one controller") | 44 to 46 |
+| None | 46 to 50 |
+| **An eighth** (4b0e2c7) | 49 to 50 |
+
+**A loop that we had built ourselves.** The wait for a relay is three times the usual commit, and a commit that waited raises that. With the followers cut apart under load, a wait of over 400 ms also passed for
+a follower that had been away, so no relay was ever avoided, and the pauses grew to 16 s. The wait now has a limit, and being away is counted from the question.
+
+## Batches for followers that are not needed
+
+[An earlier trial](fan-out.md) saved 4%, because cheaper rounds were then run more often. Pacing has since ended that. Nine nodes on 32 quiet cores at 60,000 a second, three alternating runs:
+`bench measure wave --devices 200000 --users 20000 --seconds 8 --warmup-seconds 15`. The options were settings in one uncommitted build.
+
+| followers that get each entry at once | CPU-s for 100,000 | p50, ms | p99, ms | p99 of disk commits, ms |
+| --- | --- | --- | --- | --- |
+| 0.3.0 | 12.5 to 14.3 | 1.27 to 1.28 | 3.2 to 5.5 | 5.8 to 8.9 |
+| All eight | 11.4 to 12.0 | 1.20 to 1.28 | 2.9 to 3.9 | 5.0 to 6.9 |
+| Four (6938736, "Feed the disk log's spare followers in batches too") | 8.6 to 9.2 | 1.38 to 1.54 | 3.3 to 3.9 | 6.8 to 8.1 |
+| **Five** | 9.2 to 9.8 | 1.28 to 1.41 | 2.9 to 3.6 | 5.3 to 6.5 |
+
+With four, each commit waits for the slowest of them. Five cost up to 0.1 ms of median. **The aim of 6.5 s is missed.** A pause of 500 µs between entries took a fifth off the lock manager in one run,
+but added 0.4 ms to the median. A follower that is fed at once spends about 60% of a core, and one that gets batches 30%. The disk log's batches are half of that difference.
+Flat out, each entry is still sent eight times on loopback.
+
+## Saturation or sickness
+
+An idle follower's probes cannot show that its link is as narrow as the leader's. Release 0.3 let a hand-over be the experiment.
+
+| option | verdict |
+| --- | --- |
+| Pad every probe to the leader's load | It would take much of a link that is already full |
+| Judge the followers by their relaying | They send seven eighths of what the leader does, so on equal links they never queue |
+| **One burst from each follower, just before a hand-over** | Chosen. It costs 200 ms of the links in 30 s at most |
+
+The burst matches only what the leader sends to nodes. A link that clients fill still costs one hand-over, after which the successor bears the trouble.
+
+## Copies in stripes
+
+Letting a joiner take entries through Raft would have spread them for nothing. But a voter that acknowledges entries without whole tables can block every election. So the pull is divided instead, by key hash and by entry index,
+and one stripe is the old protocol. Each source still scans every row, which dividing the tables by ranges would avoid.
