@@ -5,6 +5,7 @@ import io.twinlog.client.core.ClientCore;
 import io.twinlog.client.core.Statement;
 import io.twinlog.client.core.Timing;
 import io.twinlog.client.port.Driver;
+import io.twinlog.client.port.Warmable;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Limits;
@@ -141,7 +142,7 @@ record Calls(
         thread.getUncaughtExceptionHandler().uncaughtException(thread, error);
     }
 
-    private final class Submission extends Call implements Runnable {
+    private final class Submission extends Call implements Runnable, Warmable {
         private final Callback callback;
 
         Submission(
@@ -152,6 +153,16 @@ record Calls(
                 Callback callback) {
             super(command, statement, hasEffect, terms);
             this.callback = callback;
+        }
+
+        @Override
+        public int warm() {
+            return warmForSending();
+        }
+
+        @Override
+        protected int warmForAnswer() {
+            return super.warmForAnswer() + (callback.getClass() == Callback.class ? 1 : 0);
         }
 
         private long weight() {

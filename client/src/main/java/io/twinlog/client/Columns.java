@@ -47,7 +47,8 @@ public final class Columns {
     }
 
     public Columns and(String column, Expression value) {
-        return and(new Columns(Map.of(column, value)));
+        Columns one = new Columns(Map.of(column, value));
+ return values.isEmpty() ? one : and(one);
     }
 
     public Columns and(String column, Value value) {

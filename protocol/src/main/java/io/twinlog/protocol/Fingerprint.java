@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Fingerprint {
     private static final int HASH_BYTES = 32;
+ private static final MessageDigest UNUSED_HASHER = hasherByName();
 
     private @Nullable MessageDigest hasher;
 
@@ -24,12 +25,25 @@ public final class Fingerprint {
         }
     }
 
-    private byte[] hash(byte[] results, int length) {
+    /** Asking for one by name costs more than hashing a row. */
+    private static MessageDigest newHasher() {
         try {
-            hasher = hasher != null ? hasher : MessageDigest.getInstance("SHA-256");
+            return (MessageDigest) UNUSED_HASHER.clone();
+        } catch (CloneNotSupportedException e) {
+            return hasherByName();
+        }
+    }
+
+    private static MessageDigest hasherByName() {
+        try {
+            return MessageDigest.getInstance("SHA-256");
         } catch (NoSuchAlgorithmException e) {
             throw new IllegalStateException("every Java has SHA-256", e);
         }
+    }
+
+    private byte[] hash(byte[] results, int length) {
+        hasher = hasher != null ? hasher : newHasher();
         hasher.update(results, 0, length);
         return hasher.digest();
     }

@@ -15,6 +15,11 @@ final class Crew implements AutoCloseable {
      */
     private static final long PASS_NANOS = 250_000;
 
+    /** With more than a few threads at work, their waking was a fifth of their cost. */
+    private static final long BUSY_PASS_NANOS = 500_000;
+
+    private static final int FEW_THREADS = 3;
+
     /** Far below what a thread can do, so that its own delay adds little to any latency. */
     private static final double RATE_PER_THREAD = 100_000;
 
@@ -55,7 +60,8 @@ final class Crew implements AutoCloseable {
             for (int lane = number; lane < lanes.size(); lane += crew) {
                 untilWork = Math.min(untilWork, lanes.get(lane).pass());
             }
-            long nextPass = (Math.floorDiv(now + untilWork, PASS_NANOS) + 1) * PASS_NANOS;
+            long period = crew > FEW_THREADS ? BUSY_PASS_NANOS : PASS_NANOS;
+            long nextPass = (Math.floorDiv(now + untilWork, period) + 1) * period;
             // The sleep is never zero, so that the driver gets the lanes' locks in between.
             LockSupport.parkNanos(untilWork == Lane.AT_ONCE ? 1 : Math.max(1, nextPass - System.nanoTime()));
         }

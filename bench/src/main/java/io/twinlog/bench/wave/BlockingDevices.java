@@ -16,6 +16,7 @@ import io.twinlog.protocol.TableDefinition;
 import io.twinlog.protocol.Version;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 
 /** Admit, release and subscribe as most applications write them: a function that blocks for each row, on a virtual thread. */
 final class BlockingDevices {
@@ -82,15 +83,12 @@ final class BlockingDevices {
     }
 
     private Answer release(Transaction tx, String client, byte[] connection) {
-        if (!owns(tx, client, connection)) {
-            return Answer.unchanged(Version.ZERO);
-        }
-        tx.delete(tables.clients.name(), with("id", client));
+        if (!owns(tx.getForUpdate(tables.clients.name(), with("id", client)), connection)) { return Answer.unchanged(Version.ZERO); } tx.delete(tables.clients.name(), with("id", client));
         return Answer.applied(Version.ZERO, disconnect(tx, connection));
     }
 
     private Answer subscribe(Transaction tx, DeviceCall call, String client, byte[] connection) {
-        if (!owns(tx, client, connection)) {
+        if (!owns(tx.get(tables.clients.name(), with("id", client)), connection)) {
             return Answer.unchanged(Version.ZERO);
         }
         Columns key = with("connection", connection).and("topic", WaveTables.topic(call.topic));
@@ -99,8 +97,7 @@ final class BlockingDevices {
         return Answer.applied(Version.ZERO, existed ? 1 : 0);
     }
 
-    private boolean owns(Transaction tx, String client, byte[] connection) {
-        return tx.getForUpdate(tables.clients.name(), with("id", client))
+    private static boolean owns(Optional<Row> claim, byte[] connection) { return claim
                 .filter(row -> Arrays.equals(row.getBytes("connection"), connection))
                 .isPresent();
     }

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 /** One command, from its submission to its one answer, through any number of sends. */
 public abstract class Call {
     private static final long LONGEST_MARGIN = 100 * Timing.MS;
+ private static final int CACHE_LINE_BYTES = 64;
+ private static final int WARMED_BYTES = 512;
+ private static final byte[] NO_ARGUMENTS = {};
 
     /**
      * What a caller may choose for each call.
@@ -84,7 +87,7 @@ public abstract class Call {
         this.epoch = terms.epoch();
         this.node = terms.node();
         this.wanted = terms.wanted();
-        this.bytes = (statement == null ? 0 : statement.bytes()) + argumentBytes(command);
+        this.bytes = (statement == null ? 0 : statement.bytes()) + argumentsOf(command).length;
     }
 
     /** Exactly one of this and {@link #failed} is called, on the event thread. Neither may throw. */
@@ -99,6 +102,20 @@ public abstract class Call {
 
     public final void beginTransaction() {
         begins = true;
+    }
+
+    /** Loads what its answer will need. See {@link io.twinlog.client.port.Warmable}. */
+    protected int warmForAnswer() {
+        return bytes + (int) (deadline + ordinal + sentAt + ranBefore) + (firstSent == null ? 0 : 1);
+    }
+
+    protected final int warmForSending() {
+        int sum = bytes + (int) (deadline + sequence + ranBefore) + (firstSent == null ? 0 : 1);
+        byte[] arguments = argumentsOf(command);
+        for (int at = 0; at < Math.min(arguments.length, WARMED_BYTES); at += CACHE_LINE_BYTES) {
+            sum += arguments[at];
+        }
+        return sum;
     }
 
     protected final boolean isRenewal() {
@@ -118,13 +135,13 @@ public abstract class Call {
         return bytes;
     }
 
-    private static int argumentBytes(Command command) {
+    private static byte[] argumentsOf(Command command) {
         if (command instanceof Command.Run run) {
-            return run.arguments().length;
+            return run.arguments();
         } else if (command instanceof Command.Part part) {
-            return part.arguments().length;
+            return part.arguments();
         }
-        return command instanceof Command.Read read ? read.arguments().length : 0;
+        return command instanceof Command.Read read ? read.arguments() : NO_ARGUMENTS;
     }
 
     /** The end of its time is kept for the answer, or for the node's clean refusal, to arrive. */

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SentCalls {
     private static final int FIRST_SLOTS = 16;
+ private static final int WARMED_TOGETHER = 16;
 
     /** All have numbers below {@link #start}, and the lowest comes first. */
     private final Map<Long, Call> passed = new LinkedHashMap<>();
@@ -21,6 +22,10 @@ final class SentCalls {
     private long start;
     private long end;
     private int inRing;
+    private long warmedUntil;
+
+    @SuppressWarnings("unused") // Storing what was loaded keeps the compiler from dropping the loads.
+    private int warmed;
 
     int size() {
         return inRing + passed.size();
@@ -72,6 +77,9 @@ final class SentCalls {
         if (sequence < start) {
             return passed.isEmpty() ? null : passed.remove(sequence);
         }
+        if (sequence >= warmedUntil) {
+            warmFrom(sequence);
+        }
         Call call = sequence < end ? ring[slot(sequence)] : null;
         if (call != null) {
             ring[slot(sequence)] = null;
@@ -81,6 +89,15 @@ final class SentCalls {
             }
         }
         return call;
+    }
+
+    /** Answers mostly come in order, long after their calls have left the processor's cache. */
+    private void warmFrom(long sequence) {
+        warmedUntil = Math.min(end, sequence + WARMED_TOGETHER);
+        for (long next = sequence; next < warmedUntil; next++) {
+            Call call = ring[slot(next)];
+            warmed += call == null ? 0 : call.warmForAnswer();
+        }
     }
 
     /** The oldest calls with numbers below a bound, in order. */

@@ -1,15 +1,20 @@
 package io.twinlog.client.socket;
 
+import io.twinlog.client.port.Warmable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A thread that serves the sockets, tasks and timers of any number of clients. When it is busy and an answer is on its
@@ -19,12 +24,15 @@ final class EventLoop extends Thread {
     /** Bounds a pass, so that a flood of calls delays neither its own first bytes nor the answers. */
     private static final int TASKS_PER_PASS = 1024;
 
-    private static final int TASKS_PER_CLOCK_READING = 64;
+    private static final int TASKS_TAKEN_TOGETHER = 32;
     private static final long NANOS_PER_MS = 1_000_000;
 
     // With fewer tasks than this in such a period, a nap would gather too few to be worth their wait.
     private static final int BUSY_TASKS = 16;
     private static final long BUSY_PERIOD_NANOS = 8 * NANOS_PER_MS;
+
+    private static final int CROWD_SOCKETS = 32;
+    private static final long LONGEST_GATHERING_NANOS = 3 * NANOS_PER_MS;
 
     private record Timer(long at, Runnable task) {}
 
@@ -37,8 +45,16 @@ final class EventLoop extends Thread {
 
     private final PriorityQueue<Timer> timers = new PriorityQueue<>((a, b) -> Long.signum(a.at - b.at));
     private final Queue<SocketLink> unflushed = new ArrayDeque<>();
-    private final Consumer<SelectionKey> onReady = this::onReady;
+    private final List<SocketLink> gathering = new ArrayList<>();
+ private final Consumer<SelectionKey> onReady = this::onReady;
     private final TaskQueue.Reader queued = tasks.newReader();
+    private final @Nullable Runnable[] taken = new Runnable[TASKS_TAKEN_TOGETHER];
+    private int takenCount;
+    private int nextTaken;
+
+    @SuppressWarnings("unused") // Storing what was loaded keeps the compiler from dropping the loads.
+    private int warmed;
+
     private int sockets;
     private int linksOwedAnAnswer;
     private long now = System.nanoTime();
@@ -114,9 +130,7 @@ final class EventLoop extends Thread {
         while (!timers.isEmpty() && timers.element().at - now <= 0) {
             timers.remove().task.run();
         }
-        while (!unflushed.isEmpty()) {
-            unflushed.remove().flush();
-        }
+        flushLinks();
         if (now - periodStart >= BUSY_PERIOD_NANOS) {
             busy = tasksInPeriod * BUSY_PERIOD_NANOS >= BUSY_TASKS * (now - periodStart);
             periodStart = now;
@@ -124,9 +138,28 @@ final class EventLoop extends Thread {
         }
     }
 
+    /**
+     * Each write costs both ends several microseconds. On a thread with many sockets nearly every call would have its own, so
+     * there a link that is owed an answer gathers calls until that comes.
+     */
+    private void flushLinks() {
+        unflushed.addAll(gathering);
+        gathering.clear();
+        boolean crowded = busy && sockets > CROWD_SOCKETS;
+        while (!unflushed.isEmpty()) {
+            SocketLink link = unflushed.remove();
+            if (crowded && link.isOwedAnswerSince(now - LONGEST_GATHERING_NANOS)) {
+                gathering.add(link);
+            } else {
+                link.flush();
+            }
+        }
+    }
+
     private void awaitWork() throws IOException {
         Timer next = timers.peek();
         long wait = next == null ? Long.MAX_VALUE : next.at - now;
+ wait = gathering.isEmpty() ? wait : Math.min(wait, 1);
         if (wait <= 0 || behind || !unflushed.isEmpty()) {
             selector.selectNow(onReady);
         } else if (busy && linksOwedAnAnswer > 0 && bell.sleep(Doorbell.State.NAPPING)) {
@@ -147,17 +180,29 @@ final class EventLoop extends Thread {
     private void runTasks() {
         behind = true;
         for (int count = 0; count < TASKS_PER_PASS; count++) {
-            Runnable task = queued.poll();
-            if (task == null) {
+            if (nextTaken == takenCount && !takeTasks()) {
                 behind = false;
                 return;
             }
-            if (count % TASKS_PER_CLOCK_READING == 0) {
-                now = System.nanoTime();
-            }
-            tasksInPeriod++;
+            Runnable task = Objects.requireNonNull(taken[nextTaken]);
+            taken[nextTaken++] = null;
             task.run();
         }
+    }
+
+    /** Returns false if there are none. */
+    private boolean takeTasks() {
+        nextTaken = 0;
+        takenCount = 0;
+        for (Runnable task; takenCount < taken.length && (task = queued.poll()) != null; ) {
+            taken[takenCount++] = task;
+        }
+        for (int i = 0; i < takenCount; i++) {
+            warmed += taken[i] instanceof Warmable task ? task.warm() : 0;
+        }
+        tasksInPeriod += takenCount;
+        now = takenCount > 0 ? System.nanoTime() : now;
+        return takenCount > 0;
     }
 
     private void onReady(SelectionKey key) {

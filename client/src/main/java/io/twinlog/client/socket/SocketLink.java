@@ -27,6 +27,7 @@ final class SocketLink implements Link {
     private static final int MOST_QUEUED_BYTES = 256 << 20;
 
     private static final int ROOM_BYTES = 256 << 10;
+ private static final int GATHERED_BYTES = 4 << 10;
 
     private final EventLoop loop;
     private final @Nullable SSLContext tls;
@@ -46,6 +47,7 @@ final class SocketLink implements Link {
     private long lastCallQueued;
     private long lastCallWritten;
     private long lastCallAnswered;
+ private long lastWrittenNanos;
     private boolean owed;
     private boolean closed;
 
@@ -183,6 +185,11 @@ final class SocketLink implements Link {
         }
     }
 
+    /** Whether it waits for the answer to a call that it wrote after this time, and has little to send. */
+    boolean isOwedAnswerSince(long nanos) {
+        return owed && lastWrittenNanos - nanos > 0 && filling.size() + unwritten.remaining() < GATHERED_BYTES;
+    }
+
     @Override
     public boolean hasRoom() {
         return filling.size() + unwritten.remaining() < ROOM_BYTES;
@@ -204,6 +211,7 @@ final class SocketLink implements Link {
             boolean hadRoom = hasRoom();
             boolean socketFull = write(stream);
             lastCallWritten = lastCallQueued;
+ lastWrittenNanos = loop.recentNanoTime();
             noteWhetherOwed();
             key.interestOps(socketFull ? SelectionKey.OP_READ | SelectionKey.OP_WRITE : SelectionKey.OP_READ);
             if (filling.size() > MOST_QUEUED_BYTES) {

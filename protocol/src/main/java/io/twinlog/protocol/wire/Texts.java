@@ -3,13 +3,19 @@ package io.twinlog.protocol.wire;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Value;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 
 /** Refuses text that Java's lenient conversions would silently change, which could make two keys one. */
 public final class Texts {
-    private Texts() {}
+    private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
+ private static final long HIGH_BITS = 0x8080808080808080L;
+
+ private Texts() {}
 
     /** Throws a {@link Failure} if the text holds half of a surrogate pair. */
     public static void requireWellFormed(String text) {
@@ -29,12 +35,23 @@ public final class Texts {
         }
     }
 
-    static void requireUtf8(byte[] array, int start, int end) {
-        int highBits = 0;
-        for (int at = start; at < end; at++) {
-            highBits |= array[at];
+    /** Eight bytes at a time, since every text argument of every call passes here. The last word may overlap. */
+    private static boolean isAscii(byte[] array, int start, int end) {
+        long bits = 0;
+        if (end - start < Long.BYTES) {
+            for (int at = start; at < end; at++) {
+                bits |= array[at];
+            }
+        } else {
+            for (int at = start; at < end; at += Long.BYTES) {
+                bits |= (long) WORDS.get(array, Math.min(at, end - Long.BYTES));
+            }
         }
-        if (highBits < 0) {
+        return (bits & HIGH_BITS) == 0;
+    }
+
+    static void requireUtf8(byte[] array, int start, int end) {
+        if (!isAscii(array, start, end)) {
             try {
                 StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(array, start, end - start));
             } catch (CharacterCodingException e) {
