@@ -53,6 +53,7 @@ final class Attempt {
     private boolean hasReadThatCanFail;
     private volatile boolean wantsLocks;
     private @Nullable LockedTrips locked;
+ private @Nullable Result currentRead;
     private Mode next;
 
     Attempt(Calls calls, Call.Terms terms, long age, Mode mode) {
@@ -116,7 +117,7 @@ final class Attempt {
         Piece read = writeCount == 0 ? piece : client.pieces.of(reads);
         if (read.statement().mayWrite()) {
             return underLocks(Ending.CONTINUE, piece);
-        } else if (client.hotRows.contains(read, client.timing) && canWait(reads)) {
+        } else if (client.hotRows.contains(read, unchecked.size() + Math.min(writeCount, 1), client.timing) && canWait(reads)) {
             return readHotRow(writes, read);
         }
         // One current read makes the node catch up. A caller with nothing else to do has probably just written.
@@ -127,7 +128,8 @@ final class Attempt {
         Command command = new Command.Read(read.statement().inline(), read.arguments(), stale);
         calls.readForCheck(command, read.statement(), first, terms, (result, error) -> {
             if (result != null) {
-                onRead(writes, read, result);
+                currentRead = stale ? null : result;
+ onRead(writes, read, result);
                 answer.complete(result);
             } else if (isOutOfTimeOrRoom(Objects.requireNonNull(error))) {
                 answer.completeExceptionally(error);
@@ -221,6 +223,10 @@ final class Attempt {
     }
 
     CompletableFuture<Result> commit(Piece last) {
+        if (currentRead != null && unchecked.size() == 1 && locked == null && last.steps().isEmpty()) {
+            // One current read is a whole transaction already.
+            return answered(currentRead);
+        }
         boolean oneShot =
                 locked == null && (isFree(last) || (!wantsLocks && last.steps().isEmpty()));
         return oneShot ? afterChecks(last, this::runOneShot) : underLocks(Ending.COMMIT, last);
@@ -236,8 +242,12 @@ final class Attempt {
     }
 
     private CompletableFuture<Result> nothingToSend() {
+        return answered(new Result(new Reply.Done(0, 0, 0, NO_RESULTS), client.catalog));
+    }
+
+    private CompletableFuture<Result> answered(Result result) {
         CompletableFuture<Result> done = calls.promise();
-        done.complete(new Result(new Reply.Done(0, 0, 0, NO_RESULTS), client.catalog));
+        done.complete(result);
         return done;
     }
 
@@ -310,10 +320,10 @@ final class Attempt {
     /** Those that it both read and wrote. */
     private void noteHotRows(List<Pieces.Seen> sent, Piece last) {
         heldWrites.addAll(last.steps());
-        for (Pieces.Seen seen : sent) {
-            if (!seen.piece().statement().mayWrite()
-                    && Overlap.mayChange(heldWrites, seen.piece().steps())) {
-                client.hotRows.add(seen.piece(), client.timing);
+        for (int place = 0; place < sent.size(); place++) {
+            Piece piece = sent.get(place).piece();
+            if (!piece.statement().mayWrite() && Overlap.mayChange(heldWrites, piece.steps())) {
+                client.hotRows.add(piece, place, client.timing);
             }
         }
     }

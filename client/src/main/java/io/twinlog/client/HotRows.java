@@ -17,21 +17,23 @@ final class HotRows {
 
     private final AtomicReferenceArray<@Nullable Mark> marks = new AtomicReferenceArray<>(SLOTS);
 
-    void add(Piece read, Timing timing) {
-        int hash = hash(read);
+    void add(Piece read, int place, Timing timing) {
+        int hash = hash(read, place);
         marks.set(Math.floorMod(hash, SLOTS), new Mark(hash, timing.now() + REMEMBERED_NANOS));
     }
 
-    boolean contains(Piece read, Timing timing) {
-        int hash = hash(read);
+    boolean contains(Piece read, int place, Timing timing) {
+        int hash = hash(read, place);
         Mark mark = marks.get(Math.floorMod(hash, SLOTS));
         return mark != null && mark.hash == hash && timing.now() < mark.untilNanos;
     }
 
-    private static int hash(Piece read) {
+    /** A read's place among its attempt's pieces tells most functions apart, so that one which only reads the row need not queue. */
+ private static int hash(Piece read, int place) {
         boolean onTable = !read.steps().isEmpty() && read.steps().get(0) instanceof Step.OnTable;
         long hash = onTable ? ((Step.OnTable) read.steps().get(0)).table().hashCode() : 0;
-        for (byte next : read.arguments()) {
+        hash = 31 * hash + place;
+ for (byte next : read.arguments()) {
             hash = (hash + next) * 0x9E3779B97F4A7C15L;
         }
         return (int) (hash >>> Integer.SIZE);

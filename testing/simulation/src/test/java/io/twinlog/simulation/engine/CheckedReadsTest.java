@@ -20,6 +20,7 @@ import io.twinlog.client.Transaction;
 import io.twinlog.client.Twinlog;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.IndexDefinition;
+import io.twinlog.protocol.Version;
 import io.twinlog.simulation.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -199,6 +200,7 @@ class CheckedReadsTest extends EngineScenario {
     void aTableThatIsMadeAgainFailsTheCheck() {
         OpenTransaction open = open();
         await(open.tx().getAsync(OUT, id("absent")));
+ open.tx().put(MEMORY, id("a"));
         await(db.tables().dropAsync(OUT));
         create(counters(memoryTable(OUT)));
 
@@ -271,6 +273,7 @@ class CheckedReadsTest extends EngineScenario {
     @Test
     void aRowThatWasFoughtOverIsLockedAloneAndTheOthersAreStillChecked() {
         OpenTransaction loser = open();
+        await(loser.tx().getAsync(MEMORY, id("d")));
         await(loser.tx().getForUpdateAsync(MEMORY, id("b")));
         await(increment(db, "b", MEMORY));
         loser.tx().put(MEMORY, row("b", 0));
@@ -288,6 +291,20 @@ class CheckedReadsTest extends EngineScenario {
             assertNothingIsLocked();
         }
         assertThat(count(MEMORY, "b")).isEqualTo(2);
+    }
+
+    @Test
+    void oneCurrentReadNeedsNoCheckButTwoDo() {
+        OpenTransaction one = open();
+        await(one.tx().getAsync(MEMORY, id("b")));
+        Version changed = await(increment(db, "b", MEMORY)).version();
+        assertThat(await(one.commit()).version()).isLessThan(changed);
+
+        OpenTransaction two = open();
+        await(two.tx().getAsync(MEMORY, id("b")));
+        await(increment(db, "b", MEMORY));
+        await(two.tx().getAsync(MEMORY, id("d")));
+        assertWaits(two.commit());
     }
 
     @Test
