@@ -136,7 +136,11 @@ final class Attempt {
             } else {
                 // The node may be behind, so only the lock manager's error counts.
                 var unused = underLocks(Ending.CONTINUE, piece).whenComplete((second, failure) -> {
-                    var settled = failure == null ? answer.complete(second) : answer.completeExceptionally(failure);
+                    if (failure == null) {
+                        answer.complete(second);
+                    } else {
+                        answer.completeExceptionally(failure);
+                    }
                 });
             }
         });

@@ -1,6 +1,7 @@
 package io.twinlog.bench.measure;
 
 import io.twinlog.bench.load.Figures;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
@@ -25,7 +26,7 @@ enum Measurement {
             "committedPerSecond",
             "--find-max --admissions interactive --release-share 0 --subscribe-share 0",
             Measurement::wave),
-    BLOCKING("p99Ms", "--seconds 20 --warmup-seconds 20 --admissions blocking --tls --brokers 40", Measurement::wave),
+    BLOCKING("p99Ms", "--seconds 20 --warmup-seconds 0 --admissions blocking --tls --brokers 40 --in-flight 8192", Measurement::waveAfterRamp),
     HTTP("committedPerSecond", "--find-max --admissions http --release-share 0 --subscribe-share 0", Measurement::wave),
     TEN_MILLION("committedPerSecond", "--find-max --devices 10000000 --memory 10g", Measurement::wave),
     THOUSAND_CLIENTS("committedPerSecond", "--find-max --brokers 1000", Measurement::wave),
@@ -70,6 +71,15 @@ enum Measurement {
 
     private static Figures wave(Trial trial) {
         return trial.steady(trial.wave());
+    }
+
+    /** Every open call has a thread, so a backlog from code that is not yet compiled would swamp the driver's collector. */
+    private static Figures waveAfterRamp(Trial trial) {
+        for (double share : new double[] {0.25, 0.5, 0.75, 1}) {
+            Figures warm = trial.wave().driver().run(share * trial.run.offeredRate(), Duration.ofSeconds(6), _ -> {});
+            trial.progress.accept("warm-up " + warm.summary());
+        }
+        return wave(trial);
     }
 
     private static Figures claim(Trial trial) {

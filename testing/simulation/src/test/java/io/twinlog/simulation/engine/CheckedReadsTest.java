@@ -39,6 +39,7 @@ class CheckedReadsTest extends EngineScenario {
     private static final String OUT = "written";
 
     /** What a transaction reads, and a write by somebody else that changes it. */
+    @SuppressWarnings("ImmutableEnumChecker") // The functions hold no state.
     enum Seen {
         ROW((tx, table) -> tx.getAsync(table, id("b")), (steps, table) -> steps.put(table, row("b", 9))),
         END_OF_A_LONG_ROW(
