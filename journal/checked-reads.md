@@ -49,3 +49,48 @@ One rule at a time was removed from the client, and the simulator run from seed 
 
 A transaction that passed its deadline between two parts was never rolled back, so its locks stayed for the idle limit of two seconds. The client now sends a rollback with a timeout of its own, at the deadline
 or when it gives up on a part. Letting the node end the transaction at its last part's deadline needs no message, but would break clients that give each part a short timeout.
+
+Seed 7300000004777 was put down to this fault. The seed no longer takes the same course, since the workload has changed, so `CheckedReadsTest` has the two cases.
+
+## Hot rows
+
+The wave sends 350 transactions a second to its hottest client ID. No check can pass at that rate, and under locks each holder costs a round of the log and two round trips.
+Every step below was run once, at 60,000 a second, and in each the hottest ID's queue still grew.
+
+| a hot row's transactions | what happened |
+| --- | --- |
+| Lock everything that they have read | They held shared locks on busy users while they queued. Disk commits had a p99 of 5 s |
+| Lock the hot row alone, in the order of arrival, and check the rest at the commit | Disk commits were back at 26 ms. The row still served under 300 a second |
+| The same on workers, with no hop through the loop | No better, since the hops that remain are slow on a machine that is nearly full |
+
+So a function that only reads the row no longer queues for it: a mark names the read's place in its function, and one current read needs no check.
+
+**A wrong guess.** Started cold at 60,000, the blocking wave never recovered, and the lock queues were blamed. The profile showed the lock manager's workers at 22%, and two fifths of the driver
+in its collector, which had up to 65,536 parked threads to go through. `bench measure blocking` now warms up gradually and keeps at most 8,192 calls open. Their waits count as before.
+
+## What a blocking call costs
+
+Most of it is the JDK waking and parking the carriers of virtual threads. At 150,000 transactions a second on 32 carriers, the function's own work was 27% of the carriers' time, and a third of the
+client's event threads went on waking them. Nine nodes and the driver on 32 cores, the wave at 60,000 from 40 brokers, with no TLS and no hot IDs, three seconds of one run each:
+
+| tried | p50, ms | p99, ms |
+| --- | --- | --- |
+| Nothing | 3.4 to 3.8 | 14 to 17 |
+| Event threads pass at most every 0.5 ms | 4.8 to 5.0 | 15 to 16 |
+| Six event threads that pass at most every 0.4 ms | 4.5 to 5.0 | 13 to 14 |
+| Six carriers (`-Djdk.virtualThreadScheduler.parallelism=6`) | 1.8 to 1.9 | 5.9 to 6.1 |
+
+Nothing in the client helped, so the benchmarks' JVM has six carriers. A cache of rows in the client would save trips, but with 40 brokers each would hit about half of the time,
+and every change of a busy user would fail an attempt on each. It was not built.
+
+## Results
+
+Nine nodes and the driver on 32 cores. The first rows are three reads, a write and a hot counter, from nine clients, in runs of 5 s.
+
+| measure | result |
+| --- | --- |
+| 150,000 a second, the JVM's defaults | p99 27 to 54 ms, and 393 ms in one run |
+| The same with a heap of 4 GiB that is touched at the start | G1: swamped when cold, then 32 and 26 ms. ZGC: 29, 23 and 24 ms |
+| The same with ZGC and eight carriers | 9.6 and 7.8 ms |
+| 2,000 and 40,000 threads flat out, in turn, in one process | 120,000, 151,000 and 231,000 a second with 2,000; 99,000 and 417,000 with 40,000. The first of each was not yet warm |
+| 1,000 threads on one row, from nine clients | 1,424 and 1,180 a second; 0.3.0 gave 1,230 and 1,754 |

@@ -53,7 +53,7 @@ final class Attempt {
     private boolean hasReadThatCanFail;
     private volatile boolean wantsLocks;
     private @Nullable LockedTrips locked;
- private @Nullable Result currentRead;
+    private @Nullable Result currentRead;
     private Mode next;
 
     Attempt(Calls calls, Call.Terms terms, long age, Mode mode) {
@@ -117,7 +117,8 @@ final class Attempt {
         Piece read = writeCount == 0 ? piece : client.pieces.of(reads);
         if (read.statement().mayWrite()) {
             return underLocks(Ending.CONTINUE, piece);
-        } else if (client.hotRows.contains(read, unchecked.size() + Math.min(writeCount, 1), client.timing) && canWait(reads)) {
+        } else if (client.hotRows.contains(read, unchecked.size() + Math.min(writeCount, 1), client.timing)
+                && canWait(reads)) {
             return readHotRow(writes, read);
         }
         // One current read makes the node catch up. A caller with nothing else to do has probably just written.
@@ -129,7 +130,7 @@ final class Attempt {
         calls.readForCheck(command, read.statement(), first, terms, (result, error) -> {
             if (result != null) {
                 currentRead = stale ? null : result;
- onRead(writes, read, result);
+                onRead(writes, read, result);
                 answer.complete(result);
             } else if (isOutOfTimeOrRoom(Objects.requireNonNull(error))) {
                 answer.completeExceptionally(error);
@@ -227,7 +228,10 @@ final class Attempt {
     }
 
     CompletableFuture<Result> commit(Piece last) {
-        if (currentRead != null && unchecked.size() == 1 && locked == null && last.steps().isEmpty()) {
+        if (currentRead != null
+                && unchecked.size() == 1
+                && locked == null
+                && last.steps().isEmpty()) {
             // One current read is a whole transaction already.
             return answered(currentRead);
         }

@@ -48,7 +48,7 @@ public final class Columns {
 
     public Columns and(String column, Expression value) {
         Columns one = new Columns(Map.of(column, value));
- return values.isEmpty() ? one : and(one);
+        return values.isEmpty() ? one : and(one);
     }
 
     public Columns and(String column, Value value) {

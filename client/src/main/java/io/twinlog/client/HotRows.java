@@ -29,11 +29,11 @@ final class HotRows {
     }
 
     /** A read's place among its attempt's pieces tells most functions apart, so that one which only reads the row need not queue. */
- private static int hash(Piece read, int place) {
+    private static int hash(Piece read, int place) {
         boolean onTable = !read.steps().isEmpty() && read.steps().get(0) instanceof Step.OnTable;
         long hash = onTable ? ((Step.OnTable) read.steps().get(0)).table().hashCode() : 0;
         hash = 31 * hash + place;
- for (byte next : read.arguments()) {
+        for (byte next : read.arguments()) {
             hash = (hash + next) * 0x9E3779B97F4A7C15L;
         }
         return (int) (hash >>> Integer.SIZE);

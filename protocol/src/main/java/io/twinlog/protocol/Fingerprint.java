@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Fingerprint {
     private static final int HASH_BYTES = 32;
- private static final MessageDigest UNUSED_HASHER = hasherByName();
+    private static final MessageDigest UNUSED_HASHER = hasherByName();
 
     private @Nullable MessageDigest hasher;
 

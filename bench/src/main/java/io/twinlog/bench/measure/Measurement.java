@@ -26,7 +26,10 @@ enum Measurement {
             "committedPerSecond",
             "--find-max --admissions interactive --release-share 0 --subscribe-share 0",
             Measurement::wave),
-    BLOCKING("p99Ms", "--seconds 20 --warmup-seconds 0 --admissions blocking --tls --brokers 40 --in-flight 8192", Measurement::waveAfterRamp),
+    BLOCKING(
+            "p99Ms",
+            "--seconds 20 --warmup-seconds 0 --admissions blocking --tls --brokers 40 --in-flight 8192",
+            Measurement::waveAfterRamp),
     HTTP("committedPerSecond", "--find-max --admissions http --release-share 0 --subscribe-share 0", Measurement::wave),
     TEN_MILLION("committedPerSecond", "--find-max --devices 10000000 --memory 10g", Measurement::wave),
     THOUSAND_CLIENTS("committedPerSecond", "--find-max --brokers 1000", Measurement::wave),

@@ -83,7 +83,10 @@ final class BlockingDevices {
     }
 
     private Answer release(Transaction tx, String client, byte[] connection) {
-        if (!owns(tx.getForUpdate(tables.clients.name(), with("id", client)), connection)) { return Answer.unchanged(Version.ZERO); } tx.delete(tables.clients.name(), with("id", client));
+        if (!owns(tx.getForUpdate(tables.clients.name(), with("id", client)), connection)) {
+            return Answer.unchanged(Version.ZERO);
+        }
+        tx.delete(tables.clients.name(), with("id", client));
         return Answer.applied(Version.ZERO, disconnect(tx, connection));
     }
 
@@ -97,8 +100,8 @@ final class BlockingDevices {
         return Answer.applied(Version.ZERO, existed ? 1 : 0);
     }
 
-    private static boolean owns(Optional<Row> claim, byte[] connection) { return claim
-                .filter(row -> Arrays.equals(row.getBytes("connection"), connection))
+    private static boolean owns(Optional<Row> claim, byte[] connection) {
+        return claim.filter(row -> Arrays.equals(row.getBytes("connection"), connection))
                 .isPresent();
     }
 

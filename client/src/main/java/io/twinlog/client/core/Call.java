@@ -15,9 +15,9 @@ import org.jspecify.annotations.Nullable;
 /** One command, from its submission to its one answer, through any number of sends. */
 public abstract class Call {
     private static final long LONGEST_MARGIN = 100 * Timing.MS;
- private static final int CACHE_LINE_BYTES = 64;
- private static final int WARMED_BYTES = 512;
- private static final byte[] NO_ARGUMENTS = {};
+    private static final int CACHE_LINE_BYTES = 64;
+    private static final int WARMED_BYTES = 512;
+    private static final byte[] NO_ARGUMENTS = {};
 
     /**
      * What a caller may choose for each call.

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SentCalls {
     private static final int FIRST_SLOTS = 16;
- private static final int WARMED_TOGETHER = 16;
+    private static final int WARMED_TOGETHER = 16;
 
     /** All have numbers below {@link #start}, and the lowest comes first. */
     private final Map<Long, Call> passed = new LinkedHashMap<>();

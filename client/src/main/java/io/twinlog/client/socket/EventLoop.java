@@ -46,7 +46,7 @@ final class EventLoop extends Thread {
     private final PriorityQueue<Timer> timers = new PriorityQueue<>((a, b) -> Long.signum(a.at - b.at));
     private final Queue<SocketLink> unflushed = new ArrayDeque<>();
     private final List<SocketLink> gathering = new ArrayList<>();
- private final Consumer<SelectionKey> onReady = this::onReady;
+    private final Consumer<SelectionKey> onReady = this::onReady;
     private final TaskQueue.Reader queued = tasks.newReader();
     private final @Nullable Runnable[] taken = new Runnable[TASKS_TAKEN_TOGETHER];
     private int takenCount;
@@ -159,7 +159,7 @@ final class EventLoop extends Thread {
     private void awaitWork() throws IOException {
         Timer next = timers.peek();
         long wait = next == null ? Long.MAX_VALUE : next.at - now;
- wait = gathering.isEmpty() ? wait : Math.min(wait, 1);
+        wait = gathering.isEmpty() ? wait : Math.min(wait, 1);
         if (wait <= 0 || behind || !unflushed.isEmpty()) {
             selector.selectNow(onReady);
         } else if (busy && linksOwedAnAnswer > 0 && bell.sleep(Doorbell.State.NAPPING)) {

@@ -27,7 +27,7 @@ final class SocketLink implements Link {
     private static final int MOST_QUEUED_BYTES = 256 << 20;
 
     private static final int ROOM_BYTES = 256 << 10;
- private static final int GATHERED_BYTES = 4 << 10;
+    private static final int GATHERED_BYTES = 4 << 10;
 
     private final EventLoop loop;
     private final @Nullable SSLContext tls;
@@ -47,7 +47,7 @@ final class SocketLink implements Link {
     private long lastCallQueued;
     private long lastCallWritten;
     private long lastCallAnswered;
- private long lastWrittenNanos;
+    private long lastWrittenNanos;
     private boolean owed;
     private boolean closed;
 
@@ -211,7 +211,7 @@ final class SocketLink implements Link {
             boolean hadRoom = hasRoom();
             boolean socketFull = write(stream);
             lastCallWritten = lastCallQueued;
- lastWrittenNanos = loop.recentNanoTime();
+            lastWrittenNanos = loop.recentNanoTime();
             noteWhetherOwed();
             key.interestOps(socketFull ? SelectionKey.OP_READ | SelectionKey.OP_WRITE : SelectionKey.OP_READ);
             if (filling.size() > MOST_QUEUED_BYTES) {

@@ -13,9 +13,9 @@ import java.nio.charset.StandardCharsets;
 /** Refuses text that Java's lenient conversions would silently change, which could make two keys one. */
 public final class Texts {
     private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
- private static final long HIGH_BITS = 0x8080808080808080L;
+    private static final long HIGH_BITS = 0x8080808080808080L;
 
- private Texts() {}
+    private Texts() {}
 
     /** Throws a {@link Failure} if the text holds half of a surrogate pair. */
     public static void requireWellFormed(String text) {

@@ -201,7 +201,7 @@ class CheckedReadsTest extends EngineScenario {
     void aTableThatIsMadeAgainFailsTheCheck() {
         OpenTransaction open = open();
         await(open.tx().getAsync(OUT, id("absent")));
- open.tx().put(MEMORY, id("a"));
+        open.tx().put(MEMORY, id("a"));
         await(db.tables().dropAsync(OUT));
         create(counters(memoryTable(OUT)));
 
