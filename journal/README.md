@@ -1,0 +1,89 @@
+# The journal
+
+Each file records one design decision: the problem, the options that were tried, their numbers, and the wrong guesses. A file tells of the code as it was when
+it was written, and a later one may have overturned it. [The manual](../README.md#the-manual) describes the product of today.
+
+## The two logs and their members
+
+- [Our own Raft, and not a library](own-raft.md)
+- [Voters with no disk](diskless-voters.md)
+- [Evidence of a death](deaths.md)
+- [When to reset the memory tables](resets.md)
+- [Exposing an old disk](old-disks.md)
+- [Telling a bad block from a disk that is only away](bad-blocks.md)
+- [Checkpoints of the disk tables](checkpoints.md)
+- [The feature level](feature-level.md)
+- [Finding divergence](divergence.md)
+
+## Failovers and the log's flow
+
+- [Fast failover against false failover](failover.md)
+- [A warm successor](warm-successor.md)
+- [Work that outlasts a lock manager](slow-work-and-failovers.md)
+- [One controller for the log's flow](one-controller.md)
+- [Moving the lead off a sick machine](sick-machines.md)
+- [Getting past the leader's link](leaders-link.md)
+- [How the memory log reaches eight followers](fan-out.md)
+- [When an entry is proposed, and when answers leave](pacing.md)
+- [A client that cannot reach the lock manager](detours.md)
+
+## Running transactions
+
+- [Reads that are checked at the commit](checked-reads.md)
+- [One request path, run by many workers](request-path.md)
+- [One loop, and running ahead of the log](sequencer.md)
+- [Mixed commits](mixed-commits.md)
+- [The speed of transactions that take locks](locking-speed.md)
+- [Nothing stale passes for current](stale-answers.md)
+- [Programs that are sent whole](unprepared-programs.md)
+- [Overload: where the queue stands](overload.md)
+- [A thousand clients, and a deep backlog](many-clients.md)
+- [What requests can cost the engine](engine-review.md)
+
+## Speed
+
+- [What a prepared transaction costs the lock manager and the client](transaction-cost.md)
+- [Followers apply beside their loop](appliers.md)
+- [What a call costs the client](client-cost.md)
+- [How many threads run the wave, and where it ends](threads-by-load.md)
+- [Which thread touches which socket](threads-and-sockets.md)
+- [Buffers that each thread keeps](socket-buffers.md)
+- [What the lock manager's loop spends its time on](loop-speed.md)
+- [Doing a call's first work before it reaches the loop](work-before-the-loop.md)
+- [Two threads taking turns at the loop](taking-turns.md)
+- [One sequencer, or execution split by key](split-execution.md)
+- [The garbage collector](collector.md)
+
+## Tables and memory
+
+- [Tables that many workers share](shared-tables.md)
+- [Which memory tables pay for ordering](table-layout.md)
+- [Index entries that lie in their rows](derived-indexes.md)
+- [Finding the rows of a lease](lease-rosters.md)
+- [Changing a table online](changing-tables.md)
+- [Rows that expire, and keyed requests](expiry-and-keys.md)
+- [Bounding memory by what is reserved](reserved-memory.md)
+- [A counted budget, and the rest of the 2 GB](counted-budget.md)
+- [Heap budgets that did not add up](heap-budgets.md)
+- [Two stores on RocksDB, and where its defaults mislead](stores.md)
+- [Disk reads that were wasted, or stood in the wrong line](disk-reads.md)
+- [Disk tables that do not fit in memory](large-tables.md)
+
+## Interfaces and operation
+
+- [The client: threads, and finding the lock manager](client.md)
+- [The registry](registry.md)
+- [HTTP as a gateway through the Java client](http-gateway.md)
+- [A node as a library](embedding.md)
+- [Where credentials live, and where rights are checked](credentials.md)
+- [What ships, and how fast the command starts](packaging.md)
+- [Slips of an operator, and what the machine withholds](operators-slips.md)
+
+## Testing and measuring
+
+- [The simulator, and whether it has teeth](simulator.md)
+- [Safety rules that no seed pinned](broken-rules.md)
+- [Fault testing on real processes](fault-testing.md)
+- [The final check](final-check.md)
+- [The load driver](load-driver.md)
+- [The baseline](baseline.md)
