@@ -133,7 +133,7 @@ final class Attempt {
                 onRead(writes, read, result);
                 answer.complete(result);
             } else if (isOutOfTimeOrRoom(Objects.requireNonNull(error))) {
-                answer.completeExceptionally(error);
+                answer.completeExceptionally(Promise.wrap(error));
             } else {
                 // The node may be behind, so only the lock manager's error counts.
                 var unused = underLocks(Ending.CONTINUE, piece).whenComplete((second, failure) -> {

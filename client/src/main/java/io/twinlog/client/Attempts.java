@@ -101,14 +101,14 @@ final class Attempts<T extends @Nullable Object> {
         return tx.rollBack()
                 .handle(Ending<Result>::new)
                 .thenCompose(ending -> ending.thrown == null
-                        ? CompletableFuture.failedFuture(thrown)
+                        ? CompletableFuture.failedFuture(Promise.wrap(thrown))
                         : unconfirmed(thrown, TwinlogException.unwrap(ending.thrown)));
     }
 
     /** A failed condition is itself a confirmed answer, so the function's own word for it stands. */
     private CompletableFuture<Optional<Committed<T>>> unconfirmed(Throwable thrown, Throwable error) {
         return error instanceof TwinlogException.ConditionFailed
-                ? CompletableFuture.failedFuture(thrown)
+                ? CompletableFuture.failedFuture(Promise.wrap(thrown))
                 : retryOrFail(error);
     }
 
@@ -123,7 +123,7 @@ final class Attempts<T extends @Nullable Object> {
                 return calls.after(pause).thenApply(due -> Optional.empty());
             }
         }
-        return CompletableFuture.failedFuture(error);
+        return CompletableFuture.failedFuture(Promise.wrap(error));
     }
 
     private boolean worthRetrying(ErrorCode code) {

@@ -15,6 +15,27 @@ final class Promise<T> extends CompletableFuture<T> {
         this.driver = driver;
     }
 
+    /**
+     * The error as a dependent future would wrap it, but with no stack trace. Under overload most transactions fail, and
+     * taking a trace at each stage cost more than running them.
+     */
+    static Throwable wrap(Throwable error) {
+        return error instanceof CompletionException ? error : new Wrapper(error);
+    }
+
+    private static final class Wrapper extends CompletionException {
+        private static final long serialVersionUID = 1;
+
+        Wrapper(Throwable cause) {
+            super(null, cause);
+        }
+
+        @Override
+        public synchronized Throwable fillInStackTrace() {
+            return this;
+        }
+    }
+
     static void requireMayBlock(Driver driver) {
         if (!driver.mayBlock()) {
             throw new IllegalStateException(

@@ -175,7 +175,7 @@ final class Stampede implements AutoCloseable {
     }
 
     private static long userOf(long device) {
-        return Math.floorMod(device * 0x9E3779B97F4A7C15L >> 20, USERS);
+        return Math.floorMod((device * 0x9E3779B97F4A7C15L) >> 20, USERS);
     }
 
     /** @param mayBeIn whether an earlier attempt may have committed */

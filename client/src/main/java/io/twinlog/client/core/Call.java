@@ -63,6 +63,9 @@ public abstract class Call {
     /** Whether it is the first read of a transaction, and has yet to be let in. */
     boolean begins;
 
+    /** When it joined. A transaction's commit does so well after its timeout has begun. */
+    long joinedAt;
+
     int retries;
     long retryAt;
 

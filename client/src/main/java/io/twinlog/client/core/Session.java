@@ -72,6 +72,7 @@ final class Session {
     }
 
     void submit(Call call) {
+        call.joinedAt = call.place == 0 ? timing.recent() : call.joinedAt;
         unsent.add(call);
         sendWhatFits();
     }

@@ -63,7 +63,7 @@ final class Window {
     /** Whether the call would probably be answered too late. One that has hardly waited is always worth trying. */
     boolean isHopeless(Call call, long now) {
         long needed = Math.max(lastFlight + lastFlight / 4, Math.min(2 * lastFlight, call.timeout / 2));
-        return call.deadline - now < Math.min(needed, call.timeout - call.timeout / 8);
+        return call.deadline - now < needed && now - call.joinedAt > call.timeout / 8;
     }
 
     void onSent(Call call, int inFlight, long now) {

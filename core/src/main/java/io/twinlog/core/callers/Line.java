@@ -70,7 +70,7 @@ public final class Line {
     }
 
     private boolean isInTime(Pass pass, long waitNanos, long nowNanos) {
-        return MARGIN * (waitNanos + passageNanos) < pass.deadlineNanos - nowNanos;
+        return MARGIN * (double) (waitNanos + passageNanos) < (double) pass.deadlineNanos - (double) nowNanos;
     }
 
     private void advance(long nowNanos) {
@@ -96,8 +96,8 @@ public final class Line {
 
         /** Before its next call come its own, and as much again of each other caller's. */
         private long forecastNanos() {
-            double ahead = Math.min(Line.this.waitingWeight, (double) waitingWeight * waitingCallers);
-            return (long) (passageNanos * ahead / capacity);
+            double ahead = Math.min((double) Line.this.waitingWeight, (double) waitingWeight * waitingCallers);
+            return (long) ((double) passageNanos * ahead / (double) capacity);
         }
 
         /**

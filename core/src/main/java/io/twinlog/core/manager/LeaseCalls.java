@@ -92,10 +92,13 @@ final class LeaseCalls {
         call.onTaken().run();
     }
 
-    /** For an operation that no lock can be in the way of. */
+    /** For an operation that need not wait. A grant can meet the lock of a caller who has guessed its number, and takes another next time. */
     private void run(HandedCall call, Consumer<Reply> caller, Operation operation) {
         if (!attempt(call, caller, null, operation)) {
-            throw new IllegalStateException("a lease that is granted or only read has met a lock");
+            sequencer.refuse(
+                    caller,
+                    call.request().sequence(),
+                    ErrorCode.OVERLOADED.failure("the new lease's number is locked"));
         }
         end(call);
     }

@@ -26,13 +26,12 @@ final class Notes {
         INDEX_BUILD
     }
 
-    private final EngineContext context;
     private final Sequencer sequencer;
     private final Value topic;
     private final Map<Long, byte[]> bySubject = new LinkedHashMap<>();
 
     Notes(EngineContext context, Sequencer sequencer, Topic topic) {
-        this.context = context;
+
         this.sequencer = sequencer;
         this.topic = Value.of(topic.ordinal());
         byte[] prefix = Keys.encode(List.of(this.topic));

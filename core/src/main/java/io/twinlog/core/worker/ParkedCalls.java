@@ -185,7 +185,9 @@ final class ParkedCalls {
     /** Each of these three returns true if it is the call's turn. Otherwise the call waits for that, or has been refused. */
     boolean mayRunLarge(Call call) {
         if (call.runPass == null) {
-            call.runPass = call.session.largeRuns.join(1, call.deadlineNanos, onTurn(call));
+            // One that may have run would be refused with an unknown outcome, so it waits for as long as it can.
+            call.runPass =
+                    call.session.largeRuns.join(1, call.mayHaveRun ? Long.MAX_VALUE : call.deadlineNanos, onTurn(call));
         }
         return awaitTurn(call, call.runPass, "its turn to run");
     }

@@ -255,6 +255,22 @@ class LeaseTest extends EngineScenario {
     }
 
     @Test
+    void aCallerThatLocksTheNumberOfAFutureLeaseOnlyDelaysItsGrant() {
+        Version last = await(increment(db, "a", MEMORY, DISK)).version();
+        cluster.nodes().forEach(node -> node.disks().forEach(disk -> disk.hang(300 * MILLISECOND, true)));
+        var guess = db.runAsync(steps(steps -> {
+            steps.put(DISK, id("cold"));
+            steps.put(MEMORY, id("a")).lease(new LeaseId(new Version(last.epoch(), last.position() + 1)));
+        }));
+        cluster.runFor(10 * MILLISECOND);
+        assertThat(status(manager()).locks()).isEqualTo(2);
+
+        await(db.leases().grantAsync(Duration.ofSeconds(3)));
+
+        assertFails(guess, ErrorCode.LEASE_ENDED);
+    }
+
+    @Test
     void endedLeasesAreForgottenWhileMoreKeepEnding() {
         load(100_000, (steps, number) -> steps.put(MEMORY, id(numbered(number))));
         List<LeaseId> leases = many(600, _ -> grant(60_000));
