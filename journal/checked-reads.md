@@ -94,3 +94,8 @@ Nine nodes and the driver on 32 cores. The first rows are three reads, a write a
 | The same with ZGC and eight carriers | 9.6 and 7.8 ms |
 | 2,000 and 40,000 threads flat out, in turn, in one process | 120,000, 151,000 and 231,000 a second with 2,000; 99,000 and 417,000 with 40,000. The first of each was not yet warm |
 | 1,000 threads on one row, from nine clients | 1,424 and 1,180 a second; 0.3.0 gave 1,230 and 1,754 |
+| `bench measure blocking`, ten seconds of one run | 60,000 a second with p99 of 17 to 23 ms in each second. The hottest ID fell slowly behind, to 0.9 s |
+| The same with `--hot-share 0` | p99 of 11 to 21 ms in each second |
+
+The blocking wave misses its aim of 15 ms. Its median is about 5 ms at 30,000 a second too, so load is not the cause. It was 1.9 ms in the trial above, which had no TLS, a twentieth of the
+devices, and followers that still applied on their loop. Which of those matters was not measured. A shorter trip would also let the hottest ID keep up.
