@@ -50,7 +50,7 @@ One rule at a time was removed from the client, and the simulator run from seed 
 A transaction that passed its deadline between two parts was never rolled back, so its locks stayed for the idle limit of two seconds. The client now sends a rollback with a timeout of its own, at the deadline
 or when it gives up on a part. Letting the node end the transaction at its last part's deadline needs no message, but would break clients that give each part a short timeout.
 
-Seed 7300000004777 was put down to this fault. The seed no longer takes the same course, since the workload has changed, so `CheckedReadsTest` has the two cases.
+Seed 7300000004777 fails on 0.3.0, and passes there once the client rolls back a part that it has given up on. Today's workload takes another course from that seed, so `CheckedReadsTest` has the two cases.
 
 ## Hot rows
 

@@ -56,7 +56,7 @@ That run was not repeated after the second fix below.
 | --- | --- | --- |
 | 1 in 1,243, at e91c864 | Seats went from three to one, and a power cut took the new roster from the last seat's tables. Its disk, now in doubt, waited for good for the removed seats | It asks no seat that a roster in its log has dropped (`Peers.seatsNotRemoved`) |
 | Seed 7300000070272 | No follower was caught up, so the rack alone chose the source of a checkpoint. That was a removed seat which still ran, and was too far behind. The leader was never asked | The rack chooses only among caught-up followers. Otherwise the choice is random (`Peers.chooseSource`) |
-| Seed 7300000004777 | The lock manager refused the last read 20 times as `overloaded`, with a budget of 4 KB for waiting calls | **Not fixed** |
+| Seed 7300000004777 | The lock manager refused the last read 20 times as `overloaded`, with a budget of 4 KB for waiting calls | Fixed later: [locks outlived their deadline](checked-reads.md#locks-that-outlived-the-deadline), so the guess below was wrong |
 
 `RemovedSeatsTest` has the first two, and failed without each fix. The cause of the third is not confirmed. Two reads of every row, from one session, were being
 retried on that node, and the disk rows that a waiting call has fetched count against its session. One passed as soon as the other had given up, so they probably crowded each other out.
