@@ -52,6 +52,9 @@ Interactive transactions now fail in the client, since the lock manager sees onl
 That was not enough while each failure took several stack traces in `CompletableFuture`: with those the driver was swamped, and the share was 0.05 to 0.10.
 In the runs above some clients got almost nothing. A commit counted as having waited since its transaction began, so after one slow answer all were dropped as hopeless, and no later answer corrected that. It now counts from when it joins the queue.
 
+One more set of runs followed that change, and was slower all round for a reason that was not found. The least client then had 0.95 of the mean, but the driver offered only 0.7 times the peak of transactions, 0.57 was in time, and the lead moved once.
+`disk-storm` had 0.93 at three times a peak of 17,000, and `cold-storm` did not end within its 35 s. So the 90% for transactions is shown only in the simulator, by `StormTest`.
+
 ## The stampede is not solved
 
 Two million devices return at 129,000 and 152,000 a second, against 241,000 and 325,000 in a calm return: about half, with no change of lock manager. The first eight seconds are slow, and 1.7 to 2.3 million outcomes are unknown.
