@@ -31,6 +31,18 @@ all do the same thing: they begin a new *term*, and each connection from an olde
 - An admission that a reset erased is tried again as a new connection. With the same ID, a notice about the first try would close the second.
 - An admission with an unknown outcome is not tried again, since its time is up. It is released. That is safe because no call begins after its deadline.
 
+## Speed
+
+`WaveBenchmark` runs the wave's mix flat out, by hand-written programs and through the registry in turn: nine nodes and the driver on 32 cores, a million client IDs, runs of 4 s.
+
+| | thousand tx/s, three runs |
+| --- | --- |
+| By hand, telling no broker of a takeover | 1,270, 1,322, 1,315 |
+| The registry, telling every loser | 857, 951, 929 |
+
+That is 70%, and the aim was 80%. The cause has not been profiled. A quarter of these transactions are takeovers, and each costs the registry a notice, a watch event and a
+listener's call that the hand-written programs do not make.
+
 ## Artemis
 
 Artemis has two hooks that could admit a client, and both block a thread of its one pool, which also delivers messages. During a failover that pool would fill.
