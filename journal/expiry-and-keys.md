@@ -35,3 +35,21 @@ Any final failure is looked up before it is believed, since a request that has r
 A transaction cannot know its version, and a retry must not get a later one, which would outrank the claims that followed. The version is noted by a second transaction. If that
 never came, a retry watches the record from a version just before it, and the first change has the answer. If the history has moved on as well, the answer is `unknown_outcome`.
 Patching the version into the row as positions are taken would close that gap, at a cost on the path of every commit.
+
+## Figures
+
+`bench measure expiry`, one run with nine nodes on 32 cores: a million rows were gone 2.8 s after they were due, and the wave at 60,000 a second had a p99 of 16.7 ms meanwhile.
+The aims were one second and 10 ms, so both are missed. The machine was disturbed: the wave's warm-up, with nothing expiring, had a p99 of 102 ms. Nothing has been tuned. One worker
+does all the deleting, 256 rows at a time with eight in flight.
+
+`bench features --nodes 3`, one short run each, median ms through Java and HTTP. The memory table had 100,000 rows and the disk table 10,000.
+
+| | memory | disk |
+| --- | --- | --- |
+| Put 1,000 rows; 10,000 | 4.5, 14; 39, 79 | 14, 22; 86, 154 |
+| The same with a time to live | 8.7, 17; 59, 139 | 19, 25; 122, 205 |
+| Put 1 with a key; 1,000 | 6.0, 4.9; 15, 23 | 7.2, 4.6; 25, 25 |
+| Count 1,000; 10,000 | 0.9, 1.3; 1.7, 2.7 | 2.5, 2.8; 15, 16 |
+| Change columns | 6.0, 8.9 | 6.1, 7.5 |
+
+A keyed write to memory is the worst for its size. Its program is sent whole, and it looks for its key in the disk table too.

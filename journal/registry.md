@@ -54,3 +54,12 @@ closes a different one and both are gone. So a CONNECT is passed on only when th
 
 Artemis ships Netty 4.1 and a node needs 4.2. The published server jar now has its own Netty under another name. The tarball's own nodes keep the plain one, so that
 their flags and profiles stay as they were.
+
+`ConnectBenchmark` keeps 256 devices connecting and leaving at one broker, with the plugin and with no security at all, in turns of 5 s on 32 cores:
+
+| connects a second | | | |
+| --- | --- | --- | --- |
+| Without the plugin | 4,344 | 2,836 | 2,441 |
+| With it | 4,621 | 3,054 | 2,573 |
+
+The plugin's cost does not show. Both brokers slow down from turn to turn, for a reason that was not looked into.
