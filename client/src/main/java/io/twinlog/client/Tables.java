@@ -34,20 +34,20 @@ public final class Tables {
 
     public CompletableFuture<Version> createAsync(TableDefinition table) {
         return change(new Command.CreateTable(table))
-                .exceptionallyCompose(error ->
-                        TwinlogException.unwrap(error) instanceof TwinlogException refusal
-                                        && refusal.code() == ErrorCode.FORBIDDEN
-                                ? findDefined(table, refusal)
-                                : CompletableFuture.failedFuture(TwinlogException.unwrap(error)));
+                .exceptionallyCompose(error -> TwinlogException.unwrap(error) instanceof TwinlogException refusal
+                                && refusal.code() == ErrorCode.FORBIDDEN
+                        ? findDefined(table, refusal)
+                        : CompletableFuture.failedFuture(TwinlogException.unwrap(error)));
     }
 
     /** A caller that may not create a table may still ask for one that exists. */
     private CompletableFuture<Version> findDefined(TableDefinition table, TwinlogException refusal) {
-        return calls.call(new Command.ReadSchema()).thenApply(result -> Schema.read(new ByteSource(result.encoded()))
-                .find(table.name())
-                .filter(found -> found.isOrWas(table))
-                .map(found -> result.version())
-                .orElseThrow(() -> refusal));
+        return calls.call(new Command.ReadSchema())
+                .thenApply(result -> Schema.read(new ByteSource(result.encoded()))
+                        .find(table.name())
+                        .filter(found -> found.isOrWas(table))
+                        .map(found -> result.version())
+                        .orElseThrow(() -> refusal));
     }
 
     /** Adds, drops and renames columns. It takes effect at once, whatever the table's size. */

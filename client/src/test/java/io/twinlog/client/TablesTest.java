@@ -15,7 +15,10 @@ class TablesTest extends ScriptedTest {
         cluster.nextCall().done(1, 9, cluster.schema.encode());
         assertThat(cluster.outcome(same).position()).isEqualTo(9);
 
-        var other = db.tables().createAsync(TableBuilder.diskTable("disk").key("name", ColumnType.STRING).build());
+        var other = db.tables()
+                .createAsync(TableBuilder.diskTable("disk")
+                        .key("name", ColumnType.STRING)
+                        .build());
         cluster.nextCall().fail(ErrorCode.FORBIDDEN);
         cluster.nextCall().done(1, 9, cluster.schema.encode());
         assertThat(failure(other).code()).isEqualTo(ErrorCode.FORBIDDEN);
