@@ -31,6 +31,12 @@ all do the same thing: they begin a new *term*, and each connection from an olde
 - An admission that a reset erased is tried again as a new connection. With the same ID, a notice about the first try would close the second.
 - An admission with an unknown outcome is not tried again, since its time is up. It is released. That is safe because no call begins after its deadline.
 
+## A race that is left
+
+Seed 920000005000221 fails. A broker that is cut off closes its client with admissions in the socket. The cut heals before their deadline and before the lease has expired, so they commit,
+and displace devices that connected elsewhere in between. No ID is live twice, but those devices must connect again. A broker that dies can do the same, which the check allows for.
+Sent bytes cannot be called back. A cure would have an admission refuse to displace one that was asked for later, which needs a clock that brokers share.
+
 ## Speed
 
 `WaveBenchmark` runs the wave's mix flat out, by hand-written programs and through the registry in turn: nine nodes and the driver on 32 cores, a million client IDs, runs of 4 s.
