@@ -242,6 +242,7 @@ class HttpApiTest {
         create("locked", "memory", "id:string");
         try (Twinlog db = Twinlog.options(cluster.seatAddresses()).connect()) {
             JsonNode locks = db.transact(tx -> {
+                        tx.takeLocks();
                         var _ = tx.get("locked", Columns.with("id", "busy"));
                         return http.get("/v1/locks").ok();
                     })

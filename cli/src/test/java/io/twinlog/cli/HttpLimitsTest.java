@@ -340,6 +340,7 @@ class HttpLimitsTest {
         String requests = request.formatted(blocked.length(), "", blocked)
                 + request.formatted(behind.length(), "Connection: close\r\n", behind);
         String answers = db.transact(tx -> {
+                    tx.takeLocks();
                     var _ = tx.get("small", with("id", 300));
                     try (Socket socket = send(follower, requests)) {
                         return new String(socket.getInputStream().readAllBytes(), UTF_8);
