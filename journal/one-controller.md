@@ -85,3 +85,6 @@ The burst matches only what the leader sends to nodes. A link that clients fill 
 
 Letting a joiner take entries through Raft would have spread them for nothing. But a voter that acknowledges entries without whole tables can block every election. So the pull is divided instead, by key hash and by entry index,
 and one stripe is the old protocol. Each source still scans every row, which dividing the tables by ranges would avoid.
+
+A stripe that has all its rows still brings its entries. One simulator seed left such a stripe with a source that had lost its seat and answered for ever that it had nothing new, so the copy never ended.
+An empty answer now sends a seat to another source.

@@ -93,7 +93,10 @@ final class StripeFetch {
         taken++;
         asked = false;
         askAt = context.now();
-        if (first.to().cursor() == null) {
+        if (first.part() == null && first.entries().isEmpty() && !context.settings.replica()) {
+            // Its source may have lost its seat, and the other stripes wait for these entries.
+            turnTo(null);
+        } else if (first.to().cursor() == null) {
             // A short pause lets entries gather, so that a busy source is not woken for each.
             restart(place.after() >= first.applied() ? context.pace.notice() : 0);
         }
