@@ -10,6 +10,7 @@ import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Request;
 import io.twinlog.protocol.Version;
 import io.twinlog.protocol.program.Step;
+import io.twinlog.protocol.wire.Wire;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -58,6 +59,20 @@ class TransactionTest extends ScriptedTest {
 
     private static Command.Part part(Received call) {
         return (Command.Part) call.command();
+    }
+
+    @Test
+    void aReadThatANodeCannotServeGoesToTheLockManager() {
+        cluster.version = Wire.CHECKS_VERSION;
+        var unused = cluster.connect()
+                .transactAsync(tx -> tx.getAsync("memory", KEY).thenCompose(row -> tx.getAsync("disk", KEY)));
+        cluster.nextCall().done(1);
+        Received stale = cluster.nextCall();
+        assertThat(((Command.Read) stale.command()).stale()).isTrue();
+
+        stale.fail(ErrorCode.UNAVAILABLE);
+
+        assertThat(cluster.nextCall().command()).isInstanceOf(Command.Run.class);
     }
 
     @Test

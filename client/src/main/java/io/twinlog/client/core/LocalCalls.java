@@ -113,7 +113,8 @@ final class LocalCalls {
     private void goElsewhere(Call call, Reply.Failed why) {
         if (call.node != null) {
             call.failed(why);
-        } else if (call.command instanceof Command.Read read && (!read.stale() || why.code() == ErrorCode.TIMED_OUT)) {
+        } else if (call.command instanceof Command.Read read
+                && (!read.stale() || call.prefersFollower || why.code() == ErrorCode.TIMED_OUT)) {
             call.command = new Command.Run(read.program(), read.arguments());
             call.lastRefusal = why.code() == ErrorCode.TIMED_OUT ? why : call.lastRefusal;
             session.submit(call);
