@@ -68,14 +68,12 @@ final class Drill implements AutoCloseable {
     }
 
     private final class Actor implements PeerNetwork {
-        private final Seat seat;
         private final Loop loop = new Loop("drill", thrown -> bug = thrown);
         private final WorkerThreads threads = new WorkerThreads(
                 loop, Math.min(MOST_WORKERS, WorkerThreads.countForThisMachine()), thrown -> bug = thrown);
         private final Node node;
 
         Actor(Seat seat, Clock clock) {
-            this.seat = seat;
             ClusterSettings cluster = ClusterSettings.defaults(seat.name(), SEATS)
                     .with(PATIENT)
                     .with(ClusterSettings.Sizes.DEFAULT.withWindowBytes(WINDOW_BYTES));
