@@ -1,6 +1,8 @@
 package io.twinlog.command;
 
 import io.twinlog.core.cluster.ForeignFolderException;
+import io.twinlog.server.json.Json;
+import io.twinlog.server.json.Records;
 import io.twinlog.server.rehearsal.Rehearsal;
 import io.twinlog.server.runtime.MemoryBudget;
 import io.twinlog.server.runtime.Server;
@@ -57,6 +59,8 @@ public final class ServerCommand implements Callable<Integer> {
         if (!settings.cluster().replica()) {
             Rehearsal.warmUp();
         }
+        // The first status takes a fifth of a second of loading classes, and it is often asked of a starved machine.
+        var _ = server.status().thenApplyAsync(status -> Json.text(Records.json(status)));
         new CountDownLatch(1).await();
         return 0;
     }
