@@ -4,8 +4,10 @@ import static io.twinlog.client.Columns.with;
 import static io.twinlog.client.TableBuilder.diskTable;
 import static io.twinlog.client.TableBuilder.memoryTable;
 import static io.twinlog.client.Terms.arg;
+import static io.twinlog.protocol.ColumnType.BOOL;
 import static io.twinlog.protocol.ColumnType.INT64;
 import static io.twinlog.protocol.ColumnType.STRING;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -22,6 +24,11 @@ import io.twinlog.launcher.LocalCluster;
 import io.twinlog.launcher.Waiting;
 import io.twinlog.registry.Owner;
 import io.twinlog.tools.manual.RecipeBroker.Socket;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -163,6 +170,50 @@ class JavaSnippetsTest {
         assertThat(sockets).noneMatch(Socket::isOpen);
         assertThatThrownBy(() -> admitAll(broker)).isInstanceOf(TwinlogException.Closed.class);
         eventually(() -> eachTableHas(0));
+    }
+
+    @Test
+    void theTutorialsBrokersGiveAnIdToTheLatestDevice() throws IOException {
+        db.tables().create(diskTable("logins").key("user", STRING).column("enabled", BOOL));
+        db.put("logins", with("user", "ada").and("enabled", true));
+
+        try (ServerSocket east = startBroker("east");
+                ServerSocket west = startBroker("west");
+                BufferedReader first = connect(east, "sensor-1 ada hello")) {
+            assertThat(first.readLine()).isEqualTo("welcome");
+            assertThat(first.readLine()).isEqualTo("heard hello");
+            try (BufferedReader stranger = connect(west, "sensor-1 bob")) {
+                assertThat(stranger.readLine()).startsWith("refused: ");
+            }
+            try (BufferedReader second = connect(west, "sensor-1 ada")) {
+                assertThat(second.readLine()).isEqualTo("welcome");
+                assertThat(first.lines()).containsExactly("goodbye: DISPLACED");
+                assertThat(db.reads().list(Scan.of("registry_clients")))
+                        .map(row -> Owner.of(row).broker())
+                        .containsExactly("west");
+            }
+            eventually(() -> rowsOf("registry_clients") == 0);
+        }
+    }
+
+    private static ServerSocket startBroker(String name) throws IOException {
+        ServerSocket devices = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
+        Thread.startVirtualThread(() -> {
+            try {
+                Broker.serve(db, name, devices);
+            } catch (IOException _) {
+                // The test stops a broker by closing its port.
+            }
+        });
+        return devices;
+    }
+
+    /** Closing the reader closes the connection. */
+    private static BufferedReader connect(ServerSocket broker, String line) throws IOException {
+        var device = new java.net.Socket(broker.getInetAddress(), broker.getLocalPort());
+        device.setSoTimeout((int) PATIENCE.toMillis());
+        device.getOutputStream().write((line + "\n").getBytes(UTF_8));
+        return new BufferedReader(new InputStreamReader(device.getInputStream(), UTF_8));
     }
 
     private static List<Socket> admitAll(RecipeBroker broker) {
