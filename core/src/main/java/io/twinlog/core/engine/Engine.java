@@ -177,11 +177,16 @@ public final class Engine implements MemoryMachine, Desk, AutoCloseable {
         return false;
     }
 
+    /** Comes before the logs' turn, so that a node whose copy has proved too large for it never reports whole tables. */
+    public void beginPass() {
+        shares.poll(clock.nowNanos());
+        letWorkersIn();
+    }
+
     /** Does what has become possible. Returns the nanoseconds until a timer wants the next pass. */
     public long poll() {
         long now = clock.nowNanos();
         applier.backlog().poll(now, isLogAwaited());
-        shares.poll(now);
         roles.poll();
         long wait = Math.min(fetcher.poll(now), watchStarts.poll(now));
 

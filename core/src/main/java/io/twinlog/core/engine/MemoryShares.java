@@ -21,6 +21,7 @@ final class MemoryShares {
     private final Watches watches;
 
     private long tableLimitBytes;
+    private boolean wasCopying;
     private long tablesReserved = -1;
     private long nextReviewNanos = Long.MIN_VALUE;
 
@@ -41,7 +42,10 @@ final class MemoryShares {
 
     /** It needs no timer, since nothing grows without a pass. */
     void poll(long nowNanos) {
-        if (nowNanos < nextReviewNanos && applier.reservedBytes() == tablesReserved) {
+        // A copy can end between two reviews, and its last rows are written only as it ends.
+        boolean joins = wasCopying || applier.isCopying();
+        wasCopying = applier.isCopying();
+        if (!joins && nowNanos < nextReviewNanos && applier.reservedBytes() == tablesReserved) {
             return;
         }
         nextReviewNanos = nowNanos + REVIEW_NANOS;
@@ -53,7 +57,7 @@ final class MemoryShares {
         long used = tables.usedBytes();
         tableLimitBytes = logs.smallestTableLimit(used);
         // A seat that holds whole tables stays, since the others may count on it. The lock manager keeps to its limit.
-        boolean joinsWithLess = applier.isCopying() && logs.largestTableLimit() > settings.tableBytes();
+        boolean joinsWithLess = joins && logs.largestTableLimit() > settings.tableBytes();
         if (used > settings.sharedBytes() && (joinsWithLess || logs.replicaSource() != null)) {
             logs.halt("the memory tables are larger than the " + (settings.tableBytes() >> 20)
                     + " MiB that this node has for them, so it takes no part. Start it with a larger --memory");

@@ -104,7 +104,7 @@ public final class Node implements AutoCloseable {
 
     /** Ends a pass. Returns the nanoseconds until the next is due; zero means at once. */
     public long poll() {
-        engine.letWorkersIn();
+        engine.beginPass();
         cluster.poll();
         long wait = isHeir() ? engine.keepCacheWarm() : Long.MAX_VALUE;
         wait = Math.min(wait, engine.poll());
