@@ -34,6 +34,8 @@ Any final failure is looked up before it is believed, since a request that has r
 
 A transaction cannot know its version, and a retry must not get a later one, which would outrank the claims that followed. The version is noted by a second transaction. If that
 never came, a retry watches the record from a version just before it, and the first change has the answer. If the history has moved on as well, the answer is `unknown_outcome`.
+A reset takes the history too. The first design then made up a version at the end of the old epoch, and a power cut on real machines showed that to differ from an answer that had been given.
+So a disk request is now answered only after its note, which costs a second flush, and no version is made up.
 Patching the version into the row as positions are taken would close that gap, at a cost on the path of every commit.
 
 ## Figures

@@ -57,7 +57,7 @@ public final class KeyedCall {
     private CompletableFuture<Result> run(Prepared keeping, Arguments arguments, String table) {
         return new Twinlog(calls)
                 .runAsync(keeping, arguments)
-                .thenApply(result -> noteVersion(table, result))
+                .thenCompose(result -> noteVersion(table, result))
                 .exceptionallyCompose(thrown -> {
                     if (!(TwinlogException.unwrap(thrown) instanceof TwinlogException error) || !isFinal(error)) {
                         return CompletableFuture.failedFuture(thrown);
@@ -80,11 +80,14 @@ public final class KeyedCall {
                         .contains(error.code());
     }
 
-    /** A transaction cannot know its own version, so that follows. The answer does not wait for it. */
-    private Result noteVersion(String table, Result result) {
-        long epoch = table.equals(RequestRecord.IN_MEMORY) ? result.epoch() : 0;
-        noted = record.note(table, epoch, with("answer", result.version().toString()));
-        return result;
+    /**
+     * A transaction cannot know its own version, so that follows. A record on disk outlives a reset and the history that
+     * has its version does not, so only there does the answer wait for the note.
+     */
+    private CompletableFuture<Result> noteVersion(String table, Result result) {
+        boolean inMemory = table.equals(RequestRecord.IN_MEMORY);
+        noted = record.note(table, inMemory ? result.epoch() : 0, with("answer", result.version().toString()));
+        return inMemory ? CompletableFuture.completedFuture(result) : noted.handle((written, error) -> result);
     }
 
     private CompletableFuture<Result> replay(Row row) {
@@ -95,7 +98,7 @@ public final class KeyedCall {
             return CompletableFuture.completedFuture(result(Version.parse(row.getString("answer")), results));
         }
         return versionOf(row, earlier)
-                .thenApply(version -> noteVersion(row.table().name(), result(version, results)));
+                .thenCompose(version -> noteVersion(row.table().name(), result(version, results)));
     }
 
     private Result result(Version version, byte[] results) {
@@ -107,7 +110,7 @@ public final class KeyedCall {
         CompletableFuture<Version> version = calls.promise();
         List<Value> key = List.of(row.value("key"), row.value(KeyedRequests.CALLER));
         CompletableFuture<Watch> watch = new Twinlog(calls.inEpoch(0))
-                .watchAsync(row.table().name(), key, earlier, event -> onEvent(event, earlier, version));
+                .watchAsync(row.table().name(), key, earlier, event -> onEvent(event, version));
         var unusedStart = watch.exceptionally(error -> {
             version.completeExceptionally(versionIsLost());
             return null;
@@ -119,14 +122,12 @@ public final class KeyedCall {
         });
     }
 
-    private static void onEvent(WatchEvent event, Version earlier, CompletableFuture<Version> version) {
+    private static void onEvent(WatchEvent event, CompletableFuture<Version> version) {
         if (event instanceof WatchEvent.Changes batch) {
             batch.changes().stream()
                     .filter(change -> change.oldRow() == null)
                     .findFirst()
                     .ifPresent(change -> version.complete(change.version()));
-        } else if (event instanceof WatchEvent.Reset) {
-            version.complete(new Version(earlier.epoch(), Version.END_OF_EPOCH));
         } else {
             version.completeExceptionally(versionIsLost());
         }

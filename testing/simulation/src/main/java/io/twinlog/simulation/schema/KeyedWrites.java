@@ -112,10 +112,7 @@ public final class KeyedWrites {
         }
         world.trace().note("* a keyed request gets its first answer again");
         Model.expect(answer.sharedBefore(), first.sharedBefore(), "the results of a keyed request");
-        // A version that nobody noted before a reset is known only to lie at the end of its epoch.
-        if (Math.max(first.version().position(), answer.version().position()) < Version.END_OF_EPOCH) {
-            Model.expect(answer.version(), first.version(), "the version of a keyed request");
-        }
+        Model.expect(answer.version(), first.version(), "the version of a keyed request");
     }
 
     public void finish() {

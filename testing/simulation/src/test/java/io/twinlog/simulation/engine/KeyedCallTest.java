@@ -1,5 +1,9 @@
 package io.twinlog.simulation.engine;
 
+import java.util.List;
+import io.twinlog.client.WatchEvent;
+import io.twinlog.protocol.StepResult;
+import io.twinlog.protocol.Version;
 import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -51,9 +55,7 @@ class KeyedCallTest extends EngineScenario {
     @ValueSource(strings = {MEMORY, DISK})
     void theVersionIsFoundThoughTheFirstClientAndTheLockManagerDiedAtTheCommit(String table) {
         await(claim(db, table, 1));
-        Twinlog dying = cluster.connect();
-        var process = cluster.clients().getLast().task();
-        Result first = await(claim(dying, table, 2).whenComplete((_, _) -> process.kill()));
+        Version first = claimAndDieAtTheCommit(table, 2);
         await(claim(db, table, 3));
         failOver();
         String records = (table.equals(DISK) ? KeyedRequests.ON_DISK : KeyedRequests.IN_MEMORY).name();
@@ -61,8 +63,53 @@ class KeyedCallTest extends EngineScenario {
                 .filteredOn(row -> row.isNull("answer"))
                 .hasSize(1);
 
-        assertSame(await(claim(db, table, 2)), first);
+        Result again = await(claim(db, table, 2));
+        assertThat(again.version()).isEqualTo(first);
+        StepResult.OneRow displaced = (StepResult.OneRow) again.steps().getFirst();
+        assertThat(again.toRow(displaced.tableId(), displaced.row()).getLong("count")).isEqualTo(1);
         assertThat(count(table, "id")).isEqualTo(3);
+    }
+
+    /** Returns the version that the claim committed at. Its client dies before it hears of that. */
+    private Version claimAndDieAtTheCommit(String table, long owner) {
+        CompletableFuture<Version> seen = new CompletableFuture<>();
+        await(db.watchAsync(table, List.of(), null, event -> {
+            if (event instanceof WatchEvent.Changes batch) {
+                batch.changes().stream().findFirst().ifPresent(change -> seen.complete(change.version()));
+            }
+        }));
+        Twinlog dying = cluster.connect();
+        var process = cluster.clients().getLast().task();
+        await(claim(dying, table, 1));
+        cluster.runFor(10 * MILLISECOND);
+        cluster.nodes().forEach(node -> cluster.network().cutOneWay(node.host(), process.host()));
+        var _ = claim(dying, table, owner);
+        Version version = await(seen);
+        process.kill();
+        cluster.network().heal();
+        return version;
+    }
+
+    @Test
+    void anAnsweredDiskRequestKeepsItsVersionThoughItsClientDiesAndTheTablesAreReset() {
+        Twinlog dying = cluster.connect();
+        var process = cluster.clients().getLast().task();
+        Result first = await(claim(dying, DISK, 1).whenComplete((_, _) -> process.kill()));
+        await(claim(db, DISK, 2));
+        reset();
+
+        assertSame(await(claim(db, DISK, 1)), first);
+    }
+
+    @Test
+    void aVersionThatAResetHasTakenIsNotMadeUp() {
+        await(claim(db, DISK, 1));
+        claimAndDieAtTheCommit(DISK, 2);
+        await(claim(db, DISK, 3));
+        reset();
+
+        assertFails(claim(db, DISK, 2), ErrorCode.UNKNOWN_OUTCOME, "has committed before");
+        assertThat(count(DISK, "id")).isEqualTo(3);
     }
 
     @Test
