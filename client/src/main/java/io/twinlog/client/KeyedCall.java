@@ -86,7 +86,10 @@ public final class KeyedCall {
      */
     private CompletableFuture<Result> noteVersion(String table, Result result) {
         boolean inMemory = table.equals(RequestRecord.IN_MEMORY);
-        noted = record.note(table, inMemory ? result.epoch() : 0, with("answer", result.version().toString()));
+        noted = record.note(
+                table,
+                inMemory ? result.epoch() : 0,
+                with("answer", result.version().toString()));
         return inMemory ? CompletableFuture.completedFuture(result) : noted.handle((written, error) -> result);
     }
 

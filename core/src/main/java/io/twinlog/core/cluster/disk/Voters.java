@@ -58,11 +58,14 @@ public final class Voters {
         Roster roster = context.roster();
         List<String> seats = seatsOf(group.raft.log().configuration());
         boolean ordered = roster.changing() && seats.equals(Seat.names(roster.outgoing()));
-        seat(
-                group,
-                ordered ? Seat.names(roster.seats()) : seats,
-                caughtUp,
-                roster.joiners().stream().map(Roster.Joiner::process).toList());
+        List<Member> joiners =
+                roster.joiners().stream().map(Roster.Joiner::process).toList();
+        // A new seat begins with the process that the roster counts as up. If a successor could take its place here,
+        // whether the loss of the new majority resets would depend on how fast that copies.
+        List<Member> candidates = caughtUp.stream()
+                .filter(member -> !ordered || seats.contains(member.seat()) || joiners.contains(member))
+                .toList();
+        seat(group, ordered ? Seat.names(roster.seats()) : seats, candidates, joiners);
     }
 
     /** Whether the group has settled on one voter for each of the roster's seats. */

@@ -1,9 +1,5 @@
 package io.twinlog.simulation.engine;
 
-import java.util.List;
-import io.twinlog.client.WatchEvent;
-import io.twinlog.protocol.StepResult;
-import io.twinlog.protocol.Version;
 import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,9 +9,13 @@ import io.twinlog.client.Result;
 import io.twinlog.client.Scan;
 import io.twinlog.client.Steps;
 import io.twinlog.client.Twinlog;
+import io.twinlog.client.WatchEvent;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.KeyedRequests;
 import io.twinlog.protocol.Limits;
+import io.twinlog.protocol.StepResult;
+import io.twinlog.protocol.Version;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -66,7 +66,8 @@ class KeyedCallTest extends EngineScenario {
         Result again = await(claim(db, table, 2));
         assertThat(again.version()).isEqualTo(first);
         StepResult.OneRow displaced = (StepResult.OneRow) again.steps().getFirst();
-        assertThat(again.toRow(displaced.tableId(), displaced.row()).getLong("count")).isEqualTo(1);
+        assertThat(again.toRow(displaced.tableId(), displaced.row()).getLong("count"))
+                .isEqualTo(1);
         assertThat(count(table, "id")).isEqualTo(3);
     }
 
