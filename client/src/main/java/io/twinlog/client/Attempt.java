@@ -177,7 +177,7 @@ final class Attempt {
         if (!writes.isEmpty()) {
             note(client.pieces.of(writes), NO_RESULTS);
         }
-        note(read, result.encoded());
+        note(read, result.encodedForCheck());
         hasReadThatCanFail |= !canWait(read.steps());
         if (!hasRead) {
             hasRead = true;

@@ -13,6 +13,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import io.twinlog.protocol.Fingerprint;
+import io.twinlog.protocol.ByteSink;
 
 /** What a transaction returned, and its place in the order of all transactions. */
 public final class Result {
@@ -110,6 +112,11 @@ public final class Result {
     /** The result as it was sent, in the form of {@link Results}. Do not change it. */
     public byte[] encoded() {
         return done.result();
+    }
+
+    byte[] encodedForCheck() {
+        ByteSink results = new ByteSink(done.result().length + Long.BYTES).writeRaw(done.result());
+        return Fingerprint.addSchemaRevision(results, onArrival).toByteArray();
     }
 
     private @Nullable StepResult find(int number, boolean quiet) {

@@ -15,6 +15,11 @@ public final class Fingerprint {
 
     private @Nullable MessageDigest hasher;
 
+    /** Results hold no names of columns, so they mean the same only under the same schema. This comes before the hash. */
+    public static ByteSink addSchemaRevision(ByteSink results, Schema schema) {
+        return results.size() == 0 ? results : results.writeVarLong(schema.revision());
+    }
+
     /** Appends the fingerprint of the first {@code length} bytes, as a value. */
     public void write(byte[] results, int length, ByteSink out) {
         out.writeByte(Values.BYTES);

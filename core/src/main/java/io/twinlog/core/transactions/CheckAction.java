@@ -3,6 +3,7 @@ package io.twinlog.core.transactions;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
+import io.twinlog.protocol.Fingerprint;
 
 /**
  * A step that compares the results so far with what the caller saw when it ran the same steps earlier. That covers rows,
@@ -17,6 +18,7 @@ record CheckAction(int argument, int steps) implements Action {
 
     @Override
     public void run(Frame frame, Workspace workspace, ByteSink result) {
+        Fingerprint.addSchemaRevision(result, workspace.schema());
         // A run with a miss is thrown away, and is better used to find the next ones.
         if (workspace.missed().isEmpty() && !frame.isFingerprintOf(argument, result)) {
             throw CHANGED;

@@ -1,5 +1,6 @@
 package io.twinlog.simulation.engine;
 
+import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.client.Columns.with;
 import static io.twinlog.client.Terms.arg;
 import static io.twinlog.client.Terms.value;
@@ -121,6 +122,30 @@ class ChangeTableTest extends EngineScenario {
 
         assertThat(attempts[0]).isOne();
         assertThat(get(DISK, "a").getLong("tier")).isEqualTo(7);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aTransactionDoesNotCarryAValueFromOneColumnToAnotherThatTookItsName(boolean locks) {
+        await(change(MEMORY, NONE.add("cents", INT64)));
+        run(steps -> steps.put(MEMORY, row("a", 1).and("cents", 100)));
+        CompletableFuture<Boolean> goOn = new CompletableFuture<>();
+        var transaction = db.transactAsync(tx -> {
+            if (locks) {
+                tx.takeLocks();
+            }
+            return tx.getAsync(MEMORY, id("a")).thenCompose(row -> {
+                tx.update(MEMORY, row("a", row.orElseThrow().getLong("count") + 1));
+                return goOn;
+            });
+        });
+        assertWaits(transaction);
+        var changed = change(MEMORY, NONE.drop("count").rename("cents", "count"));
+        cluster.runFor(100 * MILLISECOND);
+        goOn.complete(true);
+
+        boolean cameFirst = await(transaction).version().compareTo(await(changed)) < 0;
+        assertThat(get(MEMORY, "a").getLong("count")).isEqualTo(cameFirst ? 100 : 101);
     }
 
     @Test
