@@ -221,6 +221,35 @@ class ThreeBrokersTest {
         }
     }
 
+    /** Some are refused for want of a lock manager, so not every ID need be live. */
+    @Test
+    void aRaceAcrossAFailoverLeavesNoIdLiveTwice() {
+        String manager = cluster.awaitLockManager();
+        for (int number = 0; number < 6 * IDS; number++) {
+            connect(number % 3, "dev-" + number / 3 % IDS, "ada", "key");
+            if (number == 3 * IDS) {
+                cluster.kill(manager);
+            }
+        }
+        devices.forEach(Device::awaitAnswer);
+        assertThat(Waiting.until(() -> owners().equals(connected()), PATIENCE))
+                .as("the table names exactly the connected devices")
+                .isTrue();
+        assertThat(connected()).isNotEmpty();
+        cluster.start(manager);
+        cluster.awaitReady();
+    }
+
+    @Test
+    void aDeadBrokersRowsGoButNotOneThatWasTakenOverSince() throws Exception {
+        connectAll(0);
+        BROKERS.get(0).close();
+        assertThat(connect(1, "dev-0", "ada", "key").awaitAnswer()).isTrue();
+
+        awaitAgreement(1);
+        BROKERS.set(0, awaitReady(newBroker("b0")));
+    }
+
     @Test
     void anMqtt5ClientIsToldThatItsSessionWasTakenOver() throws IOException {
         try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), BROKERS.get(0).port)) {

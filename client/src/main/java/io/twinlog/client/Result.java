@@ -1,6 +1,8 @@
 package io.twinlog.client;
 
 import io.twinlog.client.core.Catalog;
+import io.twinlog.protocol.ByteSink;
+import io.twinlog.protocol.Fingerprint;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Results;
 import io.twinlog.protocol.Schema;
@@ -13,8 +15,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import io.twinlog.protocol.Fingerprint;
-import io.twinlog.protocol.ByteSink;
 
 /** What a transaction returned, and its place in the order of all transactions. */
 public final class Result {

@@ -157,6 +157,9 @@ class ClientTest {
                 .mapToObj(thread -> CompletableFuture.runAsync(
                         () -> IntStream.range(0, 20)
                                 .forEach(_ -> db.transact(tx -> {
+                                    if (thread < 3) {
+                                        tx.takeLocks();
+                                    }
                                     String from = tables.get(thread % 2);
                                     String to = tables.get(1 - thread % 2);
                                     tx.put(

@@ -180,6 +180,7 @@ final class HeavyCrowd implements AutoCloseable {
     private static Runnable holding(Twinlog db, Steps steps, Arguments arguments) {
         Prepared program = steps.prepare();
         return () -> db.transact(transaction -> {
+            transaction.takeLocks();
             transaction.run(program, arguments);
             pause(HOLD);
             return true;

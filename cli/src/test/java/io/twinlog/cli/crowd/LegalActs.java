@@ -123,6 +123,7 @@ final class LegalActs {
     private static void hold(Visit visit, Steps steps, Arguments arguments) {
         Prepared program = steps.prepare();
         visit.db().transact(transaction -> {
+            transaction.takeLocks();
             transaction.run(program, arguments);
             Visit.pause(HOLD_MS);
             return true;

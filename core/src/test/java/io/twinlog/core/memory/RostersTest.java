@@ -82,9 +82,6 @@ class RostersTest {
         assertThat(store.visitRowsOf(1, (_, _, _) -> true))
                 .as("one step lists all")
                 .isFalse();
-        assertThat(store.visitRowsOf(2, (_, _, _) -> true))
-                .as("one step lists all")
-                .isTrue();
         assertEmptiedExactly(2);
     }
 
@@ -152,6 +149,9 @@ class RostersTest {
 
     /** Deletes what is listed, a few rows at a time, until nothing is. */
     private void assertEmptiedExactly(long lease) {
+        assertThat(store.visitRowsOf(lease, (_, _, _) -> true))
+                .as("one step lists all")
+                .isTrue();
         Set<Integer> found = new HashSet<>();
         boolean complete;
         do {

@@ -24,6 +24,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A transaction is stopped at one exact point on its way, and the lock manager or the epoch ends there. */
 class CommitRacesTest {
@@ -97,11 +99,15 @@ class CommitRacesTest {
         assertThat(cluster.await(mixed).version().position()).isLessThan(Version.END_OF_EPOCH);
     }
 
-    @Test
-    void aFunctionWhoseDiskWriteChangedNothingIsNotRunAgainAfterAReset() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFunctionWhoseDiskWriteChangedNothingIsNotRunAgainAfterAReset(boolean locks) {
         AtomicInteger attempts = new AtomicInteger();
         var call = db.transactAsync(tx -> {
             attempts.incrementAndGet();
+            if (locks) {
+                tx.takeLocks();
+            }
             tx.delete(DISK, with("id", "absent"));
             tx.add(MEMORY, with("id", "a"), "count", 1);
             return CompletableFuture.completedFuture(true);
@@ -156,12 +162,18 @@ class CommitRacesTest {
         assertThat(answers).noneMatch(CompletableFuture::isDone);
     }
 
-    @Test
-    void aFunctionsOwnExceptionWaitsUntilWhatItReadIsConfirmed() {
-        var thrown = db.transactAsync(tx -> tx.getAsync(MEMORY, with("id", "a")).thenApply(_ -> {
-            holdBackMemoryLog();
-            throw new IllegalStateException("the caller's own");
-        }));
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFunctionsOwnExceptionWaitsUntilWhatItReadIsConfirmed(boolean locks) {
+        var thrown = db.transactAsync(tx -> {
+            if (locks) {
+                tx.takeLocks();
+            }
+            return tx.getAsync(MEMORY, with("id", "a")).thenApply(_ -> {
+                holdBackMemoryLog();
+                throw new IllegalStateException("the caller's own");
+            });
+        });
         cluster.runFor(MOMENT);
         assertThat(thrown).isNotDone();
         leader.life().peers().setBlocked(Lane.MEMORY_LOG, false);

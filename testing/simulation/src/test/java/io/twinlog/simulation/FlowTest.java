@@ -40,6 +40,7 @@ class FlowTest {
     private int openCalls;
     private int committed;
     private long slowestCall;
+    private long longestQueue;
 
     @AfterEach
     void stop() {
@@ -56,7 +57,7 @@ class FlowTest {
         run(9 * SECOND);
 
         assertThat(committed).isGreaterThan(8980);
-        assertThat(slowestCall).isLessThan(15 * MILLISECOND);
+        assertThat(slowestCall).isLessThan(5 * MILLISECOND);
         assertThat(deliveries).containsExactly(delivery.equals("auto") ? "direct" : delivery);
         assertThat(status().mayLoseOne()).as("a node to spare").isEqualTo(slow < 4);
     }
@@ -69,10 +70,25 @@ class FlowTest {
 
         run(10 * SECOND);
 
-        assertThat(committed).as("85 in 100 of the 7,900 that the links carry").isGreaterThan(6715);
+        assertThat(committed).as("92 in 100 of the 7,900 that the links carry").isGreaterThan(7268);
         assertThat(deliveries).containsExactly("rotating");
-        assertThat(status().memory().lastIndex() - status().memory().commitIndex())
-                .isLessThan(20);
+        assertThat(longestQueue).isLessThan(20);
+    }
+
+    @Test
+    void fullLinksAreFullAgainAfterAPauseAndTheirQueueIsShort() {
+        start(Links.DEFAULT);
+        cluster.nodes().forEach(node -> narrow(node, LOG_BYTES_PER_SECOND * 80 / 100));
+        run(2 * SECOND);
+        followers.forEach(SimulatedNode::pause);
+        run(150 * MILLISECOND);
+        followers.forEach(SimulatedNode::resume);
+        run(SECOND);
+
+        run(3 * SECOND);
+
+        assertThat(committed).as("92 in 100 of the 2,370 that the links carry").isGreaterThan(2180);
+        assertThat(longestQueue).isLessThan(20);
     }
 
     @Test
@@ -92,11 +108,10 @@ class FlowTest {
     void aLongerPathIsNotTakenForANarrowerOne() {
         start(Links.DEFAULT);
         cluster.nodes().forEach(node -> node.host().uplink().set(Condition.delayed(7 * MILLISECOND)));
-        run(SECOND);
 
-        run(2 * SECOND);
+        run(3 * SECOND);
 
-        assertThat(committed).isGreaterThan(1980);
+        assertThat(committed).as("all but those that are still on their way").isGreaterThan(2960);
         assertThat(slowestCall).isLessThan(50 * MILLISECOND);
     }
 
@@ -128,8 +143,8 @@ class FlowTest {
 
         run(3 * SECOND);
 
-        assertThat(committed).isGreaterThan(2900);
-        assertThat(slowestCall).isLessThan(SECOND);
+        assertThat(committed).isGreaterThan(2980);
+        assertThat(slowestCall).isLessThan(15 * MILLISECOND);
     }
 
     /** Each follower can send a little less than the log, so no single source could ever finish. */
@@ -181,12 +196,16 @@ class FlowTest {
     private void run(long duration) {
         committed = 0;
         slowestCall = 0;
+        longestQueue = 0;
         deliveries.clear();
         for (long millis = 0; millis < duration / MILLISECOND; millis++) {
             if (openCalls < MOST_OPEN_CALLS) {
                 write();
             }
             cluster.runFor(MILLISECOND);
+            longestQueue = Math.max(
+                    longestQueue,
+                    status().memory().lastIndex() - status().memory().commitIndex());
             if (millis % 100 == 0) {
                 assertThat(cluster.findLeader()).contains(leader);
                 deliveries.add(status().links().delivery());

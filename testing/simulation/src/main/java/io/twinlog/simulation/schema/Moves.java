@@ -229,7 +229,7 @@ final class Moves {
     }
 
     /**
-     * Reads a row and a group, and then writes anywhere. Several at once deadlock in every way.
+     * Reads a row and a group, and then writes anywhere. Half take locks at once, and so deadlock in every way.
      *
      * @param pause what the function waits for while it holds its locks
      */
@@ -237,7 +237,7 @@ final class Moves {
         long key = anyItem().key();
         long group = dice.nextInt(GROUPS);
         Item written = anyItem();
-        var answer = db.transactAsync(tx -> firstRead(tx, key)
+        var answer = db.transactAsync(tx -> firstRead(tx, key, written.value() % 2 == 0)
                 .thenCompose(row -> tx.scanAsync(Scan.of(table).prefix(Columns.with("group", group)))
                         .thenCompose(page -> pause.get().thenApply(_ -> {
                             tx.put(table, columns(written));
@@ -256,7 +256,10 @@ final class Moves {
                 answer.thenApply(committed -> new Success(committed.version(), true, committed.value())));
     }
 
-    private CompletableFuture<Optional<Row>> firstRead(Transaction tx, long key) {
+    private CompletableFuture<Optional<Row>> firstRead(Transaction tx, long key, boolean locks) {
+        if (locks) {
+            tx.takeLocks();
+        }
         if (dice.chance(0.1)) {
             tx.lockTable(table, dice.nextBoolean());
         }
@@ -267,9 +270,8 @@ final class Moves {
     void abandon() {
         Item never = anyItem();
         var _ = db.transactAsync(tx -> {
-            tx.takeLocks();
             tx.put(table, columns(never));
-            return firstRead(tx, never.key()).thenCompose(_ -> new CompletableFuture<Boolean>());
+            return firstRead(tx, never.key(), true).thenCompose(_ -> new CompletableFuture<Boolean>());
         });
     }
 

@@ -1,12 +1,12 @@
 package io.twinlog.simulation.engine;
 
-import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.client.Columns.with;
 import static io.twinlog.client.Terms.arg;
 import static io.twinlog.client.Terms.value;
 import static io.twinlog.protocol.ColumnType.INT64;
 import static io.twinlog.protocol.ColumnType.STRING;
 import static io.twinlog.protocol.TableChange.NONE;
+import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 

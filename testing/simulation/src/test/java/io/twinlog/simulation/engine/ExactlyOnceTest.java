@@ -168,10 +168,13 @@ class ExactlyOnceTest extends EngineScenario {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aMixedFunctionThatAResetLeftNoTraceOfIsRunAgain(boolean writesDiskInAnEarlierPart) {
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void aMixedFunctionThatAResetLeftNoTraceOfIsRunAgain(boolean writesDiskInAnEarlierPart, boolean locks) {
         CompletableFuture<Boolean> mayCommit = new CompletableFuture<>();
         CompletableFuture<Committed<Boolean>> call = db.transactAsync(tx -> {
+            if (locks) {
+                tx.takeLocks();
+            }
             tx.add(writesDiskInAnEarlierPart ? DISK : MEMORY, id("a"), "count", 1);
             return tx.getAsync(MEMORY, id("b")).thenCompose(_ -> {
                 tx.add(writesDiskInAnEarlierPart ? MEMORY : DISK, id("a"), "count", 1);
@@ -208,9 +211,13 @@ class ExactlyOnceTest extends EngineScenario {
         assertCounts(MEMORY, 0);
     }
 
-    @Test
-    void aFunctionWhoseMemoryTableIsNowOnDiskIsNotRunAgain() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFunctionWhoseMemoryTableIsNowOnDiskIsNotRunAgain(boolean locks) {
         CompletableFuture<Committed<Boolean>> call = unanswered(() -> db.transactAsync(tx -> {
+            if (locks) {
+                tx.takeLocks();
+            }
             tx.add(MEMORY, id("a"), "count", 1);
             return CompletableFuture.completedFuture(true);
         }));

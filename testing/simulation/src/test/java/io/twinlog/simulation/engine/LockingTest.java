@@ -239,8 +239,9 @@ class LockingTest extends EngineScenario {
         assertThat(write).isCompleted();
     }
 
-    @Test
-    void contendedTransfersOfEveryKindAllCommitAndKeepTheTotal() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void contendedTransfersOfEveryKindAllCommitAndKeepTheTotal(boolean locks) {
         Random random = new Random(1);
         List<String> tables = List.of(MEMORY, DISK);
         Twinlog patient = db.withTimeout(Duration.ofSeconds(50));
@@ -256,8 +257,13 @@ class LockingTest extends EngineScenario {
                     steps.add(tables.get(to % 2), id(numbered(to)), "count", value(1));
                 }));
             }
-            return patient.transactAsync(tx -> readThenAdd(tx, tables.get(from % 2), numbered(from), -1)
-                    .thenCompose(_ -> readThenAdd(tx, tables.get(to % 2), numbered(to), 1)));
+            return patient.transactAsync(tx -> {
+                if (locks) {
+                    tx.takeLocks();
+                }
+                return readThenAdd(tx, tables.get(from % 2), numbered(from), -1)
+                        .thenCompose(_ -> readThenAdd(tx, tables.get(to % 2), numbered(to), 1));
+            });
         });
 
         await(allOf(transfers));

@@ -6,18 +6,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twinlog.core.port.Access;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.Command;
+import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Request;
 import io.twinlog.protocol.wire.ReplyCodec;
 import io.twinlog.simulation.SimulatedNode;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** A client is sent nothing that its version of the protocol lacks. */
 class ProtocolVersionTest extends EngineScenario {
     @ParameterizedTest
-    @CsvSource({"2, 11"})
+    @CsvSource({"2, 11", "3, 11"})
     void aWatchedDeleteComesInTheFormThatWasAgreed(int version, byte tag) {
         await(increment(db, "a", MEMORY));
 
@@ -35,8 +37,18 @@ class ProtocolVersionTest extends EngineScenario {
                         reply instanceof Reply.Changes batch && !batch.changes().isEmpty())
                 .map(ProtocolVersionTest::tagOf)
                 .containsExactly(tag);
-        assertThat(client.replies.stream().anyMatch(Reply.Clock.class::isInstance))
-                .isEqualTo(version >= 2);
+        assertThat(client.all(Reply.Clock.class)).isNotEmpty();
+    }
+
+    @Test
+    void aClientOfVersion1IsRefusedAndToldWhy() {
+        RawSession client = new RawSession(cluster, follower(), 1, Access.OPEN);
+        cluster.runFor(SECOND);
+
+        assertThat(client.replies).singleElement().isInstanceOfSatisfying(Reply.Rejected.class, rejected -> {
+            assertThat(rejected.code()).isEqualTo(ErrorCode.INCOMPATIBLE);
+            assertThat(rejected.message()).contains("versions 2 to 3", "the client 1 to 1");
+        });
     }
 
     private static byte tagOf(Reply reply) {
