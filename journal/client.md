@@ -114,3 +114,11 @@ of 55 to 95, and in 8.7 s at about 60, some server commits later. The first fill
 
 A mirror first kept its rows in a skip list. Filling it with those two million rows, which come in hash order, took 30 s, against 3 s
 to list them. With a hash map for keys of one column, and the next page fetched meanwhile (commit fea0a9b), it took 4.9 s against 2.5 s.
+
+## Nodes that always refuse
+
+A node that refused a read was avoided for 500 ms, and a retry waited up to 256 ms. So three removed seats at the head of a client's list could take turns for ever, and a stale read never
+reached a ready node (seeds 920000006002073, 920000007002246 and 7113000388). A watch could do the same between two nodes that were slow to refuse.
+
+A longer time would only need more such nodes. Other reads fall back on the lock manager, but a stale read must work without one. So each stale read and watch now remembers which nodes have failed it, goes straight on to
+another, and backs off only when none is left. `ChoiceOfReaderTest` holds this.

@@ -74,6 +74,8 @@ public abstract class Call {
     @Nullable
     Connection connection;
 
+    Tried tried = Tried.NONE;
+
     // What the window noted when it was last sent.
     long ordinal;
     long sentAt;

@@ -100,7 +100,7 @@ final class LocalCalls {
 
     private @Nullable Connection anyNodeFor(Call call, long now) {
         Connection best =
-                call.command instanceof Command.Read read && read.stale() ? nodes.staleReader(now) : nodes.reader(now);
+                call.command instanceof Command.Read read && read.stale() ? nodes.staleReader(now, call.tried) : nodes.reader(now, call.tried);
         return call.prefersFollower && best != null && best == locator.manager()
                 ? nodes.readerBesides(best, now)
                 : best;
@@ -118,9 +118,23 @@ final class LocalCalls {
             call.command = new Command.Run(read.program(), read.arguments());
             call.lastRefusal = why.code() == ErrorCode.TIMED_OUT ? why : call.lastRefusal;
             session.submit(call);
+        } else if (canMove(call) && hasNodeLeft(call)) {
+            call.lastRefusal = why;
+            submit(call);
         } else {
+            call.tried = Tried.NONE;
+            call.connection = null;
             onRefused.accept(call, why);
         }
+    }
+
+    /** A stale read must work without a lock manager, so it goes round the nodes instead. */
+    private boolean hasNodeLeft(Call staleRead) {
+        if (staleRead.connection == null || staleRead.tried.has(staleRead.connection.node)) {
+            return false;
+        }
+        staleRead.tried = staleRead.tried.and(staleRead.connection.node);
+        return nodes.staleReader(timing.recent(), staleRead.tried) != null;
     }
 
     /** Returns whether the answer was to one of these calls. */

@@ -93,22 +93,22 @@ final class Nodes {
         }
     }
 
-    /** The best node for a read or a watch, or null if none looks well. */
+    /** The best node for a read or a watch, apart from those that it has tried, or null if none looks well. */
     @Nullable
-    Connection reader(long now) {
-        Connection preferred = firstWell(preferredReaders, now);
-        return preferred != null ? preferred : firstWell(byAddress.values(), now);
+    Connection reader(long now, Tried tried) {
+        Connection preferred = firstWell(preferredReaders, now, tried);
+        return preferred != null ? preferred : firstWell(byAddress.values(), now, tried);
     }
 
     /** A node that has lost its leader is avoided, but if no other is well it can still serve a stale read. */
     @Nullable
-    Connection staleReader(long now) {
-        Connection well = reader(now);
+    Connection staleReader(long now, Tried tried) {
+        Connection well = reader(now, tried);
         if (well != null) {
             return well;
         }
         return connections().stream()
-                .filter(connection -> connection.isWell(now) && !connection.node.isDetour)
+                .filter(connection -> connection.isWell(now) && !connection.node.isDetour && !tried.has(connection.node))
                 .findFirst()
                 .orElse(null);
     }
@@ -125,9 +125,9 @@ final class Nodes {
     }
 
     /** A node that has failed gets no reads until it has welcomed a new connection, which is started here. */
-    private @Nullable Connection firstWell(Iterable<Node> candidates, long now) {
+    private @Nullable Connection firstWell(Iterable<Node> candidates, long now, Tried tried) {
         for (Node node : candidates) {
-            Connection connection = ifWell(node, now);
+            Connection connection = tried.has(node) ? null : ifWell(node, now);
             if (connection != null) {
                 return connection;
             }

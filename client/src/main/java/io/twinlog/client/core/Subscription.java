@@ -50,6 +50,7 @@ public final class Subscription {
     /** The weight of the batch that there was no room for. Until there is, the watch holds nothing on any node. */
     volatile long declinedBytes;
 
+    Tried tried = Tried.NONE;
     long retryAt;
     String trouble = "no node has answered";
 

@@ -77,8 +77,10 @@ public final class Watches {
 
     private void start(Subscription watch, long now) {
         String chosen = watch.terms.node();
-        Connection connection = chosen != null ? nodes.connectIfRested(nodes.at(chosen), now) : nodes.reader(now);
-        if (connection != null) {
+        Connection connection = chosen != null ? nodes.connectIfRested(nodes.at(chosen), now) : nodes.reader(now, watch.tried);
+        if (connection == null) {
+            watch.tried = Tried.NONE;
+        } else {
             watch.connection = connection;
             watch.sequence = sequences.getAsLong();
             bySequence.put(watch.sequence, watch);
@@ -110,6 +112,7 @@ public final class Watches {
         long now = timing.now();
         if (watch.connection != null) {
             watch.connection.node.avoidForReadsUntil = now + Timing.AVOID_READER;
+            watch.tried = watch.terms.node() == null ? watch.tried.and(watch.connection.node) : Tried.NONE;
         }
         stop(watch);
         watch.trouble = trouble;
@@ -131,6 +134,7 @@ public final class Watches {
     boolean onDone(Reply.Done done) {
         Subscription watch = bySequence.isEmpty() ? null : bySequence.get(done.sequence());
         if (watch != null) {
+            watch.tried = Tried.NONE;
             noteFed(watch);
         }
         if (watch != null && !watch.started) {
