@@ -126,3 +126,8 @@ A majority of the new voters was intact, but an election still needed a majority
 
 Raft could have been changed to elect by the new voters alone once the joint entry is known to be committed. Instead a newcomer is ready, and deletes the files that it set
 aside, only when the change has ended: operators go by that signal, and it leaves the consensus rules alone. `DisksTest` has the case.
+
+## A founder that was wiped at once
+
+In seed 7117004596 the founder lost its disk just after the others had taken its charter. Their disks hung, so they still reported themselves blank, and it founded a second cluster that nobody could join.
+A disk now stops being blank when it takes a charter, and not when it has stored it. It reports itself orphaned meanwhile. "Opening" would fit better, but a boot check waits for such a node, and a full disk could stay there.

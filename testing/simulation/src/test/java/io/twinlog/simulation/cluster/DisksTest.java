@@ -122,6 +122,24 @@ class DisksTest {
     }
 
     @Test
+    void aWipedFounderFoundsNoSecondClusterWhileTheOthersStoreTheFirstCharter() {
+        ToyCluster all = new ToyCluster(1, 3);
+        all.nodes.forEach(ToyNode::start);
+        all.world.runFor(100 * MILLISECOND);
+        all.nodes.subList(1, 3).forEach(node -> node.logDisk.hang(2 * SECOND, false));
+        assertThat(all.world.runUntil(() -> all.logged("{} cluster {}") == 3, SECOND))
+                .isTrue();
+        ToyNode founder = all.nodes.getFirst();
+
+        founder.kill();
+        founder.wipe();
+        founder.start();
+
+        all.expectAgreement(all.nodes);
+        assertThat(all.logged("{} cluster {}")).as("three founded it, and one joined it").isEqualTo(4);
+    }
+
+    @Test
     void anEmptyDiskRejoinsByACheckpoint() {
         ToyCluster all = agedCluster();
         ToyNode node = all.leader();
