@@ -87,4 +87,5 @@ Letting a joiner take entries through Raft would have spread them for nothing. B
 and one stripe is the old protocol. Each source still scans every row, which dividing the tables by ranges would avoid.
 
 A stripe that has all its rows still brings its entries. One simulator seed left such a stripe with a source that had lost its seat and answered for ever that it had nothing new, so the copy never ended.
-An empty answer now sends a seat to another source.
+An empty answer now sends a seat to another source. Seeds 920000002000760 and 920000006001437 both pass with that change alone. The scripted test in `FlowTest` needs stripes that are larger
+than what a source sends ahead, or the slow ones are read before any entry is missed.

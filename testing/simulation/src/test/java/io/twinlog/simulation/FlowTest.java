@@ -166,8 +166,36 @@ class FlowTest {
         assertThat(cluster.verify().flawless()).isTrue();
     }
 
+    /** Two sources are slow, so the other two have sent all their rows when they lose their seats. They still answer pulls. */
+    @Test
+    void aCopyEndsThoughTheSourcesOfItsFinishedStripesLoseTheirSeats() {
+        rowBytes = 4 * ROW_BYTES;
+        start(Links.DEFAULT, 6);
+        run(SECOND);
+        rowBytes = 10;
+        SimulatedNode joiner = followers.getLast();
+        List<SimulatedNode> removed = followers.subList(2, 4);
+        followers.subList(0, 2).forEach(node -> node.host().uplink().set(Condition.narrow(LOG_BYTES_PER_SECOND / 2)));
+        joiner.kill();
+        joiner.start();
+        cluster.runFor(SECOND);
+        assertThat(cluster.world().trace().counts()).containsKey("The copy goes on in {} stripes");
+
+        var change = cluster.changeSeats(leader, cluster.nodesExcept(removed));
+        assertThat(cluster.await(change).done()).isTrue();
+        assertThat(joiner.ready()).isFalse();
+        run(SECOND);
+
+        cluster.awaitReady(List.of(joiner));
+        assertThat(cluster.world().trace().counts()).containsEntry("Copying the memory tables from {}", 1);
+    }
+
     private void start(Links links) {
-        cluster = SimulatedCluster.start(Long.getLong("seed", 1), 9, node -> settings(node.with(links)));
+        start(links, 9);
+    }
+
+    private void start(Links links, int seats) {
+        cluster = SimulatedCluster.start(Long.getLong("seed", 1), seats, node -> settings(node.with(links)));
         db = cluster.connect();
         cluster.await(db.tables()
                 .createAsync(TableBuilder.memoryTable("rows")
