@@ -31,11 +31,21 @@ all do the same thing: they begin a new *term*, and each connection from an olde
 - An admission that a reset erased is tried again as a new connection. With the same ID, a notice about the first try would close the second.
 - An admission with an unknown outcome is not tried again, since its time is up. It is released. That is safe because no call begins after its deadline.
 
-## A race that is left
+## An admission that outlives its client
 
-Seed 920000005000221 fails. A broker that is cut off closes its client with admissions in the socket. The cut heals before their deadline and before the lease has expired, so they commit,
-and displace devices that connected elsewhere in between. No ID is live twice, but those devices must connect again. A broker that dies can do the same, which the check allows for.
-Sent bytes cannot be called back. A cure would have an admission refuse to displace one that was asked for later, which needs a clock that brokers share.
+Seed 920000005000221 found it, and two more did in 107,370. A broker that was cut off closed its client with admissions in the socket, and they failed at once as unknown. The cut healed before their deadline and before the
+lease had expired, so they committed, and displaced devices that had connected elsewhere in between. An unknown outcome is harmless only because it comes at the deadline, and closing broke that.
+
+| option | verdict |
+| --- | --- |
+| Say so in the manual | Done first. It cured nothing |
+| Discard the socket's unsent bytes | Those in a proxy or in the node's socket still arrive |
+| Displace only a connection that an earlier call has seen | Not built. It adds a round trip to every takeover, and n rivals for one ID take n rounds |
+| Fail the admission only at its deadline | Chosen. A device is not refused while its first try can still run |
+
+The wait needs a timer that outlives an embedded node's threads, which `ClientThreads.after` gives.
+
+A broker that dies answers nobody, so its last admissions can displace a device until their deadline. The check has always allowed that. Only the third option would prevent it.
 
 ## Speed
 

@@ -27,6 +27,11 @@ public final class ClientThreads {
         execute(() -> calls.driver().schedule(calls.timing().backoff(retries), task));
     }
 
+    /** Runs a task as {@link #execute} does, after a delay, even if the client has closed by then. */
+    public void after(long delayNanos, Runnable task) {
+        execute(() -> calls.driver().scheduleBeyondClose(delayNanos, task));
+    }
+
     /** A new queue for listeners. They run one at a time and in order, off the event thread, and may block. */
     public Executor newListenerQueue() {
         return new Mailbox(calls.driver());

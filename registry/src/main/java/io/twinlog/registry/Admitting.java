@@ -50,17 +50,33 @@ final class Admitting {
             outcome.completeExceptionally(end);
             return;
         }
-        Twinlog db = retries == 0
-                ? during.db
-                : during.db.withTimeout(Duration.ofNanos(Math.max(timeLeft(), LEAST_TRY_NANOS)));
+        long timeout = retries == 0 ? registry.timeoutNanos : Math.max(timeLeft(), LEAST_TRY_NANOS);
+        Twinlog db = retries == 0 ? during.db : during.db.withTimeout(Duration.ofNanos(timeout));
         db.run(registry.programs.admit, all, (result, error) -> {
             if (result != null) {
                 succeed(registration, result);
+            } else if (error instanceof TwinlogException.UnknownOutcome) {
+                registration.onNotAdmitted(true);
+                failOnceHarmless(registration, timeout, error);
             } else if (error != null) {
-                registration.onNotAdmitted(error instanceof TwinlogException.UnknownOutcome);
+                registration.onNotAdmitted(false);
                 retryOrFail(error);
             }
         });
+        registration.askedBy = registry.threads.now();
+    }
+
+    /**
+     * A client that closes gives its calls up early, and they can still run until their deadlines. A device that was refused
+     * before then could connect elsewhere and be displaced by this try.
+     */
+    private void failOnceHarmless(Registration registration, long timeout, TwinlogException error) {
+        long left = timeout - Math.max(0, registry.threads.now() - registration.askedBy);
+        if (registry.db.isClosed() && left > 0) {
+            registry.threads.after(left, () -> outcome.completeExceptionally(error));
+        } else {
+            outcome.completeExceptionally(error);
+        }
     }
 
     private void succeed(Registration registration, Result result) {

@@ -34,6 +34,9 @@ public final class Registration {
     /** The caller's, if putting its rows back needs them. */
     private final @Nullable Arguments kept;
 
+    /** A time by which the call that admits it had been made. */
+    volatile long askedBy = Long.MAX_VALUE;
+
     // The rest is guarded by this object. Futures and listeners run elsewhere.
     private State state = State.ADMITTING;
     /** Whether a call is in flight or waits its turn. Whoever ends that looks at what is to be done next. */

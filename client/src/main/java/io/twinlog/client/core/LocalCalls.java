@@ -99,8 +99,9 @@ final class LocalCalls {
     }
 
     private @Nullable Connection anyNodeFor(Call call, long now) {
-        Connection best =
-                call.command instanceof Command.Read read && read.stale() ? nodes.staleReader(now, call.tried) : nodes.reader(now, call.tried);
+        Connection best = call.command instanceof Command.Read read && read.stale()
+                ? nodes.staleReader(now, call.tried)
+                : nodes.reader(now, call.tried);
         return call.prefersFollower && best != null && best == locator.manager()
                 ? nodes.readerBesides(best, now)
                 : best;

@@ -108,7 +108,8 @@ final class Nodes {
             return well;
         }
         return connections().stream()
-                .filter(connection -> connection.isWell(now) && !connection.node.isDetour && !tried.has(connection.node))
+                .filter(connection ->
+                        connection.isWell(now) && !connection.node.isDetour && !tried.has(connection.node))
                 .findFirst()
                 .orElse(null);
     }

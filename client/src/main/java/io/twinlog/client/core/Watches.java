@@ -77,7 +77,8 @@ public final class Watches {
 
     private void start(Subscription watch, long now) {
         String chosen = watch.terms.node();
-        Connection connection = chosen != null ? nodes.connectIfRested(nodes.at(chosen), now) : nodes.reader(now, watch.tried);
+        Connection connection =
+                chosen != null ? nodes.connectIfRested(nodes.at(chosen), now) : nodes.reader(now, watch.tried);
         if (connection == null) {
             watch.tried = Tried.NONE;
         } else {

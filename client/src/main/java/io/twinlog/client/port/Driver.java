@@ -30,6 +30,11 @@ public interface Driver {
     /** Runs the task on the event thread after the delay. Only the event thread may call it. */
     void schedule(long delayNanos, Runnable task);
 
+    /** Like {@link #schedule}, but the task runs on time even if the event thread ends first. */
+    default void scheduleBeyondClose(long delayNanos, Runnable task) {
+        schedule(delayNanos, task);
+    }
+
     /** Runs an application's listener where it may block, and never before returning. Any thread may call it. */
     void offload(Runnable task);
 

@@ -7,6 +7,7 @@ import java.security.SecureRandom;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
@@ -62,6 +63,12 @@ final class LoopDriver implements Driver {
         } else {
             var _ = thread.schedule(task, delayNanos, TimeUnit.NANOSECONDS);
         }
+    }
+
+    @Override
+    public void scheduleBeyondClose(long delayNanos, Runnable task) {
+        CompletableFuture.delayedExecutor(delayNanos, TimeUnit.NANOSECONDS, this::execute)
+                .execute(task);
     }
 
     @Override

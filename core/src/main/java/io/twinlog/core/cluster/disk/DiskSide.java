@@ -323,7 +323,8 @@ public final class DiskSide {
                 homeless, restored == null ? 0 : restored.roster().epoch().number());
         if (charter != null) {
             joining = true;
-            // While the charter is on its way to the disk, a founder that lost its own must not take this one for blank.
+            // While the charter is on its way to the disk, a founder that lost its own must not take this one for
+            // blank.
             enter(DiskPhase.ORPHANED);
             boolean founder = charter.founders().contains(new Member(context.name(), homeless.diskId()));
             LOG.info("{} cluster {}", founder ? "Founding" : "Joining", Long.toHexString(charter.clusterId()));

@@ -136,7 +136,9 @@ class DisksTest {
         founder.start();
 
         all.expectAgreement(all.nodes);
-        assertThat(all.logged("{} cluster {}")).as("three founded it, and one joined it").isEqualTo(4);
+        assertThat(all.logged("{} cluster {}"))
+                .as("three founded it, and one joined it")
+                .isEqualTo(4);
     }
 
     @Test
