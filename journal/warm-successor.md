@@ -50,6 +50,14 @@ Once a row is cached, the heir keeps it current from the log, as the lock manage
 
 Forwarding each miss would be more prompt, but a new heir would still need the whole list, and that would be two mechanisms. Sending the rows would spare the heir's disk, but could put a gigabyte on the lock manager's link.
 
+## On small machines
+
+On nine machines of four cores at 60,000 tx/s, each failover was still followed by 6 to 10 s at 5,000 to 35,000 tx/s, and by 12 to 15 s when only a bare majority was left. The cause is not known, and 0.3.0 was not run there.
+In the second case the new heir was drilling, on a voter that every commit needed. The slump began before the drill, so that is at most part of it, but a drill now waits until there is a node to spare.
+The five optimising threads are the next suspect on such machines.
+
+With five nodes on eight cores a drill took 27 s, and the node's first status, which loads a fifth of a second of classes, passed the fault runner's limit of 1 s. A node now loads those classes as it starts.
+
 ## Not done
 
 - **A planned hand-over** under this load took 255 ms for its slowest call, against a target of 50. The new lock manager is registered 17 ms after its election, and commits stop for 68 ms.

@@ -53,6 +53,8 @@ public final class Understudy implements AutoCloseable {
         looksAsHeir = node.isHeir() ? looksAsHeir + 1 : 0;
         if (looksAsHeir >= LOOKS_BEFORE_DRILL
                 && !DRILLED.get()
+                // On a small machine the drill slows this node, and with it every commit that needs its vote.
+                && node.cluster().status().mayLoseOne()
                 && isInEarnestUse(node.engine().status())
                 && !DRILLED.getAndSet(true)) {
             threads.execute(this::drill);
