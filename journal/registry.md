@@ -25,6 +25,9 @@ to delete them. One slot would do for the watch, but every takeover at a broker 
 A missed notice needs no second mechanism. Putting a row back is also a check that it is still ours, so a gap, a reset, an expired lease and a dropped table
 all do the same thing: they begin a new *term*, and each connection from an older term is put back.
 
+At first every new term wrote every row again. In seed 7212007133 those writes overran the nodes' short history of changes, which caused the next gap, and so on for ever. So while the lease is the same,
+a connection that still has its row writes nothing, and its listener is not asked to write either.
+
 ## Races that the design removes
 
 - A connection has one call in flight at a time. So a release is never overtaken by the write that it undoes, which the recipes had to release twice for.

@@ -19,6 +19,8 @@ import io.twinlog.protocol.TableDefinition;
 import io.twinlog.protocol.Value;
 import io.twinlog.protocol.program.Condition;
 import io.twinlog.protocol.program.Expression;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.BiConsumer;
 
 /**
@@ -46,6 +48,11 @@ final class Programs {
     final Prepared admit;
     final RowStep admitted;
     final Prepared restore;
+    /** Like {@link #restore}, but it writes nothing if the connection still has its row. */
+    final Prepared recheck;
+    /** The step of {@link #recheck} that puts the row back. */
+    final RowStep mended;
+
     final Prepared release;
 
     private final String broker;
@@ -70,13 +77,15 @@ final class Programs {
         admit = admission.prepare();
 
         Steps restoration = new Steps();
-        RowStep restored = restoration.get(clients, ID).quiet();
-        Condition taken = all(restored.found(), not(isOwn(restored)));
-        restoration.when(all(taken, not(isEarlier(restored))), () -> restoration.abort(TAKEN));
-        claim(restoration).quiet();
-        restoration.when(taken, () -> displace(restoration, restored));
-        rows.accept(restoration, CLAIM);
+        putBack(restoration, restoration.get(clients, ID).quiet(), rows).quiet();
         restore = restoration.prepare();
+
+        Steps checking = new Steps();
+        RowStep present = checking.get(clients, ID).quiet();
+        List<RowStep> put = new ArrayList<>();
+        checking.when(not(isOwn(present)), () -> put.add(putBack(checking, present, rows)));
+        mended = put.get(0);
+        recheck = checking.prepare();
 
         Steps releasing = new Steps();
         releasing.when(isOwn(releasing.get(clients, ID).quiet()), () -> {
@@ -110,6 +119,15 @@ final class Programs {
         steps.get(clients, ID).expect(with("connection", CLAIM.connection())).quiet();
         body.accept(steps, CLAIM);
         return steps.prepare();
+    }
+
+    private RowStep putBack(Steps steps, RowStep present, BiConsumer<Steps, Claim> rows) {
+        Condition taken = all(present.found(), not(isOwn(present)));
+        steps.when(all(taken, not(isEarlier(present))), () -> steps.abort(TAKEN));
+        RowStep put = claim(steps);
+        steps.when(taken, () -> displace(steps, present));
+        rows.accept(steps, CLAIM);
+        return put;
     }
 
     private RowStep claim(Steps steps) {

@@ -37,6 +37,9 @@ public final class Registration {
     /** A time by which the call that admits it had been made. */
     volatile long askedBy = Long.MAX_VALUE;
 
+    /** Set if its rows may have been put back without its listener hearing of it. */
+    private volatile boolean restoreInDoubt;
+
     // The rest is guarded by this object. Futures and listeners run elsewhere.
     private State state = State.ADMITTING;
     /** Whether a call is in flight or waits its turn. Whoever ends that looks at what is to be done next. */
@@ -225,13 +228,20 @@ public final class Registration {
                 .putLong(admittedAt.position())
                 .array();
         Arguments arguments = arguments(during, Value.of(version));
-        during.db.run(registry.programs.restore, kept == null ? arguments : arguments.addAll(kept), (result, error) -> {
-            boolean again = error != null && Trouble.passes(error);
-            if (!again) {
-                onRestoreSettled(during, error);
-            }
-            endRepair(again);
-        });
+        // Writing every row again after missed notices could make the watch miss more, and so on for ever.
+        boolean checkOnly = !restoreInDoubt && during.lease.id().equals(term.lease.id());
+        Programs programs = registry.programs;
+        during.db.run(
+                checkOnly ? programs.recheck : programs.restore,
+                kept == null ? arguments : arguments.addAll(kept),
+                (result, error) -> {
+                    boolean again = error != null && Trouble.passes(error);
+                    restoreInDoubt = again && (restoreInDoubt || error instanceof TwinlogException.UnknownOutcome);
+                    if (!again) {
+                        onRestoreSettled(during, !checkOnly || (result != null && result.ran(programs.mended)), error);
+                    }
+                    endRepair(again);
+                });
     }
 
     private void endRepair(boolean again) {
@@ -242,10 +252,10 @@ public final class Registration {
         }
     }
 
-    private synchronized void onRestoreSettled(Term during, @Nullable TwinlogException error) {
+    private synchronized void onRestoreSettled(Term during, boolean written, @Nullable TwinlogException error) {
         if (error == null) {
             term = during;
-            if (state == State.LIVE) {
+            if (state == State.LIVE && written) {
                 registry.tell(listener::onRestored);
             }
         } else if (error.code() == ErrorCode.ABORTED && error.detail().equals(Programs.TAKEN)) {
