@@ -2,6 +2,91 @@
 
 An independent check of each promise against what clients sent and got back while real nodes failed.
 
+## Release 0.4.0
+
+The code checked last is `295d0687`. Both judges passed it on real machines, and so did 92,272 new simulator seeds.
+Earlier builds gave [five findings](#findings-in-040) that are now fixed. One earlier seed still fails on it, and failovers are slow on small machines.
+
+### How 0.4.0 was checked
+
+Nine nodes ran on VMs of 4 cores each, with the load on two more of 8 cores. Their network is slower than a real one, and their processors differ by up to a factor of two.
+Two judges ran side by side.
+
+- **The runner**, `twinlog faults --connect`, with its wave, recorded workload and checker.
+- **A second recorder and checker**, written from the manual, which use only the Java client, the registry and HTTP. They are not kept here. Nine clients write unique tokens to
+  90 hot rows of an ordered, an unordered and a disk table, each with an index. The checker replays the commits in version order, and every read must equal that replay.
+  Beside them run keyed HTTP writes, rows that expire, five brokers, eight watches, and a new column about every 3 s.
+
+Twenty-nine faults were planted in a real record, one at a time, and the second checker caught each. They include an old read, a missed row, a phantom, a wrong index read and a wrong count inside
+`db.transact`; an exception on old data; half a mixed commit; a skipped or repeated change; a keyed write that ran twice; an early expiry; a lost default; and a client ID that was live twice.
+
+The **full plan** has 13 faults in 400 s, under 60,000 transactions a second over 2 million devices. The lock manager is killed, then frozen. Three followers are killed. Four nodes are cut off from five,
+both ways and then twice one way. The second recorder is cut off for two of its brokers' TTLs. Three nodes lose power, a disk is wiped, and five lose power. Every node delays what it sends by 3 to 5 ms and loses 0.5%
+of it, and the lock manager is killed meanwhile. Then all nine lose power. A power cut drops the writes that were not synced.
+
+| commit | faults | the wave | the runner's history | second recorder |
+| --- | --- | --- | --- | --- |
+| `295d0687` | The full plan, with 2 resets | 28.3 million, none wrong or late | 118,706, passed | 1,106,089 records, passed |
+| `63cb58b6` | At 10,000 a second: 11 on the lock manager, 3 cuts and 5 resets, in 3 minutes | 2.4 million, none wrong; **36,904 late** | 51,739, passed | 340,398 records, passed |
+| `7b294134` | The full plan, with 2 resets | 28.5 million, none wrong; **1,572,799 late** | 114,460, passed | 1,069,515 records; **one wrong version** |
+| `ea582f32` | 5 in 95 s, with 1 reset | 11.8 million, none wrong; **254,892 late** | 47,005, passed | 314,904 records; **one wrong version**. A mistake in the recorder made its range reads fail |
+
+A late call missed the wave's deadline of 30 s, and that makes the runner fail the run.
+
+| commit | new simulator seeds | failed |
+| --- | --- | --- |
+| `295d0687` | 92,272 | 0 |
+| `63cb58b6` | 125,615 | 2 |
+| `7b294134` | 118,048 | 6 |
+| `ea582f32` | 107,370 | 5 |
+
+### The promises of 0.4.0
+
+Figures are from the second recorder's run on `295d0687`.
+
+| promise | how it was checked | result |
+| --- | --- | --- |
+| Disk writes last | Every node was asked for every hot row at the end, after three power cuts and a wiped disk | Held |
+| One serial order, in real time, across tables, ranges, indexes and counts | 149,814 commits, with 1,970,279 sightings of a row or of its absence | Held |
+| `db.transact` commits only if all that it read still holds | 88,429 of those commits. The function ran again in 35,225 calls | Held |
+| A function's exception is passed on only if its reads were true together | 22,116 exceptions, each matched to one moment within its call | Held |
+| A read on any node is current, and a stale read is true of its version | 47,298 reads and 16,392 stale reads, each bound to one node | Held |
+| Memory tables are whole or empty; a reset comes when a majority is lost, and only then | The replay, and the runner's log of faults: 2 losses, 2 resets | Held |
+| All or nothing, at most once; `not_applied` and `erased` leave nothing | 12,603 mixed commits and 27 erased calls. No call ended as `unknown` | Held |
+| Old locks never commit | Only by its effects: each attempt wrote its own tokens, and none of an abandoned attempt was seen | Held |
+| Watches are complete, ordered and free of repeats, with true old rows | 414,825 changes on six watches | Held |
+| A keyed request runs at most once, and gets its first answer from any node | 37,900 keys, with 129,492 results. After resets, 160 that wrote only memory ran again, and 6 that wrote to disk got only `unknown_outcome`. The manual allows both | Held |
+| No row expires early, each goes in the end, and a put with no TTL keeps its row | 24,856 watched expiries, 19,538 reads just before the time, and 4,884 rewritten rows | Held |
+| An added column has its default on every node, and transactions and watches go on | 142 columns, added to the hot tables | Held |
+| No client ID is live twice once things settle, and no device is dropped without a later rival | 154,212 admissions and 136,011 displacements. The 7,918 live connections equalled the table | Held |
+| Leases last their TTL, and then only their own rows go | The runner's checker alone | Held |
+| Nodes hold the same rows | `verify` on 4,730,076 rows and index entries | Held |
+| Progress | Commits resumed after each fault, with no command | Held, but for the open seed below |
+| Memory is bounded | | Not checked |
+
+### Findings in 0.4.0
+
+| finding | seen | state |
+| --- | --- | --- |
+| After a reset, the retry of a keyed disk write got another version than its first answer, at position 2<sup>62</sup>. It ran once | Twice on real nodes | Fixed in `ae631019`. Not seen in the 7 resets since |
+| A closed broker's admission had failed, but ran later and displaced a newer connection | 6 seeds, such as 7118000981 on `ea582f32` | Fixed in `7da3b861` |
+| A client's call was never answered while removed nodes kept running | 2 seeds, such as 7113000388 on `ea582f32` | Fixed in `be8db1df` |
+| A founder that lost its disk during the founding founded a second cluster | 2 seeds, such as 7117004596 on `ea582f32` | Fixed in `f3991156` |
+| A broker put its rows back for ever, and a replica never caught up | 2 seeds, such as 7212007133 on `7b294134` | Fixed in `295d0687` |
+| Seed 7313014308 makes no progress. The seats shrink to three, one of those reboots at once, and then another loses power. The rebooted node waits for two removed seats, and names `twinlog seats lost` for them. The simulated operator declares only the third seat lost | 1 seed, on `63cb58b6` and `295d0687` | **Open.** It is not known whether the wait is needed. The command that it names was not tried |
+| Under both loads, the wave stays below its rate for 10 to 20 s after a failover. On `295d0687` its calls waited up to about 16 s, and longer after a reset | Every run | **Open.** `f7506c63` may be why the last run had no late call, but one run cannot show that. With the wave alone, in one run each, a failover cost about 9 s on `63cb58b6` and 7 s on 0.3.0 |
+
+Seeds with the same message are counted together, and not all were traced.
+
+### Not checked in 0.4.0
+
+- The memory bound, the limits, overload rules, and that no call begins after its deadline.
+- On real machines: seat changes and `seats lost`; old, damaged, full or hung disks; middleboxes; clock jumps; read replicas.
+- The upgrade from 0.3.0, its client, backups, TLS and rights, 40 GB of disk tables, embedding and the Artemis plugin.
+- By the second recorder: unique indexes, leases, mirrors, dropped or renamed columns, keyed requests that fail or change the schema, a broker that dies, and the registry's `check`, `rows` and `cleanUp`.
+- No watch of the second recorder had a `gap`. The registry was judged only at the end, though most IDs had by then been left alone since their fault. Expiry was judged for being early, not for its 0.3 s.
+- An erased write may excuse one difference in each of its rows, and the counts of its rows until the reset.
+
 ## Release 0.3.0
 
 The code checked last is `5d8a1148`. No node gave a wrong answer. There was one finding: on a starved lock manager,
