@@ -84,6 +84,7 @@ it was written, and a later one may have overturned it. [The manual](../README.m
 - [The simulator, and whether it has teeth](simulator.md)
 - [Safety rules that no seed pinned](broken-rules.md)
 - [Fault testing on real processes](fault-testing.md)
+- [The targets of 0.4, met and missed](targets-0.4.md)
 - [The final check](final-check.md)
 - [The load driver](load-driver.md)
 - [The baseline](baseline.md)

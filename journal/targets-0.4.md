@@ -1,0 +1,112 @@
+# The targets of 0.4, met and missed
+
+**Result.** Blocking code now carries the wave, and a failure at peak costs callers far less. The wave did not double, Aeron Cluster is still twice as fast, and a stampede is still slow.
+
+*Final* figures are of 786e1ba3 and release 0.3.0 (b43f1ae), timed alternately, three runs each, with nine nodes and the driver on 32 AMD EPYC cores.
+In those no answer was wrong and no call failed. The others come from the entry that is linked, and were taken on earlier builds, mostly once.
+
+## Blocking code and overload
+
+| target | verdict | figure | how |
+| --- | --- | --- | --- |
+| Admissions as blocking code: 150,000 a second with p99 within 25 ms | Met | 15.2 to 20.0 ms in six runs of six | Final, with a touched heap. An [earlier build](checked-reads.md) had 26 to 32 ms that way, and 27 to 393 ms with an untouched heap, which was not tried again |
+| The whole wave as blocking code, with TLS and 40 brokers: 60,000 with p99 within 15 ms | Met once | 11.5 ms; the slowest call took 125 ms | Final, one run of `blocking`, whose driver has six carriers. An [earlier run](checked-reads.md) had 17 to 23 ms |
+| 40,000 open transactions keep 90% of the rate of 2,000 | Met once warm | 417,000 against 151,000 and 231,000; when cold, 99,000 against 120,000 | [One process, runs of 5 s](checked-reads.md) |
+| At five times the peak, 90% is in time: interactive transactions | Missed | 0.59, 0.38 and 0.57, at under twice the peak | [Three nodes, 4 s](one-life-for-every-call.md) |
+| The same for disk writes | Met at 4.8 times | 1.27; and 0.93 at three times the peak | The same. Above one, the peak's run did not fill the cluster |
+| The same for cold reads | Not measured at five times | 1.02 at 3.2 times; a second run did not end within its 35 s | The same |
+| A stampede keeps 70% of the calm rate, with no change of lock manager | Missed | 54% and 47%, with no change | [Two runs](one-life-for-every-call.md#the-stampede-is-not-solved) |
+| 1,000 threads on one row are no slower than on 0.3.0 | Unclear | 1,869 and 1,307 a second against 1,628 and 1,020; earlier, 1,424 and 1,180 against 1,230 and 1,754 | [`hot-row`](one-life-for-every-call.md), and [before it](checked-reads.md) |
+| The prepared wave is no slower than on 0.3.0 | Unclear: faster flat out, but with worse single seconds | [Below](#the-final-runs) | Final |
+
+## Speed
+
+| target | verdict | figure | how |
+| --- | --- | --- | --- |
+| The wave holds twice the rate of 0.3.0 | Missed | 500,000, 300,000 and at least 900,000, against 700,000, 600,000 and under 300,000 | Final, on a host whose load changed |
+| The rate that holds for five minutes; the prepared wave with TLS | Not measured | | |
+| Claims flat out, ahead of Aeron Cluster | Missed | 645,000 against 1,332,000, or 0.48 | Final, one run of 5 s |
+| 6.5 CPU-seconds for 100,000 at 60,000 tx/s, with no worse a median or p99 | Missed | 9.2 to 9.5 against 11.9 to 12.5. The latencies are alike | Final |
+| Nine separate machines reach a million a second or the network's limit, with no follower left behind | Missed | 579,000, and none was left behind. The limit was not established | [One run of 20 s](appliers.md) |
+| 1,000 clients keep 70% of the rate of nine | Missed | 33 to 40% | [Three runs of 6 s](transaction-cost.md) |
+| One secondary index keeps two thirds of the rate | Missed | 985,000 against 1,900,000, or 0.52 | [One run](appliers.md) |
+| A lease of 250,000 rows ends in 1.5 s | Met once | 1.26 s against 1.86 s. The wave's p99 meanwhile was 10.8 ms against 9.5 | [One run each](lease-rosters.md) |
+| The lock manager's CPU for a transaction halves; the client and driver take 3.5 µs | Missed | 5.9 µs; 4.5 to 4.8 µs | [Flat out](transaction-cost.md) |
+
+## Failures and the log's flow
+
+| target | verdict | figure | how |
+| --- | --- | --- | --- |
+| Killed at 350,000 tx/s: the slowest call takes 300 ms | Missed in two runs of three | 171, 472 and 333 ms | Final |
+| Frozen: 800 ms | Met | 629, 710 and 600 ms | Final |
+| p99 is back within 10 ms a second later | Met in two runs after a kill; missed after a freeze | 8.6, 218 and 9.8 ms; 445, 364 and 311 ms | Final, from one to two seconds after the fault |
+| The new lock manager's first second has 80% of the rate, flat out | Not measured flat out | At 350,000 offered, 306,000 to 357,000 against 101,000 to 120,000 | Final |
+| No call takes over 50 ms in a planned hand-over | Missed | 255 ms | [One run](warm-successor.md#not-done) |
+| A slow minority has no effect on callers | Nearly met | None with one slow follower. With four, one second had a p99 of 228 ms | [Nine machines, one run each](one-controller.md) |
+| Full links carry 85% of what they can, with no hand-over | Met once settled | 63,000 to 70,000 of 70,000 offered at 150 Mbit/s, after up to 8 s at 37,000 or more. At 500 Mbit/s, 49 to 50 MB/s of log, which is about 80% of the raw link | [Nine machines, three runs](one-controller.md); 90 to 94% in the simulator |
+| A restarted node is up in 5 s at 60,000 tx/s; in 15 s at 250,000 | Missed; met | 6.1 s; 9.3 s | [Nine machines, one run each](one-controller.md) |
+| 60,000 a second against cold disk tables does not collapse | Met on a small table | 57,900 a second, p99 403 ms, 111,339 attempts refused | Final, one run of 10 s on 250,000 rows. Neither 40 GB, the disk's speed nor the rate once warm was measured |
+| No hand-over without a sick machine | Missed once | None on full links or in the stampedes. The lead moved once in a [storm of transactions](one-life-for-every-call.md) | Single runs |
+
+## The registry and tables
+
+| target | verdict | figure | how |
+| --- | --- | --- | --- |
+| The registry admits within a fifth of the hand-written rate | Missed | 70% | [Three runs of 4 s](registry.md) |
+| No client ID is live twice, and no rightful device is dropped | Missed in one seed | No ID is live twice, but a cut-off broker's late admission can displace a device | [The simulator](registry.md#a-race-that-is-left) |
+| MQTT connects with and without the Artemis plugin | Measured | 2,573 to 4,621 a second with it; 2,441 to 4,344 without | [Three turns of 5 s](registry.md) |
+| Columns change at once, whatever the table's size | Met on small tables | 6 to 9 ms, on up to 100,000 rows | [One run](expiry-and-keys.md) |
+| A million rows go within a second of expiring, with the wave's p99 within 10 ms | Missed | 2.8 s and 16.7 ms | [One run on a disturbed machine](expiry-and-keys.md) |
+| Keyed requests and counts are timed | Measured | A keyed put takes 5 to 7 ms; a count of 10,000 rows 2 to 16 ms | [One run](expiry-and-keys.md) |
+
+## The final runs
+
+The rows are in the order in which they ran. Each is `scripts/ladder` and then `failover --rate 350000`. The host wait is the time that all cores waited for the host's, over both.
+
+| build | host wait, s | flat out, thousands | p99 in ms at each rate, in thousands | at 60,000: p50, p99, CPU-s | killed: gap, slowest call, ms |
+| --- | --- | --- | --- | --- | --- |
+| 0.3.0 | 42 | 701 | 600: 6.0; 700: 6.4; 800: 16 | 1.21, 2.15, 11.9 | 109, 1,104 |
+| new | 62 | 723 | 600: 108; 500: 5.9 | 1.24, 2.44, 9.5 | 85, 171 |
+| 0.3.0 | 33 | 645 | 600: 7.2; 700: 12.5 | 1.28, 2.41, 12.5 | 76, 914 |
+| new | 1,059 | 230 | 600: 4,698; 500: 159; 400: 11.5; 300: 3.9 | 1.20, 2.78, 9.2 | 94, 472 |
+| 0.3.0 | 963 | 277 | 600: 4,698; 500: 7,590; 400: 1,124; 300: 10.8 | 2.70, 6.63, 12.0 | 94, 806 |
+| new | 16 | 814 | 600: 6.0; 700: 5.6; 800: 7.3; 900: 7.3 | 1.19, 2.17, 9.3 | 114, 333 |
+
+Then `wave --rate 700000 --seconds 20` ran on new clusters, straight after the default warm-up. Neither build held it within 10 ms.
+
+| build | host wait, s | p50, ms | p99, ms | the worst second's p99, ms | CPU-s for 100,000 |
+| --- | --- | --- | --- | --- | --- |
+| 0.3.0 | 65, 4, 2 | 9.5, 5.7, 3.0 | 105, 20, 19 | 151, 26, 48 | 2.56, 2.29, 2.30 |
+| new | 49, 5, 7 | 4.0, 2.8, 2.8 | 54, 14, 57 | 103, 47, 104 | 2.58, 2.53, 2.55 |
+
+After `freeze --rate 350000` on 0.3.0, the gaps were 553, 491 and 538 ms, and the slowest calls took 1,890, 1,177 and 1,428 ms. The new build's gaps were 510, 479 and 519 ms.
+
+The blocking admissions read a user and its group from disk, rewrite one of a million client rows, and add to one of 100 counters. Their driver is a throwaway program that is not in the repository.
+It ran 5 s at each rate, from 10,000 a second upwards. At 60,000 the new build's p99 was 8.5 to 10.9 ms. Release 0.3.0 was swamped there in all three runs, and at 30,000 in one.
+
+## What is weak
+
+- The host's load moved the top rate more than the release did. One new run had a p99 of 108 ms at 600,000 on a fairly quiet host. At 700,000, every new run had one second with a p99 of 47 to 104 ms, on a quiet host too, and twice it was the fifteenth. The cause was not looked for; the heirs' drill is a suspect.
+- A transaction flat out costs about as much CPU as in 0.3.0, and a tenth more in a new cluster's first 20 s on a quiet host.
+- A failover is quick only if the heir has drilled. After a reset the lock manager may be cold.
+- Storms of interactive transactions, and the stampede, lose about half of the rate.
+- One row serves few blocking writers, and the wave's hottest client ID [can fall behind](checked-reads.md#hot-rows).
+- The figures on separate machines are single runs on a tunnelled network. None was taken on a real LAN, and the final failovers were on one machine only.
+
+## Figures of earlier releases
+
+These were not measured again. `git show b43f1ae:docs/performance.md` has their commands and conditions, and most are single runs.
+
+| release | measure | figure |
+| --- | --- | --- |
+| 0.3.0 | Every claim on one key | 205,000 to 279,000 a second on a busy host; 0.2.0 gave 413,000 to 466,000 |
+| 0.3.0 | Nine machines on links of 1 Gbit/s | 300,000 tx/s in two runs of three |
+| 0.2.0 | A majority restarts: the first commit; all two million devices are back | 0.6 s; 5.8 s more |
+| 0.2.0 | Admissions over HTTP; disk and mixed commits beside the wave | 144,000; 19,870 a second |
+| 0.2.0 | Ten million devices | 4.7 GB a node |
+| 0.2.0 | Every disk write slowed by 100 ms | No change in the wave's p99 |
+| 0.2.0 | 40 read replicas on separate machines, at 60,000 tx/s | No change for writers; a lag of 4 ms at p50, and 9 to 34 ms at p99 |
+| 0.2.0 | Cold disk tables of 17 GB on nine machines, at 60,000 tx/s | Holds, at p50 17 ms and p99 170 ms |
+| 0.2.0 | A wiped node gets 21 GB back under load | 111 s |
+| 0.2.0 | TLS with a credential, on separate machines | 5 to 8% less flat out, 0.1 to 0.2 ms more at p50, and 19 to 36% more CPU |
+| 0.2.0 | Claims flat out: Twinlog; SOFAJRaft; Valkey with `WAIT`; etcd with no fsync | 1,011,000; 551,000; 132,000; 9,100 a second, on a faster processor. On a quieter host the first three gave 1,042,000, 606,000 and 257,000 |
