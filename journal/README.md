@@ -29,6 +29,7 @@ it was written, and a later one may have overturned it. [The manual](../README.m
 
 ## Running transactions
 
+- [One life for every call](one-life-for-every-call.md)
 - [Reads that are checked at the commit](checked-reads.md)
 - [One request path, run by many workers](request-path.md)
 - [One loop, and running ahead of the log](sequencer.md)
@@ -81,10 +82,10 @@ it was written, and a later one may have overturned it. [The manual](../README.m
 
 ## Testing and measuring
 
+- [The targets of 0.4, met and missed](targets-0.4.md)
 - [The simulator, and whether it has teeth](simulator.md)
 - [Safety rules that no seed pinned](broken-rules.md)
 - [Fault testing on real processes](fault-testing.md)
-- [The targets of 0.4, met and missed](targets-0.4.md)
 - [The final check](final-check.md)
 - [The load driver](load-driver.md)
 - [The baseline](baseline.md)

@@ -162,3 +162,12 @@ of five copies, and 0.1 s to register. No copy was repeated. The five joiners ch
 
 The guess was that the first runs would be full of anomalies. There were none. What real processes added to the simulator was about catching
 up and about load, and it was found by expectations other than the checker's.
+## The run on 0.4.0
+
+At 295d0687, nine nodes on a quiet machine of 32 cores took the wave at 60,000 a second over two million devices. Of 56 scenarios, 49 passed, one failed, and six were not reached:
+`reboot-with-blank-disks`, `restored-everywhere`, `clock-jumps` and the three of `middleboxes`. In 54 million calls and 11 resets no answer was wrong and no call failed, and the history had no anomaly.
+
+**`all-lossy` failed, and its cause is not fixed.** The runner makes the nine machines lossy one after another, over three seconds. The lead left the fourth machine under two seconds after its own loss began, for one that had just
+become as lossy. That cost 90 ms with no commit. From reading `Checkup.loss`: the stalls must be spread over four slices of time, and must be towards most followers, but not both at once. So the first three followers' losses supplied the
+time, and the leader's own supplied the majority. The followers' reports still covered mostly healthy seconds. The likely fix is to require the majority in each slice. It has to keep `lossy-network` within its five seconds.
+

@@ -88,6 +88,10 @@ It ran 5 s at each rate, from 10,000 a second upwards. At 60,000 the new build's
 
 - The host's load moved the top rate more than the release did. One new run had a p99 of 108 ms at 600,000 on a fairly quiet host. At 700,000, every new run had one second with a p99 of 47 to 104 ms, on a quiet host too, and twice it was the fifteenth. The cause was not looked for; the heirs' drill is a suspect.
 - A transaction flat out costs about as much CPU as in 0.3.0, and a tenth more in a new cluster's first 20 s on a quiet host.
+- When every machine becomes lossy in turn, the lead can move for nothing. The scenario `all-lossy` [fails](fault-testing.md#the-run-on-040).
+- One simulator seed, 7313014308, [still fails](final-check.md): a rebooted node waits for seats that were removed.
+- On machines of four cores, the wave [stays below its rate](final-check.md) for 10 to 20 s after a failover.
+- The main source grew by about 8,700 lines, where it was meant to shrink.
 - A failover is quick only if the heir has drilled. After a reset the lock manager may be cold.
 - Storms of interactive transactions, and the stampede, lose about half of the rate.
 - One row serves few blocking writers, and the wave's hottest client ID [can fall behind](checked-reads.md#hot-rows).
