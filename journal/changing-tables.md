@@ -22,3 +22,9 @@ is still a valid row. Two of thirty seeds showed the flaw: a disk transaction th
 
 The rest travels as a failed index with the id 0. That is ugly, and it is the only field that the old client reads and ignores. In return the logs, copies, backups and
 the schema's feed did not change at all. The price is that such a client cannot read an added column.
+
+## Which names a row has
+
+The client first looked up a row's table by id whenever a column was read, and so got the newest names. After `drop count, rename cents to count`, a row that a program still held gave its cents
+for `count`, and a transaction of one read returned a value that was never true at its version. An answer now keeps the schema that its connection had when it came, or the caller's own if that is newer.
+An answer that was lost and asked for again may be older than both. If a name has passed between its columns meanwhile, reading the row throws. The alternative was a revision in every recorded outcome.

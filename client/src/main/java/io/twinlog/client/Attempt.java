@@ -250,7 +250,7 @@ final class Attempt {
     }
 
     private CompletableFuture<Result> nothingToSend() {
-        return answered(new Result(new Reply.Done(0, 0, 0, NO_RESULTS), client.catalog));
+        return answered(new Result(new Reply.Done(0, 0, 0, NO_RESULTS), client.catalog.newestNames()));
     }
 
     private CompletableFuture<Result> answered(Result result) {

@@ -1,6 +1,7 @@
 package io.twinlog.client;
 
 import io.twinlog.client.core.Call;
+import io.twinlog.client.core.Catalog;
 import io.twinlog.client.core.ClientCore;
 import io.twinlog.client.core.Statement;
 import io.twinlog.client.core.Timing;
@@ -192,8 +193,8 @@ record Calls(
         }
 
         @Override
-        protected void done(Reply.Done done) {
-            answer(new Result(done, client.catalog), null);
+        protected void done(Reply.Done done, Catalog.Names names) {
+            answer(new Result(done, names), null);
         }
 
         @Override

@@ -2,6 +2,7 @@ package io.twinlog.client;
 
 import static io.twinlog.client.Columns.with;
 
+import io.twinlog.client.core.Catalog;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
@@ -105,7 +106,9 @@ public final class KeyedCall {
     }
 
     private Result result(Version version, byte[] results) {
-        return new Result(new Reply.Done(0, version.epoch(), version.position(), results), calls.client().catalog);
+        Catalog catalog = calls.client().catalog;
+        return new Result(
+                new Reply.Done(0, version.epoch(), version.position(), results), catalog.namesOf(catalog.newest()));
     }
 
     /** Whoever ran the transaction has not noted its version, and may have died. The nodes' recent history has it. */

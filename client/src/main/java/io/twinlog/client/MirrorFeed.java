@@ -33,7 +33,7 @@ final class MirrorFeed {
 
     /** A new copy, made of pages from different moments, and whole once the watch has passed the last of them. */
     private final class Listing {
-        final RowMap rows = new RowMap(table);
+        final RowMap rows = new RowMap(table, calls.client().catalog);
 
         /** The watch has the last word on these keys, whatever a page says. */
         final Set<RowMap.Key> changed = new HashSet<>();
@@ -61,7 +61,7 @@ final class MirrorFeed {
         this.mailbox = mailbox;
         this.currency = currency;
         this.listener = listener;
-        this.rows = new RowMap(table);
+        this.rows = new RowMap(table, calls.client().catalog);
         this.listing = new Listing();
         this.scan = Scan.of(table.name()).prefix(leadingColumns(table, prefix)).limit(PAGE_ROWS);
         var unused = Watch.open(calls, table.name(), prefix, null, mailbox, this::onEvent)

@@ -5,7 +5,6 @@ import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.Fingerprint;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Results;
-import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.StepResult;
 import io.twinlog.protocol.StoredRow;
 import io.twinlog.protocol.Table;
@@ -21,15 +20,13 @@ public final class Result {
     private static final Comparator<StepResult> BY_STEP = Comparator.comparingInt(StepResult::step);
 
     private final Reply.Done done;
-    private final Catalog catalog;
-    private final Schema onArrival;
+    private final Catalog.Names names;
     /** Decoded on first use. Threads may race to do it, and get equal immutable lists. */
     private @Nullable List<StepResult> steps;
 
-    Result(Reply.Done done, Catalog catalog) {
+    Result(Reply.Done done, Catalog.Names names) {
         this.done = done;
-        this.catalog = catalog;
-        this.onArrival = catalog.newest();
+        this.names = names;
     }
 
     public long epoch() {
@@ -97,16 +94,16 @@ public final class Result {
     }
 
     /**
-     * The table that one of {@link #steps} names, even if it has since been dropped.
+     * The table that one of {@link #steps} names, as it was then.
      *
-     * @throws IllegalStateException if it was both made and dropped while this client heard from no node
+     * @throws IllegalStateException as {@link Row#table} does
      */
     public Table table(int id) {
-        return catalog.table(id, onArrival);
+        return names.table(id);
     }
 
     public Row toRow(int tableId, StoredRow stored) {
-        return new Row(tableId, catalog, onArrival, stored);
+        return new Row(tableId, names, stored);
     }
 
     /** The result as it was sent, in the form of {@link Results}. Do not change it. */
@@ -116,7 +113,7 @@ public final class Result {
 
     byte[] encodedForCheck() {
         ByteSink results = new ByteSink(done.result().length + Long.BYTES).writeRaw(done.result());
-        return Fingerprint.addSchemaRevision(results, onArrival).toByteArray();
+        return Fingerprint.addSchemaRevision(results, names.schema()).toByteArray();
     }
 
     private @Nullable StepResult find(int number, boolean quiet) {

@@ -4,7 +4,6 @@ import io.twinlog.client.core.Catalog;
 import io.twinlog.protocol.Column;
 import io.twinlog.protocol.ColumnType;
 import io.twinlog.protocol.ErrorCode;
-import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.StoredRow;
 import io.twinlog.protocol.Table;
 import io.twinlog.protocol.Value;
@@ -19,26 +18,28 @@ public final class Row {
     private static final int NARROW_COLUMNS = 16;
 
     private final int tableId;
-    private final Catalog catalog;
-    private final Schema onArrival;
+    private final Catalog.Names names;
     private final StoredRow stored;
     /** Decoded on first use. Threads may race to do it, and get equal immutable lists. */
     private @Nullable List<Value> columns;
 
-    Row(int tableId, Catalog catalog, Schema onArrival, StoredRow stored) {
+    Row(int tableId, Catalog.Names names, StoredRow stored) {
         this.tableId = tableId;
-        this.catalog = catalog;
-        this.onArrival = onArrival;
+        this.names = names;
         this.stored = stored;
     }
 
     /**
-     * It is looked up only when it is needed, so that a write which has committed never throws for want of it.
+     * The table as it was when the row was read. It is looked up only when it is needed, so that a write which has committed never throws for want of it.
      *
-     * @throws IllegalStateException if it was both made and dropped while this client heard from no node
+     * @throws IllegalStateException if it was made and dropped, or a name passed between its columns, while the answer was lost
      */
     public Table table() {
-        return catalog.table(tableId, onArrival);
+        return names.table(tableId);
+    }
+
+    Row with(Catalog.Names others) {
+        return new Row(tableId, others, stored);
     }
 
     public StoredRow stored() {

@@ -1,5 +1,6 @@
 package io.twinlog.client;
 
+import io.twinlog.client.core.Catalog;
 import io.twinlog.protocol.Keys;
 import io.twinlog.protocol.Table;
 import java.util.Arrays;
@@ -38,7 +39,11 @@ final class RowMap {
 
     private final Map<Key, Row> rows;
 
-    RowMap(Table table) {
+    /** The copy follows the table, so its columns do too. */
+    private final Catalog.Names names;
+
+    RowMap(Table table, Catalog catalog) {
+        names = catalog.newestNames();
         rows = table.keyColumns() == 1 ? new ConcurrentHashMap<>() : new ConcurrentSkipListMap<>();
     }
 
@@ -48,7 +53,7 @@ final class RowMap {
     }
 
     void put(Row row) {
-        rows.put(Key.of(row), row);
+        rows.put(Key.of(row), row.with(names));
     }
 
     void remove(Row row) {

@@ -79,22 +79,20 @@ public final class Watch implements AutoCloseable {
         }
     }
 
-    private WatchEvent decode(Reply.Changes batch) {
+    private WatchEvent decode(Reply.Changes batch, Catalog.Names names) {
         List<WatchEvent.Change> changes = new ArrayList<>(batch.changes().size());
         for (Reply.Change change : batch.changes()) {
             changes.add(new WatchEvent.Change(
                     new Version(batch.through().epoch(), change.position()),
-                    row(batch.tableId(), change.key(), change.oldValue()),
-                    row(batch.tableId(), change.key(), change.newValue()),
+                    row(names, batch.tableId(), change.key(), change.oldValue()),
+                    row(names, batch.tableId(), change.key(), change.newValue()),
                     change.cause()));
         }
         return new WatchEvent.Changes(changes, batch.through());
     }
 
-    /** A node that speaks version 1 of the protocol names no cause, but a row with no lease can only have been deleted. */
-    private @Nullable Row row(int tableId, byte[] key, byte @Nullable [] value) {
-        Catalog catalog = calls.core().catalog();
-        return value == null ? null : new Row(tableId, catalog, catalog.newest(), new StoredRow(key, value));
+    private static @Nullable Row row(Catalog.Names names, int tableId, byte[] key, byte @Nullable [] value) {
+        return value == null ? null : new Row(tableId, names, new StoredRow(key, value));
     }
 
     private final class Feed implements Subscription.Listener {
@@ -108,9 +106,11 @@ public final class Watch implements AutoCloseable {
 
         @Override
         public void onChanges(Reply.Changes batch, Runnable finished) {
+            Catalog catalog = calls.core().catalog();
+            Catalog.Names names = catalog.namesOf(catalog.newest());
             mailbox.execute(() -> {
                 try {
-                    tell(decode(batch));
+                    tell(decode(batch, names));
                 } finally {
                     finished.run();
                 }

@@ -2,6 +2,7 @@ package io.twinlog.protocol;
 
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Every table at one moment, in the order of their ids.
@@ -21,6 +22,21 @@ public record Schema(long revision, int nextId, List<Table> tables) {
 
     public Optional<Table> find(String name) {
         return tables.stream().filter(table -> table.name().equals(name)).findFirst();
+    }
+
+    public @Nullable Table withId(int id) {
+        for (int low = 0, high = tables.size() - 1; low <= high; ) {
+            int middle = (low + high) >>> 1;
+            Table table = tables.get(middle);
+            if (table.id() == id) {
+                return table;
+            } else if (table.id() < id) {
+                low = middle + 1;
+            } else {
+                high = middle - 1;
+            }
+        }
+        return null;
     }
 
     /** Throws a {@link Failure} if there is no such table. */

@@ -54,6 +54,9 @@ public abstract class Call {
     /** The schema that the client knew when it sent the call. */
     Schema sentUnder = Schema.EMPTY;
 
+    /** Whether it has been sent again, so that its answer may be that of an earlier lock manager. */
+    boolean resent;
+
     Reply.@Nullable Failed lastRefusal;
     /** In the queue for the lock manager, lowest first. Zero until it has joined. */
     long place;
@@ -96,7 +99,7 @@ public abstract class Call {
     }
 
     /** Exactly one of this and {@link #failed} is called, on the event thread. Neither may throw. */
-    protected abstract void done(Reply.Done done);
+    protected abstract void done(Reply.Done done, Catalog.Names names);
 
     protected abstract void failed(Reply.Failed failed);
 
@@ -193,6 +196,12 @@ public abstract class Call {
         return now.find(name)
                 .filter(table -> table.definition().storage() == Storage.DISK && idThen.equals(Optional.of(table.id())))
                 .isPresent();
+    }
+
+    /** A node that is behind the schema which the caller knew gives old values, but under the names that the caller means. */
+    final void onDone(Reply.Done done, Connection from, Catalog catalog) {
+        Schema last = from.schema().revision() > sentUnder.revision() ? from.schema() : sentUnder;
+        done(done, catalog.namesBetween(resent ? sentUnder : last, last));
     }
 
     void fail(ErrorCode code, String message) {

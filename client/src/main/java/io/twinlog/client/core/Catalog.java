@@ -16,6 +16,7 @@ public final class Catalog {
 
     private final Map<Integer, Table> byId = new ConcurrentHashMap<>();
     private final Queue<Table> dropped = new ArrayDeque<>();
+    private final Names newestNames = namesOf(Schema.EMPTY);
     private final long mostDroppedColumns;
     private long droppedColumns;
     private volatile Schema newest = Schema.EMPTY;
@@ -63,19 +64,56 @@ public final class Catalog {
         return newest;
     }
 
-    /** @param onArrival the newest when the answer came. It keeps the answer readable however long its holder keeps it. */
-    public Table table(int id, Schema onArrival) {
-        Table table = byId.get(id);
-        if (table == null) {
-            table = onArrival.tables().stream()
-                    .filter(old -> old.id() == id)
-                    .findAny()
-                    .orElse(null);
+    /** For rows whose columns are named as they are at each moment. */
+    public Names newestNames() {
+        return newestNames;
+    }
+
+    /** For rows that were made under this schema. */
+    public Names namesOf(Schema schema) {
+        return new Names(schema, schema);
+    }
+
+    /** For an answer that was lost and asked for again, and so may have been made under any schema from the first to the last. */
+    Names namesBetween(Schema first, Schema last) {
+        return new Names(first, last);
+    }
+
+    /** Stored rows hold no names of columns, and a name can pass from one column to another. So each answer keeps its own. */
+    public final class Names {
+        private final Schema first;
+        private final Schema last;
+
+        private Names(Schema first, Schema last) {
+            this.first = first;
+            this.last = last;
         }
-        if (table == null) {
-            throw new IllegalStateException("the call succeeded, but its rows cannot be read: their table (id " + id
-                    + ") was made and dropped while this client was out of touch");
+
+        public Schema schema() {
+            return last;
         }
-        return table;
+
+        /** @throws IllegalStateException if the client cannot know its columns */
+        public Table table(int id) {
+            Table table = last.withId(id);
+            table = table != null ? table : byId.get(id);
+            if (table == null) {
+                throw unreadable("their table (id " + id + ") was made and dropped while this client was out of touch");
+            }
+            Table before = first.revision() == last.revision() ? null : first.withId(id);
+            for (int slot = 0; before != null && slot < before.slotCount(); slot++) {
+                String name = before.columnAt(slot).name();
+                if (!name.equals(table.columnAt(slot).name())
+                        && table.definition().columns().stream()
+                                .anyMatch(column -> column.name().equals(name))) {
+                    throw unreadable("the name " + name + " passed to another column while the answer was lost");
+                }
+            }
+            return table;
+        }
+    }
+
+    private static IllegalStateException unreadable(String why) {
+        return new IllegalStateException("the call succeeded, but its rows cannot be read: " + why);
     }
 }

@@ -57,7 +57,7 @@ public final class ClientCore {
         nodes = new Nodes(driver, timing, settings, new Replies());
         locator = new Locator(nodes, driver.randomLong() | 1);
         session = new Session(timing, locator, catalog, this::nextSequence, this::onRefused);
-        localCalls = new LocalCalls(timing, nodes, locator, this::nextSequence, session, this::onRefused);
+        localCalls = new LocalCalls(timing, nodes, locator, catalog, this::nextSequence, session, this::onRefused);
         watches = new Watches(
                 timing, nodes, this::nextSequence, settings.holdings().changes());
         ticker = new Alarm(driver, timing, this::tick);
@@ -292,7 +292,7 @@ public final class ClientCore {
             if (reply instanceof Reply.Done done) {
                 sawEpoch(done.epoch());
                 if (!localCalls.onDone(done) && !watches.onDone(done) && connection == locator.manager()) {
-                    session.onDone(done);
+                    session.onDone(done, connection);
                 }
                 localCalls.beginWhatFits();
             } else if (reply instanceof Reply.Failed failed) {

@@ -84,6 +84,10 @@ final class Connection implements Link.Listener {
         held.clear();
     }
 
+    Schema schema() {
+        return schema;
+    }
+
     boolean welcomed() {
         return welcomed;
     }

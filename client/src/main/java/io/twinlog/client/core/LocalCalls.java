@@ -17,6 +17,7 @@ final class LocalCalls {
     private final Timing timing;
     private final Nodes nodes;
     private final Locator locator;
+    private final Catalog catalog;
     private final LongSupplier sequences;
     private final Session session;
     private final BiConsumer<Call, Reply.Failed> onRefused;
@@ -35,12 +36,14 @@ final class LocalCalls {
             Timing timing,
             Nodes nodes,
             Locator locator,
+            Catalog catalog,
             LongSupplier sequences,
             Session session,
             BiConsumer<Call, Reply.Failed> onRefused) {
         this.timing = timing;
         this.nodes = nodes;
         this.locator = locator;
+        this.catalog = catalog;
         this.sequences = sequences;
         this.session = session;
         this.onRefused = onRefused;
@@ -90,6 +93,7 @@ final class LocalCalls {
         } else {
             call.sequence = sequences.getAsLong();
             call.connection = connection;
+            call.sentUnder = catalog.newest();
             window.onSent(call, inFlight.size(), now);
             call.sendOn(connection, canMove(call) ? Math.min(call.runBy(), now + Timing.READ_PATIENCE) : call.runBy());
             inFlight.add(call);
@@ -144,7 +148,7 @@ final class LocalCalls {
         if (sent != null) {
             window.onProgress(timing.recent());
             window.onRan(sent, timing.recent());
-            sent.done(done);
+            sent.onDone(done, connectionOf(sent), catalog);
         }
         return sent != null;
     }

@@ -139,7 +139,10 @@ final class Session {
         known = new Request.FirstSent(attached.session(), attached.diskPosition());
         takeInFlight(call -> !call.wanted.getAsBoolean()).forEach(call -> call.abandon(true, UNWANTED));
         List<Call> harmless = takeInFlight(call -> !call.hasEffect);
-        inFlight.matching(call -> true).forEach(call -> call.sendOn(manager, call.runBy()));
+        inFlight.matching(call -> true).forEach(call -> {
+            call.resent = true;
+            call.sendOn(manager, call.runBy());
+        });
         for (Call call : harmless) {
             call.firstSent = null;
             if (call.command instanceof Command.Part) {
@@ -168,12 +171,12 @@ final class Session {
     }
 
     /** Only for the current attachment: an earlier one's refusal says nothing of the copy sent since. */
-    void onDone(Reply.Done done) {
+    void onDone(Reply.Done done, Connection manager) {
         Call call = settle(done.sequence());
         noteRan(call);
         if (call != null) {
             unconfirmedResultBytes += done.result().length;
-            call.done(done);
+            call.onDone(done, manager, catalog);
             afterAnswer();
         }
     }

@@ -9,12 +9,18 @@ import static io.twinlog.protocol.TableChange.NONE;
 import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twinlog.client.Arguments;
 import io.twinlog.client.Mirror;
 import io.twinlog.client.Prepared;
+import io.twinlog.client.Result;
 import io.twinlog.client.Row;
+import io.twinlog.client.RowStep;
 import io.twinlog.client.Scan;
+import io.twinlog.client.Steps;
+import io.twinlog.client.Twinlog;
+import io.twinlog.client.WatchEvent;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.IndexDefinition;
 import io.twinlog.protocol.Limits;
@@ -22,6 +28,8 @@ import io.twinlog.protocol.TableChange;
 import io.twinlog.protocol.TableDefinition;
 import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Version;
+import io.twinlog.simulation.SimulatedNode;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -127,8 +135,7 @@ class ChangeTableTest extends EngineScenario {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aTransactionDoesNotCarryAValueFromOneColumnToAnotherThatTookItsName(boolean locks) {
-        await(change(MEMORY, NONE.add("cents", INT64)));
-        run(steps -> steps.put(MEMORY, row("a", 1).and("cents", 100)));
+        putOneAndAHundredCents();
         CompletableFuture<Boolean> goOn = new CompletableFuture<>();
         var transaction = db.transactAsync(tx -> {
             if (locks) {
@@ -146,6 +153,84 @@ class ChangeTableTest extends EngineScenario {
 
         boolean cameFirst = await(transaction).version().compareTo(await(changed)) < 0;
         assertThat(get(MEMORY, "a").getLong("count")).isEqualTo(cameFirst ? 100 : 101);
+    }
+
+    private void putOneAndAHundredCents() {
+        await(change(MEMORY, NONE.add("cents", INT64)));
+        run(steps -> steps.put(MEMORY, row("a", 1).and("cents", 100)));
+    }
+
+    private void giveCentsTheNameOfCount(Twinlog client) {
+        await(client.tables().changeAsync(MEMORY, NONE.drop("count").rename("cents", "count")));
+        cluster.runFor(100 * MILLISECOND);
+    }
+
+    @Test
+    void aRowThatWasReadOrWatchedKeepsItsNamesWhileAMirrorTakesTheNewOnes() {
+        putOneAndAHundredCents();
+        Mirror mirror = await(db.mirrorAsync(MEMORY, List.of()));
+        List<Row> watched = new ArrayList<>();
+        await(db.watchAsync(MEMORY, List.of(), null, event -> {
+            if (event instanceof WatchEvent.Changes batch) {
+                batch.changes().forEach(change -> watched.add(change.row()));
+            }
+        }));
+        run(steps -> steps.update(MEMORY, row("a", 2)));
+        Row read = get(MEMORY, "a");
+        cluster.runFor(100 * MILLISECOND);
+
+        giveCentsTheNameOfCount(db);
+
+        assertThat(List.of(read, watched.getFirst()))
+                .allMatch(row -> row.getLong("count") == 2 && row.getLong("cents") == 100);
+        assertThat(mirror.get("a").orElseThrow().getLong("count")).isEqualTo(100);
+    }
+
+    @Test
+    void aTransactionOfOneReadReturnsWhatWasTrueAtItsVersion() {
+        putOneAndAHundredCents();
+        CompletableFuture<Boolean> goOn = new CompletableFuture<>();
+        var transaction = db.transactAsync(tx -> tx.getAsync(MEMORY, id("a"))
+                .thenCombine(goOn, (row, _) -> row.orElseThrow().getLong("count")));
+        assertWaits(transaction);
+        Version changed = await(change(MEMORY, NONE.drop("count").rename("cents", "count")));
+        goOn.complete(true);
+
+        assertThat(await(transaction).value())
+                .isEqualTo(await(transaction).version().compareTo(changed) < 0 ? 1 : 100);
+    }
+
+    @Test
+    void aStaleReadFromANodeThatIsBehindHasTheNamesThatItsCallerKnew() {
+        putOneAndAHundredCents();
+        cluster.runFor(100 * MILLISECOND);
+        SimulatedNode behind = follower();
+        cluster.isolate(List.of(behind));
+        giveCentsTheNameOfCount(db);
+
+        assertThat(await(on(behind).staleReads().getAsync(MEMORY, id("a")))
+                        .orElseThrow()
+                        .getLong("count"))
+                .isEqualTo(100);
+    }
+
+    @Test
+    void anAnswerThatWasLostWhileANameMovedIsNotReadWithTheWrongNames() {
+        putOneAndAHundredCents();
+        Steps steps = new Steps();
+        RowStep old = steps.put(MEMORY, row("a", 2));
+        stallReplies(FOR_EVER);
+        CompletableFuture<Result> call = db.runAsync(steps);
+        cluster.runFor(MILLISECOND);
+        process().task().pause();
+        giveCentsTheNameOfCount(cluster.connect());
+        process().openSockets().forEach(socket -> socket.sever(0));
+        process().task().resume();
+
+        Row row = await(call).row(old).orElseThrow();
+        assertThatThrownBy(() -> row.getLong("count"))
+                .isInstanceOf(IllegalStateException.class)
+                .hasMessageContainingAll("the call succeeded", "count");
     }
 
     @Test
