@@ -48,7 +48,7 @@ it was written, and a later one may have overturned it. [The manual](../README.m
 - [What a call costs the client](client-cost.md)
 - [How many threads run the wave, and where it ends](threads-by-load.md)
 - [Which thread touches which socket](threads-and-sockets.md)
-- [Buffers that each thread keeps](socket-buffers.md)
+- [Socket buffers that are kept](socket-buffers.md)
 - [What the lock manager's loop spends its time on](loop-speed.md)
 - [Doing a call's first work before it reaches the loop](work-before-the-loop.md)
 - [Two threads taking turns at the loop](taking-turns.md)

@@ -53,6 +53,19 @@ Its effect on speed was not measured.
 G1 was tried once beside the parallel collector, on the same crowd. The lock manager spent 19 s of the run in pauses against 21 s, and G1's own tables took
 49 MiB against 19. The parallel collector stays.
 
+### The share was too small
+
+In 0.4.0 the crowd took a node of `1g` past its setting in a build on 32 cores. It had passed on eight, where a node has fewer threads. With the JVM told of 32 cores it reached 1,040 MiB.
+
+| part of the process's share | MiB, from the JVM's own tracking and `smaps` |
+| --- | --- |
+| Mapped files, classes, code, stacks and the collector's tables | About 160 |
+| The compilers' working memory | 80 to 111 at its peak, on every node. Nobody had counted it |
+| Socket buffers | 89 on the lock manager. With [one shelf for all threads](socket-buffers.md) and smaller caches, 46, and 83 at the peak |
+| Spare huge pages | About 10 |
+
+The smaller buffers alone left the node at 1,022 MiB. A limit on each compilation was not tried, because it leaves the largest and hottest methods slow. So the share is now 368 MiB, and memory tables lose 76.
+
 ## Lending
 
 With 1,251 MiB for tables, fixed shares would have left the window, the history and the cache 69 MiB together, for ever. They now borrow

@@ -1,4 +1,4 @@
-# Buffers that each thread keeps
+# Socket buffers that are kept
 
 ## The problem
 
@@ -14,7 +14,8 @@ and the buffer in which TLS joins a cut-off record to the next read.
 | Chunks of 4 MiB | No slow cluster in ten. But the same cliff is still there, at a megabyte in use |
 | One read buffer for each thread | The TLS and HTTP decoders keep what they have not used, so each would need a copy of its own. It does nothing for writes |
 | A larger limit for Netty's own caches | It is a property of the whole JVM, which an embedded node cannot set. It bounds the count of each size, and not the bytes |
-| **Each thread keeps up to 2 MiB of the large buffers that it has freed** | Chosen (`KeptBuffers`). It lies under every socket, whoever holds a buffer and for however long |
+| Each thread keeps up to 2 MiB of the large buffers that it has freed | Built first. On 32 cores a node has nearly thirty such threads, and its socket buffers reached 89 MiB, which helped to take it [past its memory](counted-budget.md#the-share-was-too-small) |
+| **The process keeps up to 8 MiB of the large buffers that it has freed** | Chosen (`KeptBuffers`). It lies under every socket, whoever holds a buffer and for however long |
 
 The pool's own settings moved from the launcher's flags into that class, so an embedded node has them too.
 

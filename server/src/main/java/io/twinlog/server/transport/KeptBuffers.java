@@ -4,35 +4,28 @@ import io.netty.buffer.AbstractByteBufAllocator;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.buffer.UnpooledDirectByteBuf;
-import io.netty.util.concurrent.FastThreadLocal;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 
 /**
  * The buffers of all of a node's sockets. Netty's pool keeps small ones with each thread. For a large one it may get a
  * whole chunk from the system, zero it and give it back, every time, depending on what else happens to be in use. So here
- * each thread keeps its large buffers too.
+ * large buffers are kept too. All threads share them, so that what is kept does not grow with the number of cores.
  */
 public final class KeptBuffers extends AbstractByteBufAllocator {
     public static final KeptBuffers SHARED = new KeptBuffers();
 
     private static final int MOST_SMALL_BYTES = 32 << 10;
-    private static final int MOST_KEPT_BYTES = 2 << 20;
+    private static final int MOST_LARGE_BYTES = 2 << 20;
+    private static final int MOST_KEPT_BYTES = 8 << 20;
 
     /** One arena on the heap and four off it, with chunks of 1 MiB. Netty's own choice keeps about 60 MiB more. */
-    final PooledByteBufAllocator pool = new PooledByteBufAllocator(true, 1, 4, 8 << 10, 7, 256, 64, false);
+    final PooledByteBufAllocator pool = new PooledByteBufAllocator(true, 1, 4, 8 << 10, 7, 32, 4, false);
 
-    private final FastThreadLocal<Shelf> shelves = new FastThreadLocal<>() {
-        @Override
-        protected Shelf initialValue() {
-            return new Shelf();
-        }
+    /** The free large blocks. The latest comes first, since it may still be in a processor's cache. */
+    private final ArrayDeque<ByteBuf> shelf = new ArrayDeque<>();
 
-        @Override
-        protected void onRemoval(Shelf shelf) {
-            shelf.blocks.forEach(ByteBuf::release);
-        }
-    };
+    private int keptBytes;
 
     private KeptBuffers() {
         super(true);
@@ -40,15 +33,15 @@ public final class KeptBuffers extends AbstractByteBufAllocator {
 
     @Override
     protected ByteBuf newDirectBuffer(int capacity, int maxCapacity) {
-        if (capacity <= MOST_SMALL_BYTES || capacity > MOST_KEPT_BYTES) {
+        if (capacity <= MOST_SMALL_BYTES || capacity > MOST_LARGE_BYTES) {
             return pool.directBuffer(capacity, maxCapacity);
         }
-        ByteBuf block = shelves.get().take(Integer.highestOneBit(capacity - 1) << 1);
+        ByteBuf block = take(Integer.highestOneBit(capacity - 1) << 1);
         return new UnpooledDirectByteBuf(this, block.nioBuffer(0, capacity), maxCapacity) {
             @Override
             protected void deallocate() {
                 super.deallocate();
-                shelves.get().putBack(block);
+                putBack(block);
             }
         }.clear();
     }
@@ -63,31 +56,25 @@ public final class KeptBuffers extends AbstractByteBufAllocator {
         return true;
     }
 
-    /** One thread's free blocks. The latest comes first, since it is still in the processor's cache. */
-    private final class Shelf {
-        private final ArrayDeque<ByteBuf> blocks = new ArrayDeque<>();
-        private int keptBytes;
-
-        ByteBuf take(int bytes) {
-            for (Iterator<ByteBuf> each = blocks.iterator(); each.hasNext(); ) {
-                ByteBuf block = each.next();
-                if (block.capacity() == bytes) {
-                    each.remove();
-                    keptBytes -= bytes;
-                    return block;
-                }
+    private synchronized ByteBuf take(int bytes) {
+        for (Iterator<ByteBuf> each = shelf.iterator(); each.hasNext(); ) {
+            ByteBuf block = each.next();
+            if (block.capacity() == bytes) {
+                each.remove();
+                keptBytes -= bytes;
+                return block;
             }
-            return pool.directBuffer(bytes, bytes);
         }
+        return pool.directBuffer(bytes, bytes);
+    }
 
-        void putBack(ByteBuf block) {
-            blocks.addFirst(block);
-            keptBytes += block.capacity();
-            while (keptBytes > MOST_KEPT_BYTES) {
-                ByteBuf oldest = blocks.removeLast();
-                keptBytes -= oldest.capacity();
-                oldest.release();
-            }
+    private synchronized void putBack(ByteBuf block) {
+        shelf.addFirst(block);
+        keptBytes += block.capacity();
+        while (keptBytes > MOST_KEPT_BYTES) {
+            ByteBuf oldest = shelf.removeLast();
+            keptBytes -= oldest.capacity();
+            oldest.release();
         }
     }
 }
