@@ -3,6 +3,7 @@ package io.twinlog.server.admin;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.twinlog.core.callers.ClientConnection;
+import io.twinlog.core.cluster.ClusterStatus;
 import io.twinlog.core.cluster.OrderResult;
 import io.twinlog.core.cluster.Seat;
 import io.twinlog.core.engine.EngineStatus;
@@ -121,9 +122,11 @@ public final class AdminActions implements AdminHandler {
         return Json.parse(command.argument()).allowOnly(List.of("seats")).field("seats");
     }
 
+    /** A node that has rebooted may wait for a seat that was removed, if its settings still list it. */
     private String knownSeat(Input name) {
-        if (node.cluster().status().seats().stream()
-                .noneMatch(seat -> seat.name().equals(name.text()))) {
+        ClusterStatus status = node.cluster().status();
+        if (status.seats().stream().noneMatch(seat -> seat.name().equals(name.text()))
+                && !status.awaitedSeats().contains(name.text())) {
             throw name.bad("there is no seat " + Failure.quote(name.text()));
         }
         return name.text();

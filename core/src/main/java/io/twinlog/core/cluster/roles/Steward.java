@@ -80,10 +80,6 @@ final class Steward {
                             + roster.epoch().number());
         }
         for (String seat : order.seats()) {
-            if (!roster.allSeats().contains(seat)) {
-                return finished(
-                        order, false, "the seats are " + String.join(", ", roster.allSeats()) + ", and no others");
-            }
             if (seat.equals(context.name()) || peers.get(seat).heard()) {
                 return waiting(order, seat + " is answering, so it is not lost");
             }

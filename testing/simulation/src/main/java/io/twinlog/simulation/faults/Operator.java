@@ -141,7 +141,7 @@ public final class Operator {
 
     /** Tells a node that those without power are lost, and starts them once it has answered. */
     public void declareLost(boolean thenStartThem) {
-        declareLost(node -> !node.host().powered(), thenStartThem);
+        declareLost(node -> inService().contains(node) && !node.host().powered(), thenStartThem);
     }
 
     /** Does what a node's status asks for, about the seats that really are stopped. */
@@ -153,7 +153,7 @@ public final class Operator {
     }
 
     private void declareLost(Predicate<SimulatedNode> lost, boolean thenStartThem) {
-        List<SimulatedNode> dead = inService().stream()
+        List<SimulatedNode> dead = cluster.nodes().stream()
                 .filter(node -> !node.isReplica())
                 .filter(lost)
                 .toList();

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twinlog.core.cluster.ClusterSettings;
+import io.twinlog.core.cluster.OrderResult;
 import io.twinlog.core.cluster.disk.RestoreMark;
 import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.core.port.WriteBatch;
@@ -49,6 +50,29 @@ class DisksTest {
             first.forEach(ToyNode::start);
             all.expectAgreement(all.nodes);
             assertThat(all.nodes).allMatch(node -> node.cluster.clusterId() == cluster);
+        }
+    }
+
+    /** For all that the rebooted node can prove, the seats in its settings have come back, and have committed with it. */
+    @Test
+    void aWaitForRemovedSeatsEndsWithTheCommandThatItNames() {
+        for (long seed = 0; seed < 10; seed++) {
+            ToyCluster all = ToyCluster.running(seed, 5);
+            List<ToyNode> kept = List.copyOf(all.nodes.subList(0, 3));
+            ToyNode rebooted = kept.getFirst();
+            ClusterSettings withFiveSeats = rebooted.settings;
+            assertThat(all.changeSeats(rebooted, kept).done()).isTrue();
+            all.expectAgreement(kept);
+            all.nodes.stream().filter(node -> node != kept.get(1)).forEach(ToyNode::cutPower);
+            rebooted.settings = withFiveSeats;
+            rebooted.start();
+            all.world.runFor(10 * SECOND);
+
+            List<String> awaited = rebooted.cluster.status().awaitedSeats();
+            assertThat(awaited).containsExactly("n3", "n4", "n5");
+            OrderResult result = all.order(done -> rebooted.cluster.declareLost(awaited, done), rebooted);
+            assertThat(result.done()).as(result.message()).isTrue();
+            all.expectAgreement(kept.subList(0, 2));
         }
     }
 
