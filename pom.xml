@@ -266,6 +266,8 @@
         <version>3.5.5</version>
         <configuration>
           <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow --add-opens java.base/jdk.internal.misc=ALL-UNNAMED</argLine>
+          <!-- One test JVM for every ten cores. Some tests start whole clusters. -->
+          <forkCount>0.1C</forkCount>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <useManifestOnlyJar>false</useManifestOnlyJar>
         </configuration>
