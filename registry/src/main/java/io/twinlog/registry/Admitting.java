@@ -6,24 +6,31 @@ import io.twinlog.client.Twinlog;
 import io.twinlog.client.TwinlogException;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Value;
+import io.twinlog.protocol.Version;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One admission, from the call to its answer. If it meets the end of a term it is tried again in the next, as a new connection,
- * so that a notice about the first try cannot close the second.
+ * One admission, from the call to its answer. It is tried again if it meets the end of a term, or an owner that its broker has
+ * not seen. Each try is a new connection, so that a notice about one cannot close the next.
  */
 final class Admitting {
     private static final long LEAST_TRY_NANOS = Duration.ofMillis(50).toNanos();
+
+    private static final long LEAST_PROMPT_NANOS = Duration.ofSeconds(1).toNanos();
 
     private final Registry registry;
     private final String clientId;
     private final Arguments arguments;
     private final Listener listener;
-    private final long deadline;
+    private final long askedAt;
     private final CompletableFuture<Admission> outcome;
-    private int retries;
+    private int tries;
+    /** It may displace only the connections that began before this. */
+    private Version seen;
+    /** The version of its first look at the owner. */
+    private Version beganBy = Version.ZERO;
     /** Set if a try may have displaced someone before a reset, so that "not applied" would be untrue. */
     private @Nullable TwinlogException erased;
 
@@ -32,7 +39,8 @@ final class Admitting {
         this.clientId = clientId;
         this.arguments = arguments.copy();
         this.listener = listener;
-        this.deadline = registry.threads.now() + registry.timeoutNanos;
+        this.seen = registry.seen;
+        this.askedAt = registry.threads.now();
         this.outcome = registry.threads.newFuture();
     }
 
@@ -44,43 +52,34 @@ final class Admitting {
     private void send() {
         Registration registration = registry.newRegistration(clientId, listener, arguments);
         Term during = registration.term();
-        Arguments all = registration.arguments(during, Value.NULL).addAll(arguments);
+        Arguments all = registration
+                .arguments(during, positionIn(during, seen), positionIn(during, beganBy))
+                .addAll(arguments);
         TwinlogException end = registry.enrol(registration);
         if (end != null) {
             outcome.completeExceptionally(end);
             return;
         }
-        long timeout = retries == 0 ? registry.timeoutNanos : Math.max(timeLeft(), LEAST_TRY_NANOS);
-        Twinlog db = retries == 0 ? during.db : during.db.withTimeout(Duration.ofNanos(timeout));
+        Twinlog db = tries++ == 0 ? during.db : forTheTimeLeft(during.db);
         db.run(registry.programs.admit, all, (result, error) -> {
             if (result != null) {
                 succeed(registration, result);
-            } else if (error instanceof TwinlogException.UnknownOutcome) {
-                registration.onNotAdmitted(true);
-                failOnceHarmless(registration, timeout, error);
             } else if (error != null) {
-                registration.onNotAdmitted(false);
+                registration.onNotAdmitted(error instanceof TwinlogException.UnknownOutcome);
                 retryOrFail(error);
             }
         });
-        registration.askedBy = registry.threads.now();
     }
 
-    /**
-     * A client that closes gives its calls up early, and they can still run until their deadlines. A device that was refused
-     * before then could connect elsewhere and be displaced by this try.
-     */
-    private void failOnceHarmless(Registration registration, long timeout, TwinlogException error) {
-        long left = timeout - Math.max(0, registry.threads.now() - registration.askedBy);
-        if (registry.db.isClosed() && left > 0) {
-            registry.threads.after(left, () -> outcome.completeExceptionally(error));
-        } else {
-            outcome.completeExceptionally(error);
-        }
+    /** Null is less than any position. */
+    private static Value positionIn(Term term, Version version) {
+        return version.epoch() == term.lease.epoch() ? Value.of(version.position()) : Value.NULL;
     }
 
     private void succeed(Registration registration, Result result) {
-        registration.onAdmitted(result.version());
+        Version version = result.version();
+        registry.seen = version;
+        registration.onAdmitted(version);
         if (!outcome.complete(new Admission(registration, result, registry.programs.admitted))) {
             // The caller has cancelled the future, or let it time out.
             registration.release();
@@ -90,20 +89,53 @@ final class Admitting {
 
     private void retryOrFail(TwinlogException error) {
         erased = error instanceof TwinlogException.Erased ? error : erased;
-        if (!Trouble.endsTerm(error)) {
-            outcome.completeExceptionally(erased != null && error.retryable() ? erased : error);
-        } else if (timeLeft() > LEAST_TRY_NANOS && !outcome.isDone()) {
-            registry.retryLater(retries++, this::send);
+        if (Trouble.isAbort(error, Programs.UNSEEN)) {
+            lookAndRetry();
+        } else if (!Trouble.endsTerm(error)) {
+            fail(error);
+        } else if (isWanted()) {
+            registry.retryLater(tries - 1, this::send);
         } else {
-            outcome.completeExceptionally(
-                    erased != null
-                            ? erased
-                            : TwinlogException.of(
-                                    ErrorCode.UNAVAILABLE, "this broker's lease has ended, and it has no new one yet"));
+            refuse("this broker's lease has ended, and it has no new one yet");
         }
     }
 
-    private long timeLeft() {
-        return deadline - registry.threads.now();
+    private void lookAndRetry() {
+        forTheTimeLeft(registry.db).run(registry.programs.look, Arguments.of(clientId), (result, error) -> {
+            if (error != null) {
+                fail(error);
+            } else if (result == null || !isWanted() || !isPrompt()) {
+                refuse("this admission was delayed, and another connection may have taken the client ID meanwhile");
+            } else {
+                seen = result.version();
+                beganBy = beganBy.epoch() == seen.epoch() ? beganBy : seen;
+                send();
+            }
+        });
+    }
+
+    private void refuse(String reason) {
+        fail(TwinlogException.of(ErrorCode.UNAVAILABLE, reason));
+    }
+
+    private void fail(TwinlogException error) {
+        outcome.completeExceptionally(erased != null && error.retryable() ? erased : error);
+    }
+
+    /** A device that has waited for longer may have given up, so an owner that is new by then may be the device itself. */
+    private boolean isPrompt() {
+        return waited() <= Math.max(LEAST_PROMPT_NANOS, registry.timeoutNanos / 10);
+    }
+
+    private boolean isWanted() {
+        return !outcome.isDone() && registry.timeoutNanos - waited() > LEAST_TRY_NANOS;
+    }
+
+    private Twinlog forTheTimeLeft(Twinlog db) {
+        return db.withTimeout(Duration.ofNanos(Math.max(registry.timeoutNanos - waited(), LEAST_TRY_NANOS)));
+    }
+
+    private long waited() {
+        return registry.threads.now() - askedAt;
     }
 }

@@ -8,10 +8,18 @@ public final class Claim {
     static final Claim INSTANCE = new Claim();
 
     /** Every program of a registry starts with the same arguments, in the order of {@link Registration#arguments}. */
-    private static final int OWN_ARGUMENTS = 5;
+    private static final int OWN_ARGUMENTS = 6;
 
     static final Expression SLOT = Terms.arg(3);
-    static final Expression ADMITTED_AT = Terms.arg(4);
+
+    /** The position that the broker had seen when it sent an admission. When a row is put back, that of its admission. */
+    static final Expression SEEN = Terms.arg(4);
+
+    /** Only in an admission's later tries: a position that the log had not passed when it began. */
+    static final Expression BEGAN_BY = Terms.arg(5);
+
+    /** Only when a row is put back: the version of its admission. */
+    static final Expression ADMITTED_AT = Terms.arg(5);
 
     private Claim() {}
 

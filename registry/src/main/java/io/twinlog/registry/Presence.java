@@ -20,7 +20,8 @@ final class Presence {
     interface Events {
         void onNewTerm();
 
-        void onDisplaced(String connection);
+        /** The connection was displaced, or another broker asks whether it is live. */
+        void onNotice(String connection, boolean isQuestion);
 
         /** No term will follow. */
         void onEnded(TwinlogException cause);
@@ -104,7 +105,7 @@ final class Presence {
             for (WatchEvent.Change change : batch.changes()) {
                 Row notice = change.newRow();
                 if (notice != null) {
-                    events.onDisplaced(notice.getString("connection"));
+                    events.onNotice(notice.getString("connection"), notice.getBoolean("isQuestion"));
                 }
             }
         } else if (event instanceof WatchEvent.Gap) {

@@ -3,16 +3,21 @@ package io.twinlog.registry;
 import static io.twinlog.client.Columns.with;
 import static io.twinlog.client.TableBuilder.memoryTable;
 import static io.twinlog.client.Terms.all;
+import static io.twinlog.client.Terms.any;
 import static io.twinlog.client.Terms.compare;
 import static io.twinlog.client.Terms.equal;
 import static io.twinlog.client.Terms.not;
 import static io.twinlog.client.Terms.value;
+import static io.twinlog.protocol.ColumnType.BOOL;
 import static io.twinlog.protocol.ColumnType.BYTES;
 import static io.twinlog.protocol.ColumnType.INT64;
 import static io.twinlog.protocol.ColumnType.STRING;
+import static io.twinlog.protocol.program.Condition.Relation.GE;
+import static io.twinlog.protocol.program.Condition.Relation.LT;
 
 import io.twinlog.client.Columns;
 import io.twinlog.client.Prepared;
+import io.twinlog.client.Result;
 import io.twinlog.client.RowStep;
 import io.twinlog.client.Steps;
 import io.twinlog.protocol.TableDefinition;
@@ -26,9 +31,12 @@ import java.util.function.BiConsumer;
 /**
  * A registry's two tables and its transactions.
  *
- * <p>A row of the clients says who has an ID. One that was put back also says when its connection was admitted, so that of
- * two connections which both come back the later keeps the ID. A row without that was written by an admission, which is
- * then later than any that has lost its row.
+ * <p>A row of the clients says who has an ID. Its {@code since} is a position that the log had not passed when the row was asked for,
+ * and {@code seen} is one that it had reached. An admission displaces a row only if its own {@code seen} is after the row's {@code since}.
+ * So one that is held up in the network cannot displace a connection that came after it was sent.
+ *
+ * <p>A row that was put back has {@code admittedAt}, so that of two connections which both come back the later keeps the ID. A row
+ * without it was written by an admission. If that may have been held up, the one that comes back asks its broker to vouch for it.
  *
  * <p>A takeover leaves a notice for the loser's broker, in the same transaction. Only the watch on the notices matters, so
  * they overwrite each other in a fixed number of slots and need no clearing.
@@ -40,20 +48,59 @@ final class Programs {
     /** The reason with which putting a row back is aborted. */
     static final String TAKEN = "a later connection has the client ID";
 
+    /** The reason with which an admission is aborted if the owner may have come after it was sent. */
+    static final String UNSEEN = "the client ID has an owner that this broker has not seen";
+
+    private static final Expression NULL = value(Value.NULL);
     private static final Claim CLAIM = Claim.INSTANCE;
     private static final Columns ID = with("id", CLAIM.clientId());
+
+    /** A transaction that may put a connection's row back, or else ask the broker of the row that it found. */
+    final class Restoration {
+        final Prepared program;
+        private final List<RowStep> putAndQuestion = new ArrayList<>();
+
+        Restoration(BiConsumer<Steps, Claim> rows, boolean evenIfPresent) {
+            Steps steps = new Steps();
+            RowStep present = steps.get(clients, ID).quiet();
+            Condition taken = all(present.found(), not(isOwn(present)));
+            Expression admittedAt = present.column("admittedAt");
+            Condition isAdmission = equal(admittedAt, NULL);
+            Runnable putBack = () -> {
+                steps.when(
+                        all(taken, any(isAdmission, compare(admittedAt, GE, Claim.ADMITTED_AT))),
+                        () -> steps.abort(TAKEN));
+                putAndQuestion.add(0, claim(steps, with("admittedAt", Claim.ADMITTED_AT)));
+                steps.when(taken, () -> displace(steps, present));
+                rows.accept(steps, CLAIM);
+            };
+            steps.when(
+                    all(taken, isAdmission, compare(present.column("seen"), LT, Claim.SEEN)),
+                    () -> putAndQuestion.add(notice(steps, present, true)),
+                    evenIfPresent ? putBack : () -> steps.when(not(isOwn(present)), putBack));
+            program = steps.prepare();
+        }
+
+        boolean wrote(Result result) {
+            return result.ran(putAndQuestion.get(0));
+        }
+
+        boolean asked(Result result) {
+            return result.ran(putAndQuestion.get(1));
+        }
+    }
 
     final String clients;
     final String notices;
     final Prepared admit;
     final RowStep admitted;
-    final Prepared restore;
+    final Restoration restore;
     /** Like {@link #restore}, but it writes nothing if the connection still has its row. */
-    final Prepared recheck;
-    /** The step of {@link #recheck} that puts the row back. */
-    final RowStep mended;
+    final Restoration recheck;
 
     final Prepared release;
+    /** It is run for its version, which is later than the present owner's. */
+    final Prepared look;
 
     private final String broker;
     private final BiConsumer<Steps, Expression> cleanUp;
@@ -71,21 +118,22 @@ final class Programs {
 
         Steps admission = new Steps();
         check.accept(admission, CLAIM);
-        admitted = claim(admission);
-        admission.when(admitted.found(), () -> displace(admission, admitted));
+        admitted = claim(admission, with("seen", Claim.SEEN));
+        admission.when(admitted.found(), () -> {
+            admission.when(
+                    compare(admitted.column("since"), GE, Claim.SEEN),
+                    () -> admission.abort(UNSEEN));
+            // Without this, each of many rivals would be new to all the others, and only one could win in each round.
+            admission.when(
+                    not(equal(Claim.BEGAN_BY, NULL)),
+                    () -> admission.update(clients, ID.and("since", Claim.BEGAN_BY)).lease(CLAIM.lease()).quiet());
+            displace(admission, admitted);
+        });
         rows.accept(admission, CLAIM);
         admit = admission.prepare();
 
-        Steps restoration = new Steps();
-        putBack(restoration, restoration.get(clients, ID).quiet(), rows).quiet();
-        restore = restoration.prepare();
-
-        Steps checking = new Steps();
-        RowStep present = checking.get(clients, ID).quiet();
-        List<RowStep> put = new ArrayList<>();
-        checking.when(not(isOwn(present)), () -> put.add(putBack(checking, present, rows)));
-        mended = put.get(0);
-        recheck = checking.prepare();
+        restore = new Restoration(rows, true);
+        recheck = new Restoration(rows, false);
 
         Steps releasing = new Steps();
         releasing.when(isOwn(releasing.get(clients, ID).quiet()), () -> {
@@ -93,6 +141,10 @@ final class Programs {
             cleanUp.accept(releasing, CLAIM.connection());
         });
         release = releasing.prepare();
+
+        Steps looking = new Steps();
+        looking.get(clients, ID).quiet();
+        look = looking.prepare();
     }
 
     TableDefinition clientsTable() {
@@ -100,6 +152,8 @@ final class Programs {
                 .key("id", STRING)
                 .column("broker", STRING)
                 .column("connection", STRING)
+                .column("since", INT64)
+                .column("seen", INT64)
                 .column("admittedAt", BYTES)
                 .unordered()
                 .build();
@@ -110,7 +164,7 @@ final class Programs {
                 .key("broker", STRING)
                 .key("slot", INT64)
                 .column("connection", STRING)
-                .column("successor", STRING)
+                .column("isQuestion", BOOL)
                 .build();
     }
 
@@ -121,37 +175,27 @@ final class Programs {
         return steps.prepare();
     }
 
-    private RowStep putBack(Steps steps, RowStep present, BiConsumer<Steps, Claim> rows) {
-        Condition taken = all(present.found(), not(isOwn(present)));
-        steps.when(all(taken, not(isEarlier(present))), () -> steps.abort(TAKEN));
-        RowStep put = claim(steps);
-        steps.when(taken, () -> displace(steps, present));
-        rows.accept(steps, CLAIM);
-        return put;
-    }
-
-    private RowStep claim(Steps steps) {
-        Columns row = ID.and("broker", broker).and("connection", CLAIM.connection());
-        return steps.put(clients, row.and("admittedAt", Claim.ADMITTED_AT)).lease(CLAIM.lease());
+    private RowStep claim(Steps steps, Columns order) {
+        Columns row = ID.and("broker", broker)
+                .and("connection", CLAIM.connection())
+                .and("since", Expression.Context.POSITION);
+        return steps.put(clients, row.and(order)).lease(CLAIM.lease());
     }
 
     private void displace(Steps steps, RowStep loser) {
-        Columns notice = with("broker", loser.column("broker"))
-                .and("slot", Claim.SLOT)
-                .and("connection", loser.column("connection"))
-                .and("successor", CLAIM.connection());
-        steps.put(notices, notice).lease(CLAIM.lease()).quiet();
+        notice(steps, loser, false).quiet();
         cleanUp.accept(steps, loser.column("connection"));
+    }
+
+    private RowStep notice(Steps steps, RowStep client, boolean isQuestion) {
+        Columns notice = with("broker", client.column("broker"))
+                .and("slot", Claim.SLOT)
+                .and("connection", client.column("connection"))
+                .and("isQuestion", isQuestion);
+        return steps.put(notices, notice).lease(CLAIM.lease());
     }
 
     private static Condition isOwn(RowStep client) {
         return equal(client.column("connection"), CLAIM.connection());
-    }
-
-    private static Condition isEarlier(RowStep client) {
-        Expression admittedAt = client.column("admittedAt");
-        return all(
-                not(equal(admittedAt, value(Value.NULL))),
-                compare(admittedAt, Condition.Relation.LT, Claim.ADMITTED_AT));
     }
 }

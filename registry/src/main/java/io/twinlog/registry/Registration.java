@@ -3,7 +3,6 @@ package io.twinlog.registry;
 import io.twinlog.client.Arguments;
 import io.twinlog.client.Result;
 import io.twinlog.client.TwinlogException;
-import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Version;
 import java.nio.ByteBuffer;
@@ -34,11 +33,8 @@ public final class Registration {
     /** The caller's, if putting its rows back needs them. */
     private final @Nullable Arguments kept;
 
-    /** A time by which the call that admits it had been made. */
-    volatile long askedBy = Long.MAX_VALUE;
-
-    /** Set if its rows may have been put back without its listener hearing of it. */
-    private volatile boolean restoreInDoubt;
+    /** Set if its rows may have been put back without its listener hearing of it, or if it must be vouched for. */
+    private volatile boolean mustWrite;
 
     // The rest is guarded by this object. Futures and listeners run elsewhere.
     private State state = State.ADMITTING;
@@ -112,7 +108,7 @@ public final class Registration {
     public CompletableFuture<Result> runAsync(Operation operation, Arguments arguments) {
         Term during = term();
         return during.db.runAsync(
-                operation.program, arguments(during, Value.NULL).addAll(arguments));
+                operation.program, arguments(during, Value.NULL, Value.NULL).addAll(arguments));
     }
 
     /** Waits for {@link #runAsync}. */
@@ -125,13 +121,13 @@ public final class Registration {
     }
 
     /** As {@link Claim} numbers them. */
-    Arguments arguments(Term during, Value admission) {
+    Arguments arguments(Term during, Value seen, Value beganByOrAdmittedAt) {
         return new Arguments()
                 .add(clientId)
                 .add(connection)
                 .add(during.lease)
                 .add(slot)
-                .add(admission);
+                .add(seen).add(beganByOrAdmittedAt);
     }
 
     synchronized void onAdmitted(Version version) {
@@ -169,6 +165,15 @@ public final class Registration {
             } else {
                 release();
             }
+        }
+    }
+
+    /** Puts its row back, which then says when it was admitted. If it is busy, whoever asked will ask again. */
+    synchronized void vouch() {
+        if (state == State.LIVE && !busy) {
+            busy = true;
+            mustWrite = true;
+            registry.repairs.add(this);
         }
     }
 
@@ -227,21 +232,19 @@ public final class Registration {
                 .putLong(admittedAt.epoch())
                 .putLong(admittedAt.position())
                 .array();
-        Arguments arguments = arguments(during, Value.of(version));
+        Value position = Value.of(admittedAt.epoch() == during.lease.epoch() ? admittedAt.position() : 0);
+        Arguments arguments = arguments(during, position, Value.of(version));
         // Writing every row again after missed notices could make the watch miss more, and so on for ever.
-        boolean checkOnly = !restoreInDoubt && during.lease.id().equals(term.lease.id());
-        Programs programs = registry.programs;
-        during.db.run(
-                checkOnly ? programs.recheck : programs.restore,
-                kept == null ? arguments : arguments.addAll(kept),
-                (result, error) -> {
-                    boolean again = error != null && Trouble.passes(error);
-                    restoreInDoubt = again && (restoreInDoubt || error instanceof TwinlogException.UnknownOutcome);
-                    if (!again) {
-                        onRestoreSettled(during, !checkOnly || (result != null && result.ran(programs.mended)), error);
-                    }
-                    endRepair(again);
-                });
+        boolean checkOnly = !mustWrite && during.lease.id().equals(term.lease.id());
+        Programs.Restoration restoration = checkOnly ? registry.programs.recheck : registry.programs.restore;
+        during.db.run(restoration.program, kept == null ? arguments : arguments.addAll(kept), (result, error) -> {
+            boolean again = result != null ? restoration.asked(result) : error != null && Trouble.passes(error);
+            mustWrite = again && (mustWrite || error instanceof TwinlogException.UnknownOutcome);
+            if (!again) {
+                onRestoreSettled(during, result != null && restoration.wrote(result), error);
+            }
+            endRepair(again);
+        });
     }
 
     private void endRepair(boolean again) {
@@ -258,7 +261,7 @@ public final class Registration {
             if (state == State.LIVE && written) {
                 registry.tell(listener::onRestored);
             }
-        } else if (error.code() == ErrorCode.ABORTED && error.detail().equals(Programs.TAKEN)) {
+        } else if (Trouble.isAbort(error, Programs.TAKEN)) {
             lose(Loss.DISPLACED);
         } else {
             lose(Registry.lossBy(error));

@@ -7,6 +7,7 @@ import io.twinlog.client.ClientThreads;
 import io.twinlog.client.Steps;
 import io.twinlog.client.Twinlog;
 import io.twinlog.client.TwinlogException;
+import io.twinlog.protocol.Version;
 import io.twinlog.protocol.program.Expression;
 import java.time.Duration;
 import java.util.Collections;
@@ -99,6 +100,9 @@ public final class Registry implements AutoCloseable {
     final Programs programs;
     final Repairs repairs;
     final long timeoutNanos;
+
+    /** A recent version that the cluster has given to this broker. Only the event thread writes it. */
+    volatile Version seen = Version.ZERO;
 
     private final boolean keepsArguments;
     private final Presence presence;
@@ -253,10 +257,12 @@ public final class Registry implements AutoCloseable {
         }
 
         @Override
-        public void onDisplaced(String connection) {
-            Registration loser = byConnection.get(connection);
-            if (loser != null) {
-                loser.lose(Loss.DISPLACED);
+        public void onNotice(String connection, boolean isQuestion) {
+            Registration named = byConnection.get(connection);
+            if (named != null && isQuestion) {
+                named.vouch();
+            } else if (named != null) {
+                named.lose(Loss.DISPLACED);
             }
         }
 

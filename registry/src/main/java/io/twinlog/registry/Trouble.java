@@ -1,6 +1,7 @@
 package io.twinlog.registry;
 
 import io.twinlog.client.TwinlogException;
+import io.twinlog.protocol.ErrorCode;
 
 /** Sorts a call's errors by what the registry does about them. */
 final class Trouble {
@@ -11,6 +12,10 @@ final class Trouble {
         return error instanceof TwinlogException.LeaseEnded
                 || error instanceof TwinlogException.WrongEpoch
                 || error instanceof TwinlogException.Erased;
+    }
+
+    static boolean isAbort(TwinlogException error, String reason) {
+        return error.code() == ErrorCode.ABORTED && error.detail().equals(reason);
     }
 
     /** Whether a call that is safe to repeat may yet succeed. */

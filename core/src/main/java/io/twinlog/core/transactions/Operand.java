@@ -66,7 +66,9 @@ sealed interface Operand {
         @Override
         public int evaluate(Frame frame) {
             int offset = frame.memory.size();
-            if (what == Expression.Context.CALLER) {
+            if (what == Expression.Context.POSITION) {
+                return frame.addNumber(Values.INT64, frame.state().position());
+            } else if (what == Expression.Context.CALLER) {
                 Values.write(Value.of(frame.principal()), frame.memory);
             } else {
                 ByteSink results = frame.results();

@@ -26,6 +26,8 @@ public sealed interface Expression {
         /** The name of the caller's credential, as a string. */
         CALLER,
         /** As bytes: a version that is earlier than this transaction's, and then the results of the steps so far. */
-        RESULTS
+        RESULTS,
+        /** As an int64: a position before this transaction's, and no lower than any that was answered before it ran. */
+        POSITION
     }
 }

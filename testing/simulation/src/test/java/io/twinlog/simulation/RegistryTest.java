@@ -6,56 +6,122 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.client.Arguments;
 import io.twinlog.client.Twinlog;
-import io.twinlog.client.TwinlogException;
 import io.twinlog.core.cluster.ClusterSettings;
 import io.twinlog.core.manager.EngineSettings;
 import io.twinlog.core.node.NodeSettings;
 import io.twinlog.registry.Admission;
 import io.twinlog.registry.Listener;
 import io.twinlog.registry.Loss;
+import io.twinlog.registry.Owner;
 import io.twinlog.registry.Registry;
+import io.twinlog.simulation.world.Task;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future.State;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class RegistryTest {
-    /** The closed broker's lease outlasts the test, so only the admission's deadline can stop it. */
+    enum Fate {
+        DIES,
+        CLOSES,
+        LIVES
+    }
+
+    /** The first broker's lease and timeout outlast the cut, so its admissions do run when that heals. */
     @ParameterizedTest
-    @ValueSource(longs = {4, 5, 6, 7})
-    void aDeviceThatAClosedBrokerRefusedIsNotDisplacedByItsOwnFirstTry(long seed) {
-        try (SimulatedCluster cluster = SimulatedCluster.start(seed, 3)) {
-            Registry other =
-                    cluster.await(Registry.of(cluster.connect(), "other").openAsync());
-            Twinlog db = cluster.connect(options -> options.timeout(Duration.ofSeconds(1)));
+    @EnumSource
+    void anAdmissionThatWasHeldUpDoesNotDisplaceItsDevicesNextConnection(Fate fate) {
+        try (SimulatedCluster cluster = SimulatedCluster.start(4, 3)) {
+            Registry other = open(cluster, "other", 10);
+            Twinlog db = cluster.connect();
+            Registry late = cluster.await(Registry.of(db, "late").ttl(Duration.ofSeconds(10)).openAsync());
             SimulatedClient client = cluster.clients().getLast();
-            Registry closing = cluster.await(
-                    Registry.of(db, "closing").ttl(Duration.ofSeconds(10)).openAsync());
-            cluster.nodes().forEach(node -> cluster.network().cut(client.task().host(), node.host()));
-            long askedAt = cluster.world().now();
-            CompletableFuture<Admission> first = closing.admitAsync("device", Arguments.none(), _ -> {});
-            // The goodbye cancels calls that arrive with it. With more of them, some seeds deliver the bytes in pieces.
-            for (int i = 0; i < 30; i++) {
-                var _ = closing.admitAsync("another" + i, Arguments.none(), _ -> {});
-                cluster.runFor(MILLISECOND);
+            CompletableFuture<Admission> first = admitWhileCutOff(cluster, late, client);
+            switch (fate) {
+                case DIES -> client.task().kill();
+                case CLOSES -> db.close();
+                case LIVES -> cluster.runFor(1100 * MILLISECOND);
             }
 
-            db.close();
-            cluster.await("the first try is refused", first::isDone);
-            long refusedAfter = cluster.world().now() - askedAt;
             List<Loss> losses = new ArrayList<>();
             Admission second = cluster.await(other.admitAsync("device", Arguments.none(), losses::add));
             cluster.heal();
-            cluster.runFor(2 * SECOND);
+            cluster.runFor(5 * SECOND);
 
             assertThat(losses).isEmpty();
-            assertThat(second.registration().isLive()).isTrue();
-            assertThat(first.exceptionNow()).isInstanceOf(TwinlogException.UnknownOutcome.class);
-            assertThat(refusedAfter).as("the client's timeout").isLessThan(1050 * MILLISECOND);
+            assertThat(cluster.await(other.ownerAsync("device")))
+                    .contains(new Owner("other", second.registration().connection()));
+            assertThat(first.state()).isEqualTo(fate == Fate.DIES ? State.RUNNING : State.FAILED);
         }
+    }
+
+    @Test
+    void aDeadBrokersAdmissionThatFindsTheIdFreeDoesNotKeepItFromAConnectionThatComesBack() {
+        try (SimulatedCluster cluster = SimulatedCluster.start(4, 3)) {
+            Registry paused = open(cluster, "paused", 1);
+            Task process = cluster.clients().getLast().task();
+            Registry onlooker = open(cluster, "onlooker", 10);
+            Registry late = open(cluster, "late", 10);
+            SimulatedClient client = cluster.clients().getLast();
+            var _ = admitWhileCutOff(cluster, late, client);
+            client.task().kill();
+            List<String> news = new ArrayList<>();
+            cluster.await(paused.admitAsync("device", Arguments.none(), new Noting("device", news)));
+            process.pause();
+            cluster.runFor(2 * SECOND);
+            cluster.heal();
+            cluster.runFor(3 * SECOND);
+            assertThat(cluster.await(onlooker.ownerAsync("device")).map(Owner::broker)).contains("late");
+
+            process.resume();
+            cluster.runFor(15 * SECOND);
+
+            assertThat(news).containsExactly("device is restored");
+        }
+    }
+
+    @Test
+    void manyRivalsForOneIdAreAllAdmittedAndTheLastStays() {
+        try (SimulatedCluster cluster = SimulatedCluster.start(4, 3)) {
+            List<Registry> brokers = List.of(open(cluster, "a", 10), open(cluster, "b", 10), open(cluster, "c", 10));
+            List<Admission> admissions = IntStream.range(0, 2000)
+                    .mapToObj(number -> brokers.get(number % 3).admitAsync("device", Arguments.none(), _ -> {}))
+                    .toList()
+                    .stream()
+                    .map(cluster::await)
+                    .toList();
+            cluster.runFor(SECOND);
+
+            assertThat(admissions)
+                    .filteredOn(admission -> admission.registration().isLive())
+                    .containsExactly(Collections.max(admissions, Comparator.comparing(Admission::version)));
+        }
+    }
+
+    private static Registry open(SimulatedCluster cluster, String broker, int ttlSeconds) {
+        return cluster.await(Registry.of(cluster.connect(), broker)
+                .ttl(Duration.ofSeconds(ttlSeconds))
+                .openAsync());
+    }
+
+    private static CompletableFuture<Admission> admitWhileCutOff(
+            SimulatedCluster cluster, Registry broker, SimulatedClient client) {
+        cluster.await(broker.admitAsync("earlier", Arguments.none(), _ -> {}));
+        cluster.nodes().forEach(node -> cluster.network().cut(client.task().host(), node.host()));
+        CompletableFuture<Admission> admission = broker.admitAsync("device", Arguments.none(), _ -> {});
+        // A goodbye cancels the calls that arrive with it. These keep it apart from the first.
+        for (int i = 0; i < 30; i++) {
+            var _ = broker.admitAsync("another" + i, Arguments.none(), _ -> {});
+            cluster.runFor(MILLISECOND);
+        }
+        return admission;
     }
 
     @Test

@@ -15,6 +15,7 @@ import io.twinlog.protocol.Outcome;
 import io.twinlog.registry.Admission;
 import io.twinlog.registry.Listener;
 import io.twinlog.registry.Loss;
+import io.twinlog.registry.Owner;
 import io.twinlog.registry.Registry;
 import io.twinlog.simulation.SimulatedCluster;
 import io.twinlog.simulation.world.Task;
@@ -32,6 +33,7 @@ final class Broker {
     final String name;
     final Twinlog db;
     final Task task;
+    long diedAt = Long.MAX_VALUE;
 
     private final World world;
     private final Duration ttl;
@@ -92,6 +94,7 @@ final class Broker {
     void admit(Device device) {
         task.deliver(() -> {
             if (registry != null) {
+                device.askedAt = world.now();
                 Arguments arguments = new Arguments().add(device.allowed).add(device.clientId);
                 var _ = registry.admitAsync(device.clientId, arguments, new Socket(device))
                         .whenComplete((admission, error) -> onAnswer(device, admission, error));
@@ -104,6 +107,7 @@ final class Broker {
         if (error == null) {
             device.admittedAt = admission.version();
             device.registration = admission.registration();
+            device.displaced = admission.displaced().map(Owner::connection).orElse(null);
             expect(device.allowed, "it was admitted against its check", device);
         } else if (error instanceof TwinlogException failure) {
             device.mayHaveDisplaced &= failure.outcome() != Outcome.NOT_APPLIED || closed;

@@ -74,7 +74,7 @@ public final class Brokers {
                 Device leaving = dice.pick(connected);
                 leaving.broker.release(leaving);
             } else if (broker.isOpen()) {
-                devices.add(new Device("id" + dice.nextInt(clientIds), broker, dice.chance(0.9), world.now()));
+                devices.add(new Device("id" + dice.nextInt(clientIds), broker, dice.chance(0.9)));
                 broker.admit(devices.getLast());
             }
         }
@@ -107,6 +107,7 @@ public final class Brokers {
             case 4 -> {
                 world.trace().note("* broker {} dies", broker);
                 broker.task.kill();
+                broker.diedAt = world.now();
                 running.set(place, newBroker(broker.name));
             }
             default -> {

@@ -1,5 +1,8 @@
 package io.twinlog.simulation.brokers;
 
+import static io.twinlog.simulation.world.Time.SECOND;
+import static java.util.Objects.requireNonNull;
+
 import io.twinlog.protocol.Version;
 import io.twinlog.registry.Loss;
 import io.twinlog.registry.Registration;
@@ -7,11 +10,14 @@ import org.jspecify.annotations.Nullable;
 
 /** One connection, and all that its broker has been told about it. */
 final class Device {
+    /** An admission must not displace a connection that asked more than this after it. */
+    private static final long PROMPT = SECOND;
+
     final String clientId;
     final Broker broker;
     final boolean allowed;
-    final long askedAt;
 
+    long askedAt = Long.MAX_VALUE;
     long answeredAt = Long.MAX_VALUE;
     /** False only if the broker was told that the admission had no effect. */
     boolean mayHaveDisplaced;
@@ -22,17 +28,20 @@ final class Device {
     @Nullable
     Registration registration;
 
+    /** The connection that its admission found with the ID. */
+    @Nullable
+    String displaced;
+
     @Nullable
     Loss loss;
 
     long lostAt;
     boolean released;
 
-    Device(String clientId, Broker broker, boolean allowed, long askedAt) {
+    Device(String clientId, Broker broker, boolean allowed) {
         this.clientId = clientId;
         this.broker = broker;
         this.allowed = allowed;
-        this.askedAt = askedAt;
         this.mayHaveDisplaced = allowed;
     }
 
@@ -45,9 +54,13 @@ final class Device {
         if (this == loser || !clientId.equals(loser.clientId) || !mayHaveDisplaced || askedAt > loser.lostAt) {
             return false;
         }
-        return (admittedAt != null && loser.admittedAt != null)
-                ? admittedAt.compareTo(loser.admittedAt) > 0
-                : answeredAt >= loser.askedAt;
+        boolean prompt = loser.askedAt <= askedAt + PROMPT;
+        if (admittedAt == null) {
+            return prompt && loser.askedAt <= Math.min(answeredAt, broker.diedAt);
+        }
+        // A live connection that found the ID free keeps it, however long it waited.
+        String beaten = requireNonNull(loser.registration).connection();
+        return admittedAt.compareTo(requireNonNull(loser.admittedAt)) > 0 && (prompt || !beaten.equals(displaced));
     }
 
     @Override
