@@ -3,7 +3,6 @@ package io.twinlog.client;
 import static io.twinlog.client.Columns.with;
 
 import io.twinlog.client.core.Catalog;
-import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.KeyedRequests;
@@ -12,6 +11,7 @@ import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Version;
 import io.twinlog.protocol.program.Program;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -82,30 +82,50 @@ public final class KeyedCall {
     }
 
     /**
-     * A transaction cannot know its own version, so that follows. A record on disk outlives a reset and the history that
-     * has its version does not, so only there does the answer wait for the note.
+     * A transaction cannot know its own version, so that is noted afterwards. On disk the nodes have written it already, but a reset
+     * changes it until the commit is settled. A note in the same epoch comes after that, so the answer waits for the note.
      */
     private CompletableFuture<Result> noteVersion(String table, Result result) {
-        boolean inMemory = table.equals(RequestRecord.IN_MEMORY);
-        noted = record.note(
-                table,
-                inMemory ? result.epoch() : 0,
-                with("answer", result.version().toString()));
-        return inMemory ? CompletableFuture.completedFuture(result) : noted.handle((written, error) -> result);
+        CompletableFuture<Result> note = record.note(
+                table, result.epoch(), with("answer", result.version().toString()));
+        if (table.equals(RequestRecord.IN_MEMORY)) {
+            noted = succeeds(note);
+            return CompletableFuture.completedFuture(result);
+        }
+        return note.thenApply(written -> result)
+                .exceptionallyCompose(thrown -> TwinlogException.unwrap(thrown) instanceof TwinlogException.WrongEpoch
+                        ? record.find(table, null).thenApply(row -> keptResult(row.orElseThrow()))
+                        : CompletableFuture.failedFuture(thrown))
+                .exceptionallyCompose(thrown -> CompletableFuture.failedFuture(versionIsLost()));
+    }
+
+    private static CompletableFuture<Boolean> succeeds(CompletableFuture<Result> call) {
+        return call.handle((result, error) -> error == null);
     }
 
     private CompletableFuture<Result> replay(Row row) {
-        ByteSource kept = new ByteSource(row.getBytes("results"));
-        Version earlier = Version.read(kept);
-        byte[] results = kept.readRaw(kept.remaining());
+        String table = row.table().name();
+        Result kept = keptResult(row);
         if (!row.isNull("answer")) {
-            return CompletableFuture.completedFuture(result(Version.parse(row.getString("answer")), results));
+            return CompletableFuture.completedFuture(kept);
+        } else if (table.equals(RequestRecord.ON_DISK)) {
+            return noteVersion(table, kept);
         }
-        return versionOf(row, earlier)
-                .thenCompose(version -> noteVersion(row.table().name(), result(version, results)));
+        return versionOf(row, kept.version()).thenCompose(version -> noteVersion(table, keptResult(row, version)));
     }
 
-    private Result result(Version version, byte[] results) {
+    /** Without an answer, a record in memory has only a version from just before its commit. */
+    private Result keptResult(Row row) {
+        return keptResult(
+                row,
+                row.isNull("answer")
+                        ? Version.fromBytes(row.getBytes("results"))
+                        : Version.parse(row.getString("answer")));
+    }
+
+    private Result keptResult(Row row, Version version) {
+        byte[] kept = row.getBytes("results");
+        byte[] results = Arrays.copyOfRange(kept, Version.BYTES, kept.length);
         Catalog catalog = calls.client().catalog;
         return new Result(
                 new Reply.Done(0, version.epoch(), version.position(), results), catalog.namesOf(catalog.newest()));
@@ -173,7 +193,8 @@ public final class KeyedCall {
                 CompletableFuture.completedFuture(work).thenCompose(Supplier::get);
         return answer.handle((text, thrown) -> Optional.ofNullable(thrown))
                 .thenCompose(thrown -> thrown.map(this::noteFailure)
-                        .orElseGet(() -> record.note(RequestRecord.ON_DISK, 0, with("answer", answer.join()))))
+                        .orElseGet(
+                                () -> succeeds(record.note(RequestRecord.ON_DISK, 0, with("answer", answer.join())))))
                 .thenCompose(done -> answer);
     }
 
@@ -183,8 +204,9 @@ public final class KeyedCall {
         if (!(known instanceof TwinlogException error) || error.outcome() == Outcome.UNKNOWN) {
             return CompletableFuture.completedFuture(false);
         }
-        return isFinal(error)
-                ? record.note(RequestRecord.ON_DISK, 0, RequestRecord.refusal(error))
-                : record.erase(RequestRecord.ON_DISK);
+        return succeeds(
+                isFinal(error)
+                        ? record.note(RequestRecord.ON_DISK, 0, RequestRecord.refusal(error))
+                        : record.erase(RequestRecord.ON_DISK));
     }
 }

@@ -145,20 +145,16 @@ final class RequestRecord {
         return with("error", error.code().name()).and("answer", error.detail());
     }
 
-    /**
-     * Never fails: a record with no answer is still safe.
-     *
-     * @param epoch zero for any
-     */
-    CompletableFuture<Boolean> note(String table, long epoch, Columns content) {
+    /** @param epoch zero for any */
+    CompletableFuture<Result> note(String table, long epoch, Columns content) {
         Steps steps = new Steps();
         steps.update(table, id.and(content)).expect(with("digest", digest)).quiet();
-        return regardless.inEpoch(epoch).runAsync(steps).handle((result, error) -> error == null);
+        return regardless.inEpoch(epoch).runAsync(steps);
     }
 
-    CompletableFuture<Boolean> erase(String table) {
+    CompletableFuture<Result> erase(String table) {
         Steps steps = new Steps();
         steps.delete(table, id).quiet();
-        return regardless.runAsync(steps).handle((result, error) -> error == null);
+        return regardless.runAsync(steps);
     }
 }

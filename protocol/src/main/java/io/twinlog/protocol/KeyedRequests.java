@@ -17,6 +17,12 @@ public final class KeyedRequests {
         return name.equals(IN_MEMORY.name()) || name.equals(ON_DISK.name());
     }
 
+    /** A column's place among those that follow the key. */
+    public static int placeInValue(String column) {
+        return ON_DISK.columns().stream().map(Column::name).toList().indexOf(column)
+                - ON_DISK.key().size();
+    }
+
     private static TableDefinition table(String name, Storage storage) {
         List<Column> columns = List.of(
                 new Column("key", ColumnType.STRING),

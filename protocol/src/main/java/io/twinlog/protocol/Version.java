@@ -1,5 +1,6 @@
 package io.twinlog.protocol;
 
+import java.nio.ByteBuffer;
 import java.util.regex.Pattern;
 
 /** A place in the one serial order of all transactions, written {@code 3.48211}. Versions only grow. */
@@ -11,6 +12,8 @@ public record Version(long epoch, long position) implements Comparable<Version> 
      * else in its epoch.
      */
     public static final long END_OF_EPOCH = 1L << 62;
+
+    public static final int BYTES = 2 * Long.BYTES;
 
     private static final Pattern TEXT = Pattern.compile("[0-9]{1,18}\\.([0-9]{1,18}|[1-8][0-9]{18})");
 
@@ -31,6 +34,17 @@ public record Version(long epoch, long position) implements Comparable<Version> 
     @Override
     public String toString() {
         return epoch + "." + position;
+    }
+
+    /** A form of fixed length, whose bytes sort as the versions do. */
+    public byte[] toBytes() {
+        return ByteBuffer.allocate(BYTES).putLong(epoch).putLong(position).array();
+    }
+
+    /** Reads that form from the start of the array. */
+    public static Version fromBytes(byte[] array) {
+        ByteBuffer in = ByteBuffer.wrap(array);
+        return new Version(in.getLong(), in.getLong());
     }
 
     public void write(ByteSink out) {

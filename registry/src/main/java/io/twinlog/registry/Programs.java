@@ -120,13 +120,14 @@ final class Programs {
         check.accept(admission, CLAIM);
         admitted = claim(admission, with("seen", Claim.SEEN));
         admission.when(admitted.found(), () -> {
-            admission.when(
-                    compare(admitted.column("since"), GE, Claim.SEEN),
-                    () -> admission.abort(UNSEEN));
+            admission.when(compare(admitted.column("since"), GE, Claim.SEEN), () -> admission.abort(UNSEEN));
             // Without this, each of many rivals would be new to all the others, and only one could win in each round.
             admission.when(
                     not(equal(Claim.BEGAN_BY, NULL)),
-                    () -> admission.update(clients, ID.and("since", Claim.BEGAN_BY)).lease(CLAIM.lease()).quiet());
+                    () -> admission
+                            .update(clients, ID.and("since", Claim.BEGAN_BY))
+                            .lease(CLAIM.lease())
+                            .quiet());
             displace(admission, admitted);
         });
         rows.accept(admission, CLAIM);

@@ -5,7 +5,6 @@ import io.twinlog.client.Result;
 import io.twinlog.client.TwinlogException;
 import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Version;
-import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import org.jspecify.annotations.Nullable;
@@ -127,7 +126,8 @@ public final class Registration {
                 .add(connection)
                 .add(during.lease)
                 .add(slot)
-                .add(seen).add(beganByOrAdmittedAt);
+                .add(seen)
+                .add(beganByOrAdmittedAt);
     }
 
     synchronized void onAdmitted(Version version) {
@@ -228,12 +228,8 @@ public final class Registration {
     private void sendRestore() {
         everRestored = true;
         Term during = registry.term();
-        byte[] version = ByteBuffer.allocate(2 * Long.BYTES)
-                .putLong(admittedAt.epoch())
-                .putLong(admittedAt.position())
-                .array();
         Value position = Value.of(admittedAt.epoch() == during.lease.epoch() ? admittedAt.position() : 0);
-        Arguments arguments = arguments(during, position, Value.of(version));
+        Arguments arguments = arguments(during, position, Value.of(admittedAt.toBytes()));
         // Writing every row again after missed notices could make the watch miss more, and so on for ever.
         boolean checkOnly = !mustWrite && during.lease.id().equals(term.lease.id());
         Programs.Restoration restoration = checkOnly ? registry.programs.recheck : registry.programs.restore;

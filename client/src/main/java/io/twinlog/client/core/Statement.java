@@ -29,7 +29,8 @@ public final class Statement {
 
     private static boolean needsVersion3(Step step) {
         return step instanceof Step.Count
-                || (step instanceof Step.Row row && row.values().values().stream().anyMatch(Expression.Context.class::isInstance));
+                || (step instanceof Step.Row row
+                        && row.values().values().stream().anyMatch(Expression.Context.class::isInstance));
     }
 
     /** Whether a node of an older protocol would take it for malformed. */

@@ -11,6 +11,7 @@ import io.twinlog.core.state.Cut;
 import io.twinlog.core.state.DiskCommand;
 import io.twinlog.core.state.MemoryEntry;
 import io.twinlog.core.state.MemoryState;
+import io.twinlog.core.state.RequestVersions;
 import io.twinlog.core.state.Writes;
 import io.twinlog.core.transactions.DirectWorkspace;
 import io.twinlog.core.transactions.Operation;
@@ -19,6 +20,7 @@ import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Reply;
+import io.twinlog.protocol.Version;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -42,6 +44,7 @@ final class Sequencer {
     }
 
     private final EngineContext context;
+    private final RequestVersions requestVersions = new RequestVersions();
     private final LogFlow flow;
     private final MemoryState memory;
     private final long registration;
@@ -186,8 +189,10 @@ final class Sequencer {
     }
 
     /** Makes both parts of a disk commit visible together, and returns its position. */
-    long publish(long diskIndex, DiskCommand.Commit commit) {
+    long publish(long diskIndex, DiskCommand.Commit committed) {
         Gate.Shut shut = context.gate().shut();
+        Version version = new Version(memory.epoch(), memory.position() + 1);
+        DiskCommand.Commit commit = requestVersions.stamp(committed, memory.schema(), version);
         MemoryEntry.publish(entry, diskIndex, context.disk().settledThrough(), commit);
         memory.publish(shut, diskIndex, commit.schemaChange(), new Writes(new ByteSource(commit.writes())));
         memory.write(shut, new Writes(new ByteSource(commit.writes())), undo);

@@ -37,6 +37,7 @@ public final class DiskState implements DiskMachine {
     private final NavigableMap<Long, DiskCommand.Commit> outbox = new TreeMap<>();
     private final Map<CallId, Committed> outcomes = new LinkedHashMap<>();
     private final Deque<Settling> unwritten = new ArrayDeque<>();
+    private final RequestVersions requestVersions = new RequestVersions();
     private boolean loaded;
     private long loads;
     private long applied;
@@ -217,7 +218,8 @@ public final class DiskState implements DiskMachine {
 
     private void settleOldest(long position, WriteBatch effects) {
         Map.Entry<Long, DiskCommand.Commit> oldest = Objects.requireNonNull(outbox.pollFirstEntry());
-        DiskCommand.Commit commit = oldest.getValue();
+        DiskCommand.Commit commit =
+                requestVersions.stamp(oldest.getValue(), schema.get(), new Version(epoch, position));
         settledThrough = oldest.getKey();
         outboxBytes -= commit.writes().length;
         effects.delete(outboxKey(settledThrough));

@@ -73,10 +73,10 @@ sealed interface Operand {
             } else {
                 ByteSink results = frame.results();
                 Failure.checkLimit(results.size(), Limits.KEPT_RESULT_BYTES, "bytes of results to keep for a retry");
-                ByteSink earlier = new ByteSink();
-                new Version(frame.state().epoch(), frame.state().position()).write(earlier);
-                frame.memory.writeByte(Values.BYTES).writeVarLong((long) earlier.size() + results.size());
-                frame.memory.writeRaw(earlier.array(), 0, earlier.size()).writeRaw(results.array(), 0, results.size());
+                Version earlier =
+                        new Version(frame.state().epoch(), frame.state().position());
+                frame.memory.writeByte(Values.BYTES).writeVarLong((long) Version.BYTES + results.size());
+                frame.memory.writeRaw(earlier.toBytes()).writeRaw(results.array(), 0, results.size());
             }
             return frame.checked(offset);
         }

@@ -41,7 +41,8 @@ class RegistryTest {
         try (SimulatedCluster cluster = SimulatedCluster.start(4, 3)) {
             Registry other = open(cluster, "other", 10);
             Twinlog db = cluster.connect();
-            Registry late = cluster.await(Registry.of(db, "late").ttl(Duration.ofSeconds(10)).openAsync());
+            Registry late = cluster.await(
+                    Registry.of(db, "late").ttl(Duration.ofSeconds(10)).openAsync());
             SimulatedClient client = cluster.clients().getLast();
             CompletableFuture<Admission> first = admitWhileCutOff(cluster, late, client);
             switch (fate) {
@@ -78,7 +79,8 @@ class RegistryTest {
             cluster.runFor(2 * SECOND);
             cluster.heal();
             cluster.runFor(3 * SECOND);
-            assertThat(cluster.await(onlooker.ownerAsync("device")).map(Owner::broker)).contains("late");
+            assertThat(cluster.await(onlooker.ownerAsync("device")).map(Owner::broker))
+                    .contains("late");
 
             process.resume();
             cluster.runFor(15 * SECOND);

@@ -103,14 +103,27 @@ class KeyedCallTest extends EngineScenario {
     }
 
     @Test
-    void aVersionThatAResetHasTakenIsNotMadeUp() {
+    void theVersionIsFoundThoughTheFirstClientDiedAtTheCommitAndTheTablesWereReset() {
         await(claim(db, DISK, 1));
-        claimAndDieAtTheCommit(DISK, 2);
+        Version first = claimAndDieAtTheCommit(DISK, 2);
         await(claim(db, DISK, 3));
         reset();
 
-        assertFails(claim(db, DISK, 2), ErrorCode.UNKNOWN_OUTCOME, "has committed before");
+        assertThat(await(claim(db, DISK, 2)).version()).isEqualTo(first);
         assertThat(count(DISK, "id")).isEqualTo(3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 100, 200, 400, 700, 1000, 1500, 2000, 3000, 5000})
+    void everyAskingGetsOneAnswerWheneverAResetStrikes(int afterMicros) {
+        await(claim(db, DISK, 1));
+        CompletableFuture<Result> first = claim(db, DISK, 2);
+        cluster.runFor(afterMicros * 1000L);
+        reset();
+
+        Result again = await(claim(cluster.connect(), DISK, 2));
+        assertSame(again, await(first));
+        assertThat(await(claim(db, DISK, 3)).version()).isGreaterThan(again.version());
     }
 
     @Test
