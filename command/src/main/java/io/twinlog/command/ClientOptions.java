@@ -61,7 +61,8 @@ public final class ClientOptions {
 
     /** Null unless TLS is wanted. */
     public @Nullable Path certificateAuthority() {
-        // Taking it for unset would let a slip in a script send the credential in the clear.
+        // An empty path is an error. If it meant "no TLS", an unset variable in a script would send the credential in
+        // the clear.
         if (certificateAuthority != null && certificateAuthority.toString().isEmpty()) {
             throw new IllegalArgumentException(
                     "--tls-ca or TWINLOG_TLS_CA is empty; name a certificate, or unset it to connect without TLS");

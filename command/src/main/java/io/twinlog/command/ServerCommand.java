@@ -59,7 +59,8 @@ public final class ServerCommand implements Callable<Integer> {
         if (!settings.cluster().replica()) {
             Rehearsal.warmUp();
         }
-        // The first status takes a fifth of a second of loading classes, and it is often asked of a starved machine.
+        // Load the classes for a status now. That takes a fifth of a second, and the first status is often asked of a
+        // starved machine.
         var _ = server.status().thenApplyAsync(status -> Json.text(Records.json(status)));
         new CountDownLatch(1).await();
         return 0;

@@ -58,7 +58,7 @@ public final class Table {
                 .forEach(slots::add);
         Map<String, Integer> byName = new HashMap<>();
         slots.forEach(column -> byName.put(column.name(), byName.size()));
-        // The copy takes a fifth of the room, and a schema can have a quarter of a million columns.
+        // An immutable map takes a fifth of the room, and a schema can have a quarter of a million columns.
         slotsByName = Map.copyOf(byName);
         List<Index> carried = new ArrayList<>(indexes);
         if (!layout.equals(Layout.of(created))) {

@@ -48,7 +48,8 @@ final class Dispatcher {
             routes.onCommitted(seenCommit);
         }
         stalledSince = seenCommit < log.lastIndex() ? Math.min(stalledSince, now) : NEVER;
-        // A commit that waited for a relay makes the next wait longer, so that needs a limit.
+        // The wait for a relay follows the time of a commit, which includes such waits. The upper limit stops it from
+        // growing for ever.
         long patience = Math.clamp(3 * flow.commitNanos(), tuning.relayPatienceNanos(), tuning.silenceNanos());
         int relayedBytes = Math.min(flow.relayedBytes(), tuning.relayedBytes());
 

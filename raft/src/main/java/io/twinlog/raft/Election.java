@@ -14,7 +14,7 @@ import java.util.Set;
  */
 final class Election {
     private static final int MAX_BACKOFF_DOUBLINGS = 3;
-    /** At the start, so that a member that is told to stand has the field to itself. */
+    /** A new member waits this many extra turns before it stands, so that one which is told to stand has no rival. */
     private static final int IDLE_TURNS = 4;
 
     private static final long NEVER_HEARD = Long.MIN_VALUE;
@@ -71,7 +71,8 @@ final class Election {
         loyalUntil = now + tuning.silenceNanos();
         standAt = loyalUntil + tuning.turnNanos() * turnAfter(leader.seat());
         termsWithoutLeader = 0;
-        // A candidacy that went on as a follower would be counted against the leader's later configurations.
+        // End the candidacy. Votes that came later would otherwise be counted against the leader's later
+        // configurations.
         voteUnsent = false;
         preVotes.clear();
         votes.clear();

@@ -182,7 +182,8 @@ final class Feed {
             return;
         }
         if (reply.previousIndex() <= acknowledged) {
-            // Its disk has lost what it acknowledged, or this reply was overtaken. Counting less is safe either way.
+            // Either its disk has lost what it acknowledged, or this reply is out of date. Counting less is safe in
+            // both cases.
             acknowledged = Math.min(acknowledged, reply.hint());
         }
         if (reply.previousIndex() <= oldest().index()) {
@@ -210,7 +211,8 @@ final class Feed {
         if (missing == null || (reply == null && acknowledged >= relayedThrough)) {
             return NEVER;
         }
-        // While the others commit there is no hurry, and its own link is the likely cause. A resend would load that.
+        // If the others have committed these entries, wait longer. The follower's own link is probably slow, and a
+        // resend would load it more.
         long since = Math.max(missing.sentAt, relayedAt);
         boolean needed = missing.last.index() > log.commitIndex();
         long dueAt = patience + (needed ? since : Math.clamp(stalledSince, since, since + tuning.heartbeatNanos()));
@@ -221,7 +223,7 @@ final class Feed {
             resend(missing, reply.matched(), now - since, now - dueAt > tuning.silenceNanos(), now);
             askedAt = now;
         } else if (heardAt < askedAt) {
-            // It has yet to answer, and each heartbeat asks the same.
+            // It has not answered the last question, and each heartbeat repeats that question anyway.
             return NEVER;
         } else if (now >= askedAt + tuning.relayPatienceNanos()) {
             askedAt = now;
@@ -245,10 +247,11 @@ final class Feed {
             // The reply was overtaken, or the follower has restarted and no longer knows how far its log matches.
             host.send(member, new Append(term, attempt, missing.previous, List.of(), log.commitIndex()));
         } else if (missing.relays.isEmpty()) {
-            // This travels behind it, so it is rejected only if that was lost.
+            // This empty append follows the missing entries on the same connection, so it is rejected only if they were
+            // lost.
             host.send(member, new Append(term, attempt, missing.last, List.of(), log.commitIndex()));
         } else if (wasAway && inFlightBytes > tuning.appendBytes()) {
-            // It is likely to lack everything since.
+            // It has been away, so it probably lacks everything that was sent since its last acknowledgement.
             restartAfter(matched);
         } else {
             Feed late = missing.relays.stream()
@@ -285,7 +288,8 @@ final class Feed {
         if (copying) {
             host.send(member, new FetchCopy(term, oldest()));
         } else if (acknowledged == log.lastIndex()) {
-            // With nothing to stay behind, the heartbeats of both groups can share one packet, and so can the answers.
+            // No entry is in flight, so the heartbeat can take the control lane. There the heartbeats of both groups
+            // share a packet.
             sentCommit = log.commitIndex();
             host.sendAhead(member, new Append(term, attempt, log.last(), List.of(), sentCommit));
         } else {
@@ -293,7 +297,8 @@ final class Feed {
             heartbeatsWaited += inFlight.isEmpty() ? 0 : 1;
             if (!inFlight.isEmpty() && mayStillArrive(inFlight.getFirst())) {
                 host.sendAhead(member, Append.signOfLife(term, attempt));
-                // On a slow link it would otherwise not know how far behind it is.
+                // The commit index goes ahead of the entries, so that a follower on a slow link knows how far behind it
+                // is.
                 host.sendAhead(member, new Commit(term, log.commitIndex()));
             }
         }
@@ -323,7 +328,8 @@ final class Feed {
             // Even a follower that seems too far behind is tried at the oldest entry: it may hold more than we know.
             if (sentIndex < log.baseIndex() && sentIndex < oldest().index()) {
                 sentIndex = oldest().index();
-                // Only the leader's own append is rejected, which is how we learn that it needs a copy.
+                // Send directly, because a follower rejects only the leader's own appends. That rejection shows that it
+                // needs a copy.
                 tutors = Tutors.NONE;
                 relayedThrough = 0;
             }

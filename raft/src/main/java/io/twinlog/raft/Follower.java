@@ -125,7 +125,7 @@ final class Follower {
             log.append(entry);
         }
         long end = previous.index() + entries.size();
-        // New entries are answered by their acknowledgement. Anything else would otherwise get no answer.
+        // New entries are answered once they are stored. An append with nothing new must be answered now.
         replyDue |= entries.isEmpty() || end <= acknowledged;
         matched = Math.max(matched, end);
     }

@@ -114,7 +114,8 @@ final class Leader {
             case Missing missing -> feed.onMissing(missing);
             case Rejected rejected -> feed.onRejected(rejected);
             case Copying copying -> {
-                // We may be unable to commit without it, and it takes no copy that is older than its own commit.
+                // Adopt the follower's commit index. It takes no copy that is older than that, and this leader may be
+                // unable to commit without it.
                 log.commitUpTo(copying.commit());
                 feed.onCopying();
             }

@@ -280,7 +280,7 @@ public final class Raft {
                         + " leads with another in its place");
             }
         } else if (message instanceof Append || message instanceof FetchCopy || message instanceof Relayed) {
-            // Tells a deposed leader of the newer term.
+            // The reply tells a deposed leader of the newer term.
             host.send(authorOf(message, from), new PreVoteReply(term(), false));
         }
     }

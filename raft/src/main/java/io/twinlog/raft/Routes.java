@@ -109,7 +109,7 @@ final class Routes {
                 (stop.feed.avoids(relay, now) ? heads : head.onward).add(stop);
             }
         }
-        // Those that avoid it cost another copy each.
+        // The relay is charged for the extra copies that the leader must send to the followers that cannot use it.
         relay.charge += (heads.size() - 1) * bytes;
         return heads;
     }

@@ -77,7 +77,8 @@ public final class Line {
         while (!waiting.isEmpty() && hasRoomFor(waiting.getFirst())) {
             Pass next = waiting.getFirst();
             next.setWaiting(false);
-            // One that leaves nobody behind it costs nothing, and puts a forecast right that has become too gloomy.
+            // With nobody else in line, a call is admitted whatever the forecast says. That delays no one, and corrects
+            // a forecast that has become too gloomy.
             if ((admittedWeight == 0 && waiting.isEmpty()) || isInTime(next, 0, nowNanos)) {
                 next.admit(nowNanos);
             }

@@ -75,10 +75,13 @@ public record ClusterSettings(
      * @param directBytesPerSecond how much of the memory log it may send itself, before the followers pass it on instead
      */
     public record Links(String rack, long directBytesPerSecond) {
-        /** It never uses relays, whatever it finds. */
+        /**
+         * As {@code directBytesPerSecond}, this makes the node send every entry itself, however narrow its link proves
+         * to be.
+         */
         public static final long UNLIMITED = Long.MAX_VALUE;
 
-        /** Relays cost a hop, so a leader sends directly what fits a gigabit link, unless it finds its own to be narrower. */
+        /** Relays add a hop to each commit, so by default a leader sends directly as much as a gigabit link carries. */
         public static final Links DEFAULT = new Links("", 125_000_000);
 
         public Links {

@@ -233,7 +233,8 @@ final class AbsentKeys {
         } else if (page.page().more() && !rows.isEmpty()) {
             table.next = Keys.successor(rows.getLast().key());
         } else if (load > (long) MOST_KEYS_PER_WORD_AT_FIRST * filter.wordCount()) {
-            // This scan has only counted the keys.
+            // The keys did not fit this filter, so the scan only counted them. The next one uses that count for the
+            // filter's size.
             drop(table);
             table.wantedWords = Math.toIntExact(load / BEST_KEYS_PER_WORD);
         } else {

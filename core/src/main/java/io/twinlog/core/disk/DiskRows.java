@@ -149,7 +149,8 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
             cacheBytes = bytes;
             recent.setMaxBytes(Math.min(maxRecentBytes, bytes * 3 / 4));
             shareBudget();
-            // Tables can grow faster than one step of upkeep in each pass would give the evicted rows' memory back.
+            // Compact at once when the budget has fallen. The memory tables can grow faster than one step in each pass
+            // would free room for them.
             while (store.reservedBytes() > bytes + bytes / 4 + SLACK_BYTES && store.needsMaintenance()) {
                 gate.shut();
                 var _ = store.maintain();

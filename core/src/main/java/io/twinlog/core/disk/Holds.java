@@ -12,7 +12,7 @@ final class Holds {
     /** Time enough for a request to use what has come, and to ask for more. */
     private static final long LINGER_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
-    /** A fetch may never be answered. */
+    /** A hold ends after this long, because a fetch may never be answered. */
     private static final long LONGEST_FETCH_NANOS = TimeUnit.SECONDS.toNanos(30);
 
     static final class Hold {

@@ -9,7 +9,10 @@ import java.util.concurrent.TimeUnit;
 final class LineGauge {
     private static final long MEASURED_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-    /** A disk that serves nothing has no speed to go by, and may be back at any moment. This many may wait for it. */
+    /**
+     * So many reads may wait for a stalled disk. It has no speed from which to forecast their wait, and it may be back
+     * at any moment.
+     */
     private static final int QUEUED_FOR_STALLED_DISK = 512;
 
     /** When the line was last empty, or else when its speed was last taken. */

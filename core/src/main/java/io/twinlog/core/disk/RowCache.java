@@ -91,7 +91,7 @@ final class RowCache {
         if (usedBytes < budgetBytes - budgetBytes / 16 || admission.nextInt(ADMITTED_ONE_IN) == 0) {
             Table known = tables.get(tableId);
             Table table = known != null ? known : addTable(tableId);
-            // Several requests may have fetched it at once.
+            // Several requests may have fetched the same row at once, so it may be cached already.
             var _ = remove(table, key);
             put(table, key, value == null ? FIRST_KEY : value, 0, value == null ? 0 : value.length);
         }

@@ -28,7 +28,10 @@ public final class StoreReader implements DiskReader {
     /** Fetches of more rows than this have a line of their own, so that a single row never waits behind them. */
     private static final int SHORT_FETCH_ROWS = 512;
 
-    /** A scan with a higher limit than that is first tried with this one. */
+    /**
+     * A scan whose limit is above {@code SHORT_FETCH_ROWS} is first tried with this limit, since most scans find few
+     * rows.
+     */
     private static final int TRIAL_ROWS = 32;
 
     private static final int LONG_READS_IN_FLIGHT = 4;
@@ -135,7 +138,7 @@ public final class StoreReader implements DiskReader {
     public void poll() {
         if (loads != state.loads()) {
             loads = state.loads();
-            // A store that has failed never calls back.
+            // A store that has failed never calls back, so the reads in flight are ended here.
             List.copyOf(shortFetches.inFlight).forEach(read -> read.end(List.of()));
             List.copyOf(longFetches.inFlight).forEach(read -> read.end(List.of()));
         }

@@ -24,7 +24,10 @@ public final class Integrity {
     private static final Logger LOG = NodeLog.of(Integrity.class);
     private static final long REPORT_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
-    /** A node that replays its disk log meets the marks of comparisons that are long over. */
+    /**
+     * Bounds the comparisons that a node works on at once. One that replays its disk log meets the marks of many that
+     * are long over.
+     */
     private static final int MAX_SURVEYS = 4;
 
     private final Logs logs;

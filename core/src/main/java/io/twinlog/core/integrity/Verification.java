@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class Verification {
     private static final int SLICE_BYTES = 128 << 10;
 
-    /** Between steps. A step takes every node's loop about a tenth of this. */
+    /** The pause between steps. A step takes about a tenth of this on every node's loop. */
     private static final long PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
     /** Read replicas are known only once they have reported, which takes them less than this. */

@@ -21,7 +21,7 @@ public final class AddressSpace {
     /** The size and alignment of a huge page. */
     public static final int CHUNK_BYTES = 1 << CHUNK_BITS;
 
-    /** A load may run past the last chunk. */
+    /** One spare chunk follows the last, because a word may be read across a chunk's end. */
     static final long READABLE_BYTES = BYTES + CHUNK_BYTES;
 
     private static final boolean LINUX = System.getProperty("os.name").equals("Linux");

@@ -105,7 +105,8 @@ public final class ClientRecord {
 
     private void compact() {
         byte[] array = log.array();
-        // The log has left the cache, and each outcome's place is known only from the one before.
+        // Load the whole log into the processor's cache first. The outcomes must be read one after another, so each
+        // would otherwise be a separate miss.
         int sum = 0;
         for (int at = 0; at < log.size(); at += TOUCH_STRIDE_BYTES) {
             sum += array[at];

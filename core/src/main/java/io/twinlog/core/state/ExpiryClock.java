@@ -26,7 +26,7 @@ public final class ExpiryClock {
     /** Its row of {@link TableRef#NOTES}. */
     public static final byte[] NOTE = Keys.encode(List.of(Value.of(-1), Value.of(0)));
 
-    /** Out of step with the notes, so that some look comes just after one. */
+    /** The period is out of step with that of the notes, so that some look comes just after a note. */
     private static final long LOOK_NANOS = TimeUnit.MILLISECONDS.toNanos(37);
 
     /** Few enough that the steady clocks cannot drift apart meanwhile. */

@@ -16,7 +16,10 @@ import org.jspecify.annotations.Nullable;
  * commits were published. Unlike the tables, it takes only committed entries, even on the lock manager.
  */
 public final class Outcomes {
-    /** Busy clients fill their records again at once, so this much of the room that confirmations free is kept. */
+    /**
+     * Clients' records keep this much spare room in all, because busy clients fill the room that confirmations free at
+     * once.
+     */
     private static final long MOST_SPARE_BYTES = 8 << 20;
 
     private final Long2ObjectHashMap<ClientRecord> sessions = new Long2ObjectHashMap<>();

@@ -84,7 +84,8 @@ public final class BackupSource implements AdminHandler {
         ifStillPossible(
                 begun,
                 index,
-                // The check is long, and the tables may have gone back meanwhile.
+                // Verifying takes long, and the tables may be replaced by older ones meanwhile, so the index is checked
+                // again.
                 () -> tables.verify(() -> ifStillPossible(
                         begun, index, () -> tables.checkpointForBackup(made -> lend(made, begun, sequence)))));
     }

@@ -42,7 +42,7 @@ public final class Operator {
         long askedAt = System.nanoTime();
         return new Operator(client.withTimeout(ORDER_TIMEOUT))
                 .askLockManager(AdminActions.VERIFY, VerifyReport.class, status())
-                // No call may take longer, but the next one joins the comparison that is running.
+                // The call has reached its time limit, but the comparison goes on. The next call joins it.
                 .exceptionallyCompose(error -> System.nanoTime() - askedAt >= ORDER_TIMEOUT.toNanos()
                         ? verify()
                         : CompletableFuture.failedFuture(error));

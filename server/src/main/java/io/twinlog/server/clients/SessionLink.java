@@ -125,7 +125,7 @@ final class SessionLink extends BatchingLink {
             try {
                 thread.execute(news);
             } catch (RejectedExecutionException closed) {
-                // The client's thread has ended, after the client.
+                // The client's thread has ended, so the client is closed and nothing waits for this.
             }
         }
     }

@@ -39,7 +39,7 @@ final class Verdict {
             try {
                 wait();
             } catch (InterruptedException ignored) {
-                // Only a verdict ends a node.
+                // An interrupt is ignored, because only a verdict ends a node.
             }
         }
         return planned;

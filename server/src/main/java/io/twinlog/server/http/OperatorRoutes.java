@@ -72,7 +72,7 @@ final class OperatorRoutes {
 
     private static Answer ready(NodeStatus status) {
         if (!status.ready()) {
-            // This answers the question, and so does not count as a failure.
+            // "Not ready" is the true answer to this request, so it is returned and not counted as a failure.
             return Answer.json(503, new Problem(status.epoch(), ErrorCode.UNAVAILABLE, status.waitingFor()).json());
         }
         return Answer.json(ResultWriter.answer(status.epoch(), out -> out.writeBooleanField("ready", true)));

@@ -264,7 +264,8 @@ public final class SettingsBuilder {
 
     private static InetSocketAddress resolve(String flag, String text) throws UnknownHostException {
         InetSocketAddress address = check(flag, () -> Address.parse(text)).resolve();
-        // Not a bad argument, after which a service is not restarted: the name server may only be slow to start.
+        // The name server may only be slow to start. So this is not reported as a bad argument, after which a service
+        // is not restarted.
         if (address.isUnresolved()) {
             throw new UnknownHostException(flag + ": the host " + address.getHostString() + " is unknown");
         }

@@ -58,7 +58,8 @@ final class StopGuard {
         if (voters.size() == majority) {
             return joining ? FOR_A_JOINING_SEAT : FOR_AN_ABSENT_SEAT;
         }
-        // Either the majority has gone already, or the news of a seat that has just rejoined is on its way.
+        // Either the majority has already gone, or a seat has just rejoined and the news is on its way. Only the second
+        // is worth a wait.
         return joining ? FOR_AN_ABSENT_SEAT : Duration.ZERO;
     }
 

@@ -14,7 +14,7 @@ public final class Teardown {
     private static final Logger LOG = LoggerFactory.getLogger(Teardown.class);
     private static final int ROOM_BYTES = 1 << 20;
     private static final long PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
-    /** A part that still fails with room in the heap is short of something else. */
+    /** A part that fails this often is not short of heap, and more tries would not help. */
     private static final int MOST_TRIES = 20;
 
     /** A field, so that the compiler cannot leave the allocation out. */

@@ -38,7 +38,7 @@ public final class CredentialRows {
             byName.put(name, credential);
             accepted.add(credential);
         } catch (IllegalArgumentException nonsense) {
-            // It grants nothing.
+            // A row that cannot be read grants no rights.
         }
     }
 

@@ -120,7 +120,8 @@ final class Database implements AutoCloseable {
                 }
             }
             rocks.write(kind == StoreKind.LOG ? how.setSync(sync) : how.setDisableWAL(true), joined);
-            // The reclaimer writes too, and the flush need not cover what it writes from now on.
+            // Read the sequence number before the flush. The reclaimer writes from another thread, and the flush may
+            // not cover its later writes.
             long written = rocks.getLatestSequenceNumber();
             if (sync && kind == StoreKind.TABLES) {
                 try (FlushOptions flush = new FlushOptions()) {

@@ -59,7 +59,7 @@ final class RangeScan {
                 rows.add(row);
                 bytes += row.key().length + row.value().length;
             }
-            // An iterator that meets an error just ends.
+            // An iterator that meets an error just ends, so its status must be checked.
             cursor.status();
             more = cursor.isValid();
             return true;

@@ -51,8 +51,8 @@ final class RocksOptions implements AutoCloseable {
             options.setLevel0FileNumCompactionTrigger(8).setMaxBytesForLevelBase(4 * memtableBytes);
             tables.setPinL0FilterAndIndexBlocksInCache(true);
         } else {
-            // The same holds here, because of the ballot. Entries go to files of their own, which no merge rewrites,
-            // and which are deleted whole once the log is cut.
+            // Every flush of the log spans all keys too, because it includes the ballot. So entries go to files of
+            // their own, which no merge rewrites, and which are deleted whole once the log is cut.
             options.setEnableBlobFiles(true).setMinBlobSize(SMALLEST_BLOB_BYTES);
             options.setMaxBytesForLevelBase(memtableBytes / 2).setTargetFileSizeBase(memtableBytes / 4);
         }

@@ -24,7 +24,9 @@ import org.jspecify.annotations.Nullable;
  * calls.
  */
 public final class RocksStore implements Store, AutoCloseable {
-    /** Not by the number of cores: a reader waits for the disk, which is fast only with many reads at once. */
+    /**
+     * This does not follow the number of cores. Readers wait for the disk, which is fast only with many reads at once.
+     */
     private static final int TABLE_READERS = 32;
 
     private static final int KEYS_PER_READER = 64;

@@ -21,7 +21,10 @@ import org.jspecify.annotations.Nullable;
 final class Lifeline {
     /** Long enough for a first TLS handshake between two JVMs that have just started. */
     private static final long OPENING_MILLIS = 5000;
-    /** A dying process's kernel ends both connections at once. This is also the pause before another attempt. */
+    /**
+     * Two connections that end within this time count as ending together, as they do when a process dies. It is also
+     * the pause before another attempt.
+     */
     private static final long TOGETHER_MILLIS = 1000;
 
     private final EventLoop thread;

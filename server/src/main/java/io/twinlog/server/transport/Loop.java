@@ -115,7 +115,7 @@ public final class Loop implements Executor, AutoCloseable {
     @Override
     public void close() {
         var ended = events.shutdownGracefully(0, 1, TimeUnit.SECONDS);
-        // The news of its end can be lost to a full heap.
+        // Watch the thread too, because a full heap can keep the future from completing.
         while (thread.isAlive() && !ended.isDone()) {
             ended.awaitUninterruptibly(100);
         }

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * worker itself never knows of more than one.
  */
 final class Post {
-    /** Then the worker gets its pass, however many more have come. */
+    /** After this many tasks the worker gets its pass, however many more are waiting. */
     private static final int TASKS_PER_PASS = 4096;
 
     final AtomicInteger connections = new AtomicInteger();

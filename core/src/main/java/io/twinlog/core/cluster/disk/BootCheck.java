@@ -74,7 +74,7 @@ final class BootCheck {
                         .isPresent();
     }
 
-    /** Boots that are later than any that a node in reach has seen of this disk. */
+    /** Starts a new era of boots, numbered above any boot of this disk that a node in reach has seen. */
     Boots nextEra() {
         return Boots.ofEraAfter(witnesses().stream()
                 .flatMap(peer -> peer.report().disk().sightings().stream())
@@ -83,14 +83,20 @@ final class BootCheck {
                 .reduce(boots.count(), Math::max));
     }
 
-    /** A lone voter has nobody to ask. If seats were added since, it hears of them only when their next beacons come. */
+    /**
+     * Whether this is a lone voter that has only just restarted. Its disk may be from before other seats were added,
+     * and it has nobody to ask, so it waits long enough for their beacons to arrive.
+     */
     private boolean mayBeSought(Configuration voters) {
         return boots.count() > 1
                 && voters.hasQuorum(disk::equals)
                 && context.now() - context.startedAt < context.pace.patience();
     }
 
-    /** A node that is still reading its disk is in reach, and may be the only one that knows better. Its disk may also hang. */
+    /**
+     * Whether to wait for this peer's answer. A peer that is still reading its disk may be the only one that knows ours
+     * to be old, so it gets longer. The wait still ends, because its disk may have hung.
+     */
     private boolean awaited(Peer peer) {
         long waited = context.now() - begunAt;
         if (!peer.inTouch()) {

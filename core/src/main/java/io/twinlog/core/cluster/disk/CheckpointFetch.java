@@ -102,7 +102,8 @@ final class CheckpointFetch {
         if (now < throttledUntil) {
             return throttledUntil;
         }
-        // The first part also makes the checkpoint, so nothing may overtake it.
+        // The request for the first part makes the source create the checkpoint, so no other is sent until that part
+        // has come.
         for (int upTo = handedOver == 0 ? 1 : written + PARTS_AHEAD; asked < upTo; asked++) {
             context.send(source.seat, Lane.CONTROL, new CheckpointPull(id, atLeast, asked));
         }

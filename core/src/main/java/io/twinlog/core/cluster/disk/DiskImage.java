@@ -45,7 +45,9 @@ record DiskImage(
         return new RaftLog(applied.position(), headerFor(charter).configuration(), entries(), commitIndex);
     }
 
-    /** Restored tables, like empty ones, start from the charter. */
+    /**
+     * The header that is stored with the tables. Empty or restored tables have none of this cluster, and get a new one.
+     */
     DiskTables.Header headerFor(Charter charter) {
         return header != null && header.clusterId() == charter.clusterId()
                 ? header

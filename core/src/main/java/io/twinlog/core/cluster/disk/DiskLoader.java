@@ -90,7 +90,10 @@ final class DiskLoader {
                         }));
     }
 
-    /** The tables may be ahead of the log: they take committed entries that our own log has not flushed, and checkpoints. */
+    /**
+     * Returns null if the stored log does not contain the applied entry. That can happen because the tables also take
+     * checkpoints, and committed entries that this node's log has not yet flushed.
+     */
     private static @Nullable List<Entry> tailAfter(Position applied, Position logStart, List<StoredRow> rows) {
         List<Entry> entries = rows.stream()
                 .map(row -> RaftCodec.readEntry(new ByteSource(row.value())))

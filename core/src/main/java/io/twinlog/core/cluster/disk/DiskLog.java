@@ -152,7 +152,8 @@ final class DiskLog implements LogStorage {
     @Override
     public void readArchive(long afterIndex, int maxBytes, Consumer<Archived> done) {
         Position startAsked = start.position();
-        // The entry before is read for its term, and apart from the rest, since it may fill a page by itself.
+        // The preceding entry is needed for its term. It is read separately, because it may be large enough to fill a
+        // page.
         store.get(List.of(LogKeys.entry(afterIndex)), before -> {
             Optional<Position> previous = afterIndex == startAsked.index()
                     ? Optional.of(startAsked)
@@ -175,7 +176,7 @@ final class DiskLog implements LogStorage {
         });
     }
 
-    /** The size of all the entries that ever came before those that are stored. */
+    /** The total size of all entries that have been cut from the front of the log. */
     long startBytes() {
         return start.bytes();
     }

@@ -11,10 +11,10 @@ import io.twinlog.raft.RaftLog;
 
 /** This node's member of the disk group, from one reading of its stores until they are replaced. */
 public final class DiskMember {
-    /** A flush of the tables is much more work than one of the log. */
+    /** A flush of the tables is much more work than one of the log, so it may take this many times as long. */
     private static final int TABLE_STALL_FACTOR = 10;
 
-    // Up to so many entries, none larger than this, may wait for each other on a follower.
+    // A follower gathers up to this many small entries into one write of its tables.
     private static final int MOST_GATHERED = 64;
     private static final int LARGEST_GATHERED_BYTES = 16 << 10;
 

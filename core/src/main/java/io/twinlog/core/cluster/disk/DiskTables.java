@@ -124,7 +124,7 @@ public final class DiskTables {
         return storedHeader == null || applied.bytes() >= flushAtBytes;
     }
 
-    /** It may stop short of the last entry, but applies at least one. */
+    /** Applies at least the first of the entries. It stops before any later one that must begin a batch of its own. */
     void apply(List<Entry> entries, boolean flush, Consumer<LogMark> written) {
         WriteBatch effects = new WriteBatch();
         for (Entry entry : entries) {

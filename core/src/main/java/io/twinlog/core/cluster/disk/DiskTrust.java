@@ -64,7 +64,10 @@ public final class DiskTrust {
         return trust == Trust.FORKED;
     }
 
-    /** Whether this boot went on by the operator's word. A lost seat that returns to contradict it is then the fork. */
+    /**
+     * Whether this disk took part only because an operator declared other seats lost. If one of those returns with
+     * another history, that seat counts as the fork.
+     */
     boolean pardoned() {
         return pardoned;
     }

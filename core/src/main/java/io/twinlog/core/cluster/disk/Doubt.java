@@ -62,7 +62,8 @@ final class Doubt {
         });
         boolean stuck = context.now() - stuckSince > (mayTakePart() ? context.pace.patience() : context.pace.silence());
         if (stuck && fence == 0 && !needsEveryone && hearing.floorFromOverlap(0).isPresent()) {
-            // A candidate needs a majority in the term before, so the disk cannot have voted beyond this one.
+            // A candidate needs a majority in the term before its own, so this disk cannot have voted in any term
+            // beyond the fence.
             fence = Math.max(raft.term(), hearing.highestTerm()) + 1;
             spentTerm = fence;
             LOG.info("Not every seat can vouch for this node's disk, so the disk log moves on to term {}", fence);
@@ -87,7 +88,10 @@ final class Doubt {
         return raft.ballotDurable() && log.positionAt(raft.durableIndex()).compareTo(floor) >= 0;
     }
 
-    /** Each floor is safe by itself. A lower one matters when the node with the newest log has gone. */
+    /**
+     * Keeps the lowest floor, since each is safe by itself. A lower one lets the disk vote when the node with the
+     * newest log has gone.
+     */
     private void lowerFloor(Position found) {
         if (!mayTakePart()) {
             stuckSince = Long.MAX_VALUE;

@@ -25,7 +25,8 @@ final class Restoration {
     void prepare(DiskImage image, Runnable reopen) {
         Charter old = image.identity() == null ? null : image.identity().charter();
         if (old != null && !image.entries().isEmpty()) {
-            // A survivor cannot know which of its last entries were acknowledged, so it keeps them all.
+            // A lone survivor cannot know which of its last entries were acknowledged to clients, so it applies them
+            // all.
             DiskTables tables = new DiskTables(context, machine, image, image.headerFor(old));
             tables.apply(image.entries(), true, _ -> {
                 tables.close();

@@ -54,7 +54,8 @@ public final class Voters {
                 .filter(peer -> peer.standing().memoryCaughtUp())
                 .map(Peer::process)
                 .toList();
-        // Our roster may be behind the group, so the seats move only in the one direction that it orders.
+        // This node's roster may be older than the group's voters. So the seats change only from the roster's outgoing
+        // seats to its new ones, and never back.
         Roster roster = context.roster();
         List<String> seats = seatsOf(group.raft.log().configuration());
         boolean ordered = roster.changing() && seats.equals(Seat.names(roster.outgoing()));

@@ -53,7 +53,7 @@ public final class Witness {
         return sighting == null ? 0 : sighting.bootId();
     }
 
-    /** A leader knows of acknowledgements before the follower itself reports them. */
+    /** Notes what a follower has acknowledged to this leader, which is newer than that follower's own report. */
     void noteAcknowledged(Member disk, long committedIndex) {
         Sighting known = sightings.get(disk);
         if (known != null) {

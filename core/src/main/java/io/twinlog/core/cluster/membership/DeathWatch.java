@@ -30,7 +30,10 @@ public final class DeathWatch {
         this.peers = peers;
     }
 
-    /** A beacon that cannot have been under way when its sender died shows that it did not. */
+    /**
+     * Takes back the report of a death if the process sends a beacon too late for it to have been in flight when it
+     * died.
+     */
     public void onBeacon(Peer peer, Beacon beacon) {
         Long died = diedAt.get(beacon.process());
         if (died != null && (peer.answeredAfter() > died || longAgo(died))) {
@@ -90,7 +93,7 @@ public final class DeathWatch {
         return died != null && longAgo(died);
     }
 
-    /** By then a process that still ran would have sent its next beacon. */
+    /** Whether so much time has passed that a process which still ran would have sent its next beacon. */
     private boolean longAgo(long time) {
         return context.now() - time > context.pace.calm() + context.pace.heartbeat();
     }

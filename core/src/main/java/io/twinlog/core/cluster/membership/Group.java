@@ -42,7 +42,7 @@ public final class Group implements Host {
     /** The highest commit index that a leader has told us since any copy. It may be far beyond our own log. */
     private long leaderCommit = UNKNOWN;
 
-    /** A commit index that we are on our way to. */
+    /** The commit index that this node must apply to count as caught up. */
     private long target = UNKNOWN;
 
     private long targetSetAt;
@@ -51,7 +51,8 @@ public final class Group implements Host {
     public Group(Context context, long epoch, Member self, Ballot ballot, RaftLog log, LogStorage storage) {
         this.context = context;
         this.epoch = epoch;
-        // No caller waits for a follower to learn of a commit in the disk log.
+        // No caller waits for a follower to learn of a commit in the disk log, so that news may be held back for
+        // longer.
         long notice = epoch == DISK_EPOCH ? context.pace.urgent() : context.pace.notice();
         this.raft = new Raft(self, ballot, log, storage, this, context.pace.tuning(context.settings.sizes(), notice));
     }
@@ -62,7 +63,8 @@ public final class Group implements Host {
         }
         raft.receive(new Member(from, consensus.fromId()), consensus.message());
         if (epoch != DISK_EPOCH && raft.fork() != null) {
-            // The memory tables end with the process, so the next one joins with neither history.
+            // Stopping is the cure: the memory tables end with the process, so the next one starts with neither
+            // history.
             throw new IllegalStateException("the memory log has forked: " + raft.fork());
         }
         if (consensus.message().term() == raft.term() && !raft.needsCopy()) {
@@ -207,7 +209,7 @@ public final class Group implements Host {
     @Override
     public Flow flow() {
         Flow chosen = control().flow();
-        // The disk log is too small for relays. Each of its appends costs a follower a flush, so its batches are
+        // The disk log carries too little to need relays. Each append costs a follower a flush, so its batches are
         // longer.
         return epoch == DISK_EPOCH
                 ? new Flow(false, Integer.MAX_VALUE, chosen.commitNanos(), context.pace.urgent())

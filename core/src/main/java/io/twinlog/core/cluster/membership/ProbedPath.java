@@ -45,7 +45,8 @@ public final class ProbedPath {
         if (!unanswered.containsKey(reply.sentAt())) {
             return false;
         }
-        // Probes before it were lost with a connection. They count as answered now.
+        // Earlier probes that are still unanswered were lost with a connection. They are timed as if this reply
+        // answered them too.
         var settled = unanswered.headMap(reply.sentAt(), true);
         if (timed) {
             settled.forEach((sentAt, away) -> roundTrips.add(now, now - sentAt - away - awayNanos - reply.awayNanos()));

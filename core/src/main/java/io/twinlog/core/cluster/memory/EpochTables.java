@@ -101,7 +101,10 @@ public final class EpochTables {
         whole = last;
     }
 
-    /** The machine never sees Raft's own entries, so the index that it names may be short of them. */
+    /**
+     * The machine is not given Raft's own entries, so the index that it names is raised to cover those that were
+     * applied.
+     */
     void readCopy(byte[] cursor, Consumer<CopyPart> done) {
         long readAt = applied;
         machine.readCopy(

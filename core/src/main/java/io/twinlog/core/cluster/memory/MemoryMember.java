@@ -38,8 +38,8 @@ public final class MemoryMember {
         this.group = new Group(context, epoch.number(), context.process, Ballot.NONE, log, storage);
         this.up = epoch.voters().contains(context.process);
         if (!up) {
-            // A copy is never much slower than replaying the window, and finding out whether that is possible takes
-            // time.
+            // A new member always takes a copy. That is never much slower than replaying the window, and saves asking
+            // whether a replay is possible.
             group.raft.awaitCopy();
         }
     }
@@ -71,7 +71,7 @@ public final class MemoryMember {
         RaftLog log = raft.log();
         int batchBytes = context.settings.sizes().appendBytes();
         if (tables.applied() < log.commitIndex()) {
-            // The leader's next commit waits for our acknowledgement, which need not wait for the entries before.
+            // Send the acknowledgement before applying, because the leader's next commit waits for it.
             context.ports.network().flush();
         }
         // A long backlog is applied a batch at a time, so that heartbeats are answered in between.

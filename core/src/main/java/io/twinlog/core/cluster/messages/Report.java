@@ -33,7 +33,7 @@ public record Report(
         standing.write(out);
         disk.write(out);
         out.writeVarLong(memoryApplied).writeBoolean(memoryLed);
-        // The format has an empty list here, which nothing reads.
+        // Release 0.3.0 expects a list here. It is always empty.
         out.writeVarLong(0);
         out.writeByte(highestLevel).writeByte(highestLevelWithPullers);
         testimony.write(out);

@@ -56,7 +56,7 @@ final class Gossip {
         }
         if (!peer.take(beacon, report)) {
             if (newProcess) {
-                // Gives it something fresh to answer, if it really is the later process.
+                // A new process is believed only once it answers a recent beacon of ours, so send it one.
                 send(peer, beacon, ownReport.get().encode());
             }
             return;
@@ -108,7 +108,7 @@ final class Gossip {
                     report = ownReport.get().encode();
                 }
                 send(peer, peer.lastBeacon(), report);
-                // Whole periods of our clock, so that one wake-up serves every peer.
+                // Beacons are due at whole periods of the clock, so that one wake-up serves every peer.
                 peer.sendBeaconAt(now - now % period + period);
             }
             next = Math.min(next, peer.beaconDueAt());

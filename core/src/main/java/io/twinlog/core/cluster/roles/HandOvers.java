@@ -72,7 +72,8 @@ final class HandOvers {
             apartSince = Math.min(apartSince, now);
             apartAt = now;
         } else if (!own.leadsDisk() || commitsInMemory || now - apartAt > context.pace.patience()) {
-            // Merely winning the memory log does not count: a node whose entries cannot pass wins it again and again.
+            // Leading the memory log is not enough without commits, because a node whose entries cannot get through
+            // wins it again and again.
             apartSince = Long.MAX_VALUE;
         }
         if (apart && memory != null && now - apartSince > context.pace.heartbeat()) {
@@ -96,14 +97,15 @@ final class HandOvers {
                 .ifPresent(successor -> {
                     trial = Position.START;
                     LOG.info("{} hands the lead to {}, because {}", context.name(), successor.seat, reason);
-                    // The others do not hand the memory log back to a node that is stopping, so it need not go second.
+                    // A node that is stopping gives up both logs at once. That is safe because the others do not hand
+                    // the memory log back to it.
                     begin(successor, disk.group, own.stopping() ? memory : null);
-                    // Nothing commits during an attempt, so those that fail must be rare.
+                    // Nothing commits during a hand-over, so one that fails is not tried again at once.
                     nextAttemptAt = own.stopping() ? now : now + context.pace.patience();
                 });
     }
 
-    /** Both logs go at once, since every step takes a sick node long. */
+    /** Hands over both logs at once if this machine is sick, because it would be slow to take a second step. */
     private void leaveIfSick(Group disk, Group memory) {
         Checkup.Symptom symptom = checkup.symptom();
         if (symptom == null || !majorityCanFlush()) {

@@ -27,7 +27,8 @@ final class Leadership {
                         && tenure.epoch() == context.roster().epoch().number()
                         && leads(tenure.disk(), tenure.diskTerm())
                         && leads(tenure.memory(), tenure.memoryTerm())
-                        // A lock manager gives a copy only once its tail commits, which may need the one who asks.
+                        // A lock manager gives a copy only once its tail has committed, which may need the node that
+                        // asks. So it steps down when it cannot commit.
                         && tenure.memory().canCommit())) {
             tenure = null;
         }

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * loops were away. {@link Checkup} judges the results.
  */
 final class Probes {
-    /** More than one packet of Ethernet. */
+    /** Makes a large probe longer than one Ethernet packet. */
     private static final byte[] PADDING = new byte[2 << 10];
 
     /** How long after it was due each round of probes was sent. */
@@ -151,7 +151,8 @@ final class Probes {
         List<Peer> others =
                 peers.present().stream().filter(peer -> !peer.seat.equals(from)).toList();
         byte[] share = new byte[Math.min(order.bytes(), LinkTrial.MOST_BYTES) / Math.max(1, others.size())];
-        // Just before now, so that it is not taken for a round of this pass.
+        // The trial is dated a nanosecond early, so that its replies are not taken for those of this pass's ordinary
+        // probes.
         trial = new Trial(from, context.now() - 1, share.length, new HashSet<>());
         LargeProbe burst = new LargeProbe(trial.sentAt, false, share);
         others.forEach(peer -> context.send(peer.seat, Lane.BULK, burst));
