@@ -29,7 +29,7 @@ final class Attempt {
         LOCKED
     }
 
-    // Past these it takes locks, so that what has to be repeated stays small.
+    // An attempt that passes either of these takes locks, so that the program which checks its reads stays small.
     private static final int MOST_STEPS = 256;
     private static final int MOST_BYTES = 256 << 10;
 
@@ -121,7 +121,8 @@ final class Attempt {
                 && canWait(reads)) {
             return readHotRow(writes, read);
         }
-        // One current read makes the node catch up. A caller with nothing else to do has probably just written.
+        // A client's only open transaction starts with a current read, since its caller has probably just written. That
+        // read makes the node catch up, so later ones can be stale.
         boolean stale = hasAskedNode || (mode == Mode.STALE && client.openTransactions.get() > 1);
         boolean first = !hasAskedNode && mode == Mode.STALE;
         hasAskedNode = true;
@@ -232,7 +233,7 @@ final class Attempt {
                 && unchecked.size() == 1
                 && locked == null
                 && last.steps().isEmpty()) {
-            // One current read is a whole transaction already.
+            // A single current read is serializable by itself, so it needs no commit.
             return answered(currentRead);
         }
         boolean oneShot =

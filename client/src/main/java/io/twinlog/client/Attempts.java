@@ -115,7 +115,7 @@ final class Attempts<T extends @Nullable Object> {
     private CompletableFuture<Optional<Committed<T>>> retryOrFail(Throwable error) {
         attempt.abandon();
         if (error instanceof TwinlogException failure && worthRetrying(failure.code())) {
-            // A failed check says nothing of how busy the cluster is.
+            // There is no pause after a failed check, because that does not show that the cluster is busy.
             long pause =
                     attempt.fallsBack() || retries++ == 0 ? 0 : calls.timing().backoff(retries - 2);
             attempt = new Attempt(calls, terms, age, attempt.next());

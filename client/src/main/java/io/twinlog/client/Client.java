@@ -13,7 +13,7 @@ import java.util.concurrent.atomic.AtomicLong;
 final class Client {
     final Driver driver;
     final ClientCore core;
-    // Callers go straight to these, since the core's own fields are in the event thread's cache.
+    // Callers' threads read these copies. The core's own fields share cache lines with what the event thread writes.
     final Timing timing;
     final Catalog catalog;
     final boolean retryRefusals;

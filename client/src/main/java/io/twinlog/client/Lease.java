@@ -23,7 +23,10 @@ public final class Lease implements AutoCloseable {
     }
 
     private static final int RENEWALS_PER_TTL = 4;
-    /** The rest of the TTL allows for a late timer, and for a clock that runs slower than the node's. */
+    /**
+     * The share of the TTL for which a lease is trusted. The rest allows for a late timer, and for a clock that runs
+     * slower than the node's.
+     */
     private static final double TRUSTED_SHARE = 0.9;
 
     /** A timer stands still while the machine is suspended, so this is how late the listener may hear of that. */
@@ -40,7 +43,7 @@ public final class Lease implements AutoCloseable {
     private final Alarm alarm;
     private final ClientCore.Observer observer = new Fate();
 
-    // Times are by the wary clock.
+    // This time is by Timing.wary, which counts a suspension of the machine.
     private volatile long trustedUntil;
     private volatile boolean ended;
     // The rest belongs to the event thread.

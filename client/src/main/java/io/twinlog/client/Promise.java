@@ -49,7 +49,7 @@ final class Promise<T> extends CompletableFuture<T> {
             return future.join();
         } catch (CompletionException e) {
             if (e.getCause() instanceof TwinlogException cause) {
-                // Its trace is that of the event thread, which tells the caller nothing.
+                // The exception was made on the event thread, so give it the caller's stack instead.
                 cause.fillInStackTrace();
             }
             if (e.getCause() instanceof Error cause) {

@@ -9,7 +9,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs one claim for each of many items, a window at a time, and gathers those that lost. All on the event thread. */
 final class Reregistration<T> {
-    /** Enough to keep the lock manager busy, and few enough that new admissions do not queue for long behind them. */
+    /**
+     * The number of items in flight. It keeps the lock manager busy, but new admissions do not queue for long behind
+     * it.
+     */
     private static final int WINDOW = 2048;
 
     private final Twinlog db;

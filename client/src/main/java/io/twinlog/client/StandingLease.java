@@ -125,7 +125,7 @@ public final class StandingLease implements AutoCloseable {
                         onEachLease.accept(current());
                     }
                 } catch (TwinlogException.Closed expected) {
-                    // The listener tried to write its rows, and has learnt why it cannot.
+                    // The lease ended while the listener wrote its rows. It is called again with the next lease.
                 }
             });
         }

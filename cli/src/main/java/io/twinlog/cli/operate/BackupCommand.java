@@ -120,7 +120,7 @@ public final class BackupCommand implements Callable<Integer> {
         Twinlog patient = node.withTimeout(Duration.ofMillis(Limits.CALL_TIMEOUT_MS));
         long total =
                 Long.parseLong(awaitWhileAlive(node, patient.adminAsync(BackupSource.BEGIN, Long.toString(index))));
-        // Asked after the checkpoint was made, since the level can only have risen.
+        // The level is read after the checkpoint is made. It never falls, so it covers all that the checkpoint holds.
         int level =
                 awaitWhileAlive(node, new Operator(node).status()).features().level();
         long[] copied = {0};

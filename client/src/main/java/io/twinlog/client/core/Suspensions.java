@@ -7,7 +7,7 @@ import io.twinlog.client.port.Driver;
  * wall clock forward looks the same, so this may only be a ground for doubt. Any thread may use it.
  */
 final class Suspensions {
-    /** Smaller gains add up until they reach this. */
+    /** The wall clock must gain at least this much on the steady one to count as a suspension. Smaller gains add up. */
     private static final long LEAST_NANOS = 10 * Timing.MS;
 
     private static final long NANOS_PER_MICRO = 1000;

@@ -115,7 +115,7 @@ final class EventLoop extends Thread {
         try {
             getUncaughtExceptionHandler().uncaughtException(this, error);
         } catch (OutOfMemoryError stillFull) {
-            // Every client on this thread would hang if it ended.
+            // The error is only reported, because every client on this thread would hang if the thread ended.
         }
     }
 

@@ -51,7 +51,7 @@ final class CacheCopier {
             return Long.MAX_VALUE;
         }
         if (!leader.equals(source)) {
-            // A new lock manager has enough to do in its first moments.
+            // Wait before the first request, because a new lock manager is at its busiest just after it takes over.
             source = leader;
             restUntil(nowNanos + LEAST_REST_NANOS);
         } else if (nowNanos >= askAtNanos) {

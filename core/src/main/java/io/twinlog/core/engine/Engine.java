@@ -310,7 +310,8 @@ public final class Engine implements MemoryMachine, Desk, AutoCloseable {
         } else if (question == PeerCalls.Question.CACHED_KEYS) {
             reply.accept(cacheCopier.answerPeer(argument));
         } else if (roles.current() instanceof Role.Leading leading) {
-            // The tail, since another follower may already have shown a reader more than is applied here.
+            // Answer with the tail's position, since another follower may already have shown a reader more than is
+            // applied here.
             byte[] position =
                     new ByteSink().writeVarLong(memory().position() + 1).toByteArray();
             leading.manager().afterCommit(() -> reply.accept(position));

@@ -25,7 +25,7 @@ final class FollowerReads implements StoreReader.Relief {
     private static final int MOST_ROWS_IN_FLIGHT = 512;
     private static final int LEAST_ROWS_IN_FLIGHT = 8;
     private static final int ROWS_PER_ERRAND = 64;
-    /** Larger rows are read here. */
+    /** The largest answer that a follower gives. The lock manager reads larger rows from its own disk. */
     private static final int ANSWER_BYTES = 256 << 10;
 
     private static final long PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);

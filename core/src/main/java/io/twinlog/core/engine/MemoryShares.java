@@ -56,7 +56,8 @@ final class MemoryShares {
         tables.setCeiling(settings.tableBytes() + (settings.sharedBytes() - settings.tableBytes()) / 2);
         long used = tables.usedBytes();
         tableLimitBytes = logs.smallestTableLimit(used);
-        // A seat that holds whole tables stays, since the others may count on it. The lock manager keeps to its limit.
+        // A seat that already holds whole tables keeps them, since the majority may count on it. The lock manager stays
+        // within that seat's limit.
         boolean joinsWithLess = joins && logs.largestTableLimit() > settings.tableBytes();
         if (used > settings.sharedBytes() && (joinsWithLess || logs.replicaSource() != null)) {
             logs.halt("the memory tables are larger than the " + (settings.tableBytes() >> 20)

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class LeaseKeeper {
     private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
-    /** For a holder to find a new lock manager, or one that was cut off. */
+    /** The extra time that a holder gets to find a new lock manager, or one that was cut off. */
     private static final long GRACE_NANOS = TimeUnit.SECONDS.toNanos(1);
     /** A round of the memory log that takes longer suggests that renewals could not get through either. */
     private static final long SLOW_ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(150);

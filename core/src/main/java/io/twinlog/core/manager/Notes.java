@@ -57,7 +57,7 @@ final class Notes {
 
     void write(long subject, byte[] note) {
         bySubject.put(subject, note);
-        // A row begins with the number of its lease, and a note has none.
+        // A memory row begins with the number of its lease, which is zero for a note.
         commit(
                 subject,
                 new ByteSink(1 + note.length).writeByte(0).writeRaw(note).toByteArray());

@@ -147,7 +147,7 @@ final class SessionKeeper {
     void close(Client client) {
         Link link = client.link;
         if (link != null) {
-            // Any call of its that is running must reach the logs before its record goes.
+            // Shut the gate, so that any running call of this client reaches the logs before its record is dropped.
             context.gate().shut();
             unbind(link);
             link.connection().close();

@@ -18,10 +18,10 @@ final class Settler {
     private static final long BUSY_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
     private static final long IDLE_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    /** Each round looks at every outcome. This keeps that a small part of the loop's time when they pile up. */
+    /** Each round looks at every outcome, so the pause between rounds grows by this much for each. */
     private static final long REST_PER_OUTCOME_NANOS = 4_000;
 
-    /** More than this is soon in the way of the next large commit. */
+    /** Outcomes are cleared promptly once they take more than this, because they would soon hold up a large commit. */
     private static final long FEW_OUTCOME_BYTES = 1 << 20;
 
     private final EngineContext context;
@@ -73,7 +73,7 @@ final class Settler {
     /** Returns the nanoseconds until it has more to do. */
     long poll(long nowNanos) {
         DiskState disk = context.disk();
-        // One at a time, or the next would name the same outcomes.
+        // Wait until the last proposal is applied, or the next would name the same outcomes.
         if (disk.applied() < lastIndex
                 || (disk.outbox().isEmpty() && disk.outcomes().isEmpty())) {
             return Long.MAX_VALUE;

@@ -10,7 +10,10 @@ import io.twinlog.core.offheap.Memory;
 final class CacheWarmer {
     private static final int LINE_BYTES = SizeClass.LINE_BYTES;
     private static final int CAPACITY = 512;
-    /** Beyond this the hardware sees that a copy is sequential. */
+    /**
+     * No more of a block is loaded ahead. Beyond this, the processor sees that a copy is sequential and loads ahead
+     * itself.
+     */
     private static final int MAX_BLOCK_BYTES = 640;
 
     private final long[] lines = new long[CAPACITY];
@@ -66,8 +69,8 @@ final class CacheWarmer {
         if (lineCount == CAPACITY) {
             loadLines();
         }
-        // A line that is listed twice would take the place of another miss in flight. No branch, since it is as good as
-        // random.
+        // Repeats are left out, because each would take the place of another cache miss in flight. They come at random,
+        // so this uses no branch.
         long line = lineOf(address);
         lines[lineCount] = line;
         lineCount += Long.signum(line ^ lastLine);

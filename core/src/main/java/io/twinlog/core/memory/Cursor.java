@@ -24,7 +24,10 @@ final class Cursor {
     /** Takes no latch. The caller checks {@link #isUnchanged} afterwards. */
     static final int PEEK = 4;
 
-    /** The few searches that follow a prefetched one mostly stay near it. After more, the nodes are probably cold. */
+    /**
+     * The first few searches after a prefetched one mostly pass the same nodes. After this many, the nodes are probably
+     * not in the cache.
+     */
     private static final int COLD_AFTER_DESCENTS = 3;
 
     /** The latch that guards the place. */

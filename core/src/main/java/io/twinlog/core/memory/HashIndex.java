@@ -17,7 +17,10 @@ final class HashIndex {
 
     /** No shared counter says how full a segment is. It is counted when one of its buckets gets this large. */
     private static final int LARGE_BUCKET = 13;
-    /** Only bunched hashes fill a bucket so, as when a copy arrives in hash order. They split a segment early. */
+    /**
+     * A bucket gets this large only if hashes are bunched, as when a copy arrives in hash order. Its segment is then
+     * split early.
+     */
     private static final int BUNCHED_BUCKET = 28;
 
     private static final int SPLIT_AT = Segment.BUCKETS * 13 / 2;

@@ -166,7 +166,7 @@ final class IndexKeeper {
         for (int step = 0; step < 2 * indexes.length; step++) {
             outgoing[step] = swap(indexes, step, incoming[step]);
             if (outgoing[step] == TableAccess.BUSY) {
-                // It holds the latches of the earlier steps, so these cannot fail.
+                // Undo the earlier steps. That cannot fail, because this access holds their latches.
                 for (int done = step - 1; done >= 0; done--) {
                     swap(indexes, done, outgoing[done]);
                 }

@@ -12,7 +12,7 @@ import java.nio.ByteOrder;
  * distance back to the row, and the length of the columns.
  */
 final class InlineEntry {
-    /** Of every entry: no lease and no columns. */
+    /** The value of every entry, which has no lease and no columns. */
     static final byte[] VALUE = {0};
 
     /** So many entries of the longest kind still fit in a block with the largest row. */

@@ -94,7 +94,7 @@ final class KeyOrder {
         if (length < Long.BYTES) {
             return Long.compareUnsigned(word(key, offset, length), word(address, length));
         }
-        // The last word overlaps the one before it, which spares masks.
+        // The last word overlaps the one before it, so that no partial word has to be masked.
         int last = length - Long.BYTES;
         for (int at = 0; ; at = Math.min(at + Long.BYTES, last)) {
             long given = word(key, offset + at);

@@ -117,7 +117,7 @@ final class Prefetcher {
         for (int i = 0, size = inBuckets.restart(); i < size; i++) {
             int search = numbers[i];
             places[search] = Bucket.guess(places[search], hashes[search]);
-            // Whether a key is there is as good as random, so this has no branch.
+            // Whether a key is present is as good as random, so a branch here would often be mispredicted.
             numbers[present] = search;
             present += Long.signum(places[search]);
         }

@@ -26,7 +26,7 @@ final class RowTrimmer {
     }
 
     void add(MemoryTable table) {
-        // One that is under way has passed rows that need it again.
+        // If this table is being trimmed now, it is queued again, because the rows already passed need another trim.
         if (tables.stream().skip(1).noneMatch(table::equals)) {
             tables.add(table);
         }

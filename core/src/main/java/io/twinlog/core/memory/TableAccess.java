@@ -285,7 +285,7 @@ public final class TableAccess implements AutoCloseable {
     @Override
     public void close() {
         if (latches.mine != 0 && !closed && !set.isClosed()) {
-            // Others may be reading without latches by now, so it tidies nothing more.
+            // Nothing more is tidied here, because other threads may already be reading without latches.
             latches.releaseAll();
             editor.allocator.giveBackAll();
             set.reportBytes(editor.allocator.tallies, true);

@@ -9,7 +9,7 @@ interface Action {
 
     static void runAll(Action[] actions, Frame frame, Workspace workspace, ByteSink result) {
         for (Action action : actions) {
-            // Most are row steps, and this spares them a call that the compiler cannot see through.
+            // Most steps are row steps. Naming their class lets the JIT compiler inline the call.
             if (action instanceof RowAction row) {
                 row.run(frame, workspace, result);
             } else {

@@ -19,7 +19,8 @@ record CheckAction(int argument, int steps) implements Action {
     @Override
     public void run(Frame frame, Workspace workspace, ByteSink result) {
         Fingerprint.addSchemaRevision(result, workspace.schema());
-        // A run with a miss is thrown away, and is better used to find the next ones.
+        // A run that has missed a disk row will be repeated anyway. It goes on unchecked, so that it finds its other
+        // misses too.
         if (workspace.missed().isEmpty() && !frame.isFingerprintOf(argument, result)) {
             throw CHANGED;
         }

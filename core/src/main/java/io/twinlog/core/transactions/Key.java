@@ -39,7 +39,7 @@ record Key(ColumnValue[] columns, @Nullable KeyedHash hasher, boolean hashedWhol
         for (ColumnValue column : columns) {
             int offset = column.evaluate(frame);
             byte[] memory = frame.memory.array();
-            // Before it is copied: one argument can fill every column.
+            // Check the size before copying, because one large argument can be used for every column of the key.
             checkBytes(key.size() + Values.end(memory, offset) - offset);
             Keys.append(memory, offset, key);
             firstLength = firstLength == 0 ? key.size() : firstLength;

@@ -20,7 +20,10 @@ record KeyHints(Hint[] early, Hint[] sources, Hint[] dependent) {
     /** For a key that no step reads. */
     static final int NO_STEP = -1;
 
-    /** A long program overlaps no misses with its neighbours anyway. */
+    /**
+     * The most keys that are loaded ahead for one program. A longer one gains little from overlapping its misses with
+     * other calls'.
+     */
     private static final int MAX_HINTS = 16;
 
     /**

@@ -14,7 +14,7 @@ import io.twinlog.protocol.Failure;
  * wrong. The keys that it builds from the arguments are kept for the runs.
  */
 public final class Lookahead {
-    /** A key is never built from more than this, so a guess cannot cost much. */
+    /** Building a key ahead of its run may use at most this many bytes, so a wasted guess is cheap. */
     private static final long ALLOWANCE = 64 << 10;
 
     private final MemoryTables tables;
@@ -28,7 +28,7 @@ public final class Lookahead {
     }
 
     public void warm(Frame[] frames, int count) {
-        // The lookups of a lone call have nothing to overlap with.
+        // Loading ahead pays only when the cache misses of several calls can overlap.
         if (count > 1) {
             noteAll(frames, count, false);
             noteAll(frames, count, true);
@@ -46,7 +46,7 @@ public final class Lookahead {
                     note(plan.hints().dependent(), frames[i]);
                 }
             } catch (Failure | Suspended _) {
-                // The run reports it, if it comes to that step.
+                // The key cannot be built. The real run reports that, if it reaches this step.
             }
         }
         access.prefetch();
