@@ -125,7 +125,7 @@ public final class StandingLease implements AutoCloseable {
                         onEachLease.accept(current());
                     }
                 } catch (TwinlogException.Closed expected) {
-                    // The lease ended while the listener wrote its rows. It is called again with the next lease.
+                    // The listener tried to write its rows through the closed client. That is expected here.
                 }
             });
         }
