@@ -115,7 +115,7 @@ final class EventLoop extends Thread {
         try {
             getUncaughtExceptionHandler().uncaughtException(this, error);
         } catch (OutOfMemoryError stillFull) {
-            // The error is only reported, because every client on this thread would hang if the thread ended.
+            // The report is lost, but this thread must go on, or every client on it would hang.
         }
     }
 
