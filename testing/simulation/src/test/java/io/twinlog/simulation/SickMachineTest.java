@@ -90,6 +90,23 @@ class SickMachineTest {
         assertThat(leaders).hasSize(1);
     }
 
+    /** The first followers' losses must not count towards the time for which the leader's have lasted. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4})
+    void theLeadStaysWhenEveryMachineBecomesLossyInTurn(int followersBeforeLeader) {
+        SimulatedNode leader = start(9, Sickness.LOSS);
+        List<SimulatedNode> followers = cluster.nodesExcept(List.of(leader));
+        followers.subList(0, followersBeforeLeader).forEach(Sickness.LOSS::strike);
+        run(3 * SECOND);
+        Sickness.LOSS.strike(leader);
+        for (SimulatedNode follower : followers.subList(followersBeforeLeader, followers.size())) {
+            run(400 * MILLISECOND);
+            Sickness.LOSS.strike(follower);
+        }
+        run(8 * SECOND);
+        assertThat(leaders).hasSize(1);
+    }
+
     @ParameterizedTest
     @EnumSource(names = {"DELAY", "LOSS", "STARVED"})
     void theLeadStaysWhenFollowersAreSick(Sickness sickness) {

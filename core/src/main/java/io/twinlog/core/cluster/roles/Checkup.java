@@ -218,23 +218,26 @@ final class Checkup {
         return throughout && lasting(spareTime::usual, now) > 1e9 * 2 / 3 ? late : 0;
     }
 
+    /**
+     * Stalls towards a few followers say only that those are lossy. So the loss counts from when most had met a stall, and
+     * must have lasted from then on.
+     */
     private long loss(long now) {
         long since = Math.max(leadingSince, now - 2 * SLICES * pace.slice());
         List<Peer> followers = followers();
         List<List<Long>> stalls = followers.stream()
                 .map(peer -> peer.path.roundTrips.stalls(since, 2 * pace.sluggish()))
-                .filter(starts -> starts.size() > 1)
                 .toList();
+        long began = median(stalls.stream().map(starts -> starts.size() > 1 ? starts.getFirst() : now), 1);
         List<Long> slices = stalls.stream()
                 .flatMap(List::stream)
                 .map(at -> (now - at) / pace.slice())
                 .toList();
-        boolean lasting = slices.size() >= LEAST_STALLS
+        boolean lasting = now - began >= (SLICES - 1) * pace.slice()
+                && slices.size() >= LEAST_STALLS
                 && slices.contains(0L)
                 && slices.stream().distinct().count() >= SLICES;
-        return lasting && 2 * stalls.size() > followers.size()
-                ? median(followers.stream().map(peer -> probes.stallsPerThousand(peer.path, since)), 0)
-                : 0;
+        return lasting ? median(followers.stream().map(peer -> probes.stallsPerThousand(peer.path, since)), 0) : 0;
     }
 
     /** The least that a measure has been in any of the last slices. */
