@@ -2,7 +2,6 @@ package io.twinlog.core.cluster.disk;
 
 import io.twinlog.core.cluster.DiskMachine;
 import io.twinlog.core.cluster.membership.Context;
-import io.twinlog.core.cluster.membership.Peer;
 import io.twinlog.core.cluster.membership.Peers;
 import io.twinlog.core.cluster.messages.Charter;
 import io.twinlog.core.cluster.messages.DiskPhase;
@@ -22,22 +21,16 @@ import io.twinlog.raft.Position;
 import io.twinlog.raft.Progress;
 import io.twinlog.raft.Raft;
 import io.twinlog.raft.RaftLog;
-import java.util.HashSet;
-import java.util.List;
 import java.util.Objects;
-import java.util.Set;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
 /**
  * Takes a node's disk through its {@link DiskPhase phases}: reads it, finds its cluster, has it checked, runs its member
- * of the disk group, replaces its tables with a checkpoint, and gives up its id if it is old or damaged.
+ * of the disk group, and starts again with a checkpoint or a new id when it must.
  */
 public final class DiskSide {
     private static final Logger LOG = NodeLog.of(DiskSide.class);
-
-    private record SettingAside(Store store, Runnable done) {}
 
     private final Context context;
     private final Peers peers;
@@ -47,9 +40,10 @@ public final class DiskSide {
     private final Founding founding;
     private final CheckpointSource checkpoints;
     private final WriteFailure writeFailure;
+    private final CheckpointSeeker seeker;
+    private final Life life = new Life();
+    private final Stores stores;
     private DiskPhase phase = DiskPhase.OPENING;
-    /** Counts the times that the disk was put down, so that the callbacks of an earlier life do nothing. */
-    private int life;
 
     private @Nullable Identity identity;
     /** What was read, until the member starts from it. */
@@ -59,17 +53,7 @@ public final class DiskSide {
     private @Nullable BootCheck bootCheck;
     private boolean bootAccepted;
     private @Nullable DiskMember member;
-    private @Nullable CheckpointFetch fetch;
-    private long fetchAgainAt;
-    /** The sources whose checkpoints could not be stored. The fault may be in their files. */
-    private final Set<String> suspects = new HashSet<>();
-
     private boolean joining;
-    /** The stores that are about to be set aside, whose faults are old news. */
-    private List<Store> doomed = List.of();
-
-    private @Nullable SettingAside settingAside;
-    private boolean setAsideDiscarded;
     private int storedLevel;
 
     public DiskSide(Context context, Peers peers, Witness witness, DiskTrust trust, DiskMachine machine) {
@@ -80,6 +64,8 @@ public final class DiskSide {
         this.founding = new Founding(context, peers);
         this.checkpoints = new CheckpointSource(context);
         this.writeFailure = new WriteFailure(context);
+        this.seeker = new CheckpointSeeker(context, peers);
+        this.stores = new Stores(context.ports, life);
         this.trust = trust;
         context.levels.onRise(this::keepLevel);
     }
@@ -163,7 +149,7 @@ public final class DiskSide {
 
     private void open() {
         putDown();
-        new DiskLoader(context.ports, inThisLife(this::onLoaded), inThisLife(this::giveUp)).start();
+        new DiskLoader(context.ports, life.during(this::onLoaded), life.during(this::giveUp)).start();
     }
 
     /** The tables differ from those of a majority. */
@@ -178,9 +164,7 @@ public final class DiskSide {
     }
 
     public void onCheckpointPart(CheckpointPart part) {
-        if (fetch != null) {
-            fetch.onPart(part);
-        }
+        seeker.onPart(part);
     }
 
     public void onFault(Store store, Store.Fault fault, String detail) {
@@ -190,37 +174,31 @@ public final class DiskSide {
             if (member != null && store.equals(context.ports.logStore())) {
                 member.logFailed();
             }
-            if (fetch != null) {
-                LOG.warn("The fetch from {} ends, and another source is preferred for the next", fetch.source());
-                suspects.add(fetch.source());
-            }
+            seeker.onWriteFailed();
             dropCheckpoints();
             context.requestReview();
-        } else if (settingAside != null && settingAside.store().equals(store)) {
-            // A store that fails forgets what it was doing.
-            setAside(store, settingAside.done());
-        } else if (!doomed.contains(store)) {
+        } else if (stores.onDamage(store)) {
             giveUp("it is damaged: " + detail);
         }
     }
 
     /** Returns when it next has work. */
     public long poll() {
-        if (life == 0) {
+        if (!life.hasBegun()) {
             open();
         }
         if (member == null) {
             return Long.MAX_VALUE;
         }
-        DiskMember running = member;
-        String fork = running.group.raft.fork();
+        Raft raft = member.group.raft;
+        String fork = raft.fork();
         if (fork != null) {
             stopAtFork(fork);
             return 0;
         }
-        long next = running.poll();
-        boolean fetching = running.group.raft.needsCopy() && !writeFailure.lasts();
-        return fetching ? Math.min(next, fetchCheckpoint(running)) : next;
+        long next = member.poll();
+        boolean fetching = raft.needsCopy() && !writeFailure.lasts();
+        return fetching ? Math.min(next, seeker.poll(raft, fetched -> install(fetched, raft.ballot()))) : next;
     }
 
     public void review() {
@@ -278,11 +256,11 @@ public final class DiskSide {
         endBoot();
         WriteBatch mark = new WriteBatch()
                 .put(LogKeys.FORK, new ByteSink().writeString(how).toByteArray());
-        context.ports.logStore().write(mark, true, inThisLife(this::open));
+        context.ports.logStore().write(mark, true, life.during(this::open));
     }
 
     public void close() {
-        life++;
+        life.end();
         checkpoints.releaseAll();
     }
 
@@ -294,7 +272,7 @@ public final class DiskSide {
         }
         if (loaded.restoredLevel() != 0) {
             context.levels.adoptStored(loaded.restoredLevel());
-            new Restoration(context, machine, trust.tally).prepare(loaded, inThisLife(this::open));
+            new Restoration(context, machine, trust.tally).prepare(loaded, life.during(this::open));
         } else if (found == null && loaded.header() == null) {
             begin(Identity.blank(context.newId(), 0));
         } else if (found == null || found.diskId() == 0) {
@@ -331,7 +309,7 @@ public final class DiskSide {
             Runnable join = () -> store(homeless.joining(charter), this::open);
             if (!homeless.mayFound() && charter.restoredFrom() != 0) {
                 // The files that it set aside may be later than the backup that this cluster began with.
-                keepSetAside(join);
+                stores.keepSetAside(join);
             } else {
                 join.run();
             }
@@ -382,69 +360,25 @@ public final class DiskSide {
                         .anyMatch(peer -> peer.standing().diskPhase() == DiskPhase.COPYING)
                 || peers.expected().stream()
                         .anyMatch(peer -> peer.heard() && !peer.standing().diskCaughtUp()));
-        if (!setAsideDiscarded && !trust.inDoubt() && running.group.isSettledVoter() && running.group.caughtUp()) {
-            setAsideDiscarded = true;
-            context.ports.logStore().discardSetAside();
-            context.ports.tableStore().discardSetAside();
+        if (!trust.inDoubt() && running.group.isSettledVoter() && running.group.caughtUp()) {
+            stores.discardSetAside();
         }
-    }
-
-    private long fetchCheckpoint(DiskMember running) {
-        if (fetch != null && fetch.failed()) {
-            LOG.debug("A checkpoint's source failed");
-            fetch.installation().abandon();
-            fetch = null;
-            // A suspect may be the only one that can serve.
-            suspects.clear();
-            fetchAgainAt = context.now() + context.pace.heartbeat();
-            // No source may be ahead of us, and none can get ahead if the majority needs us.
-            running.group.raft.abandonCopy();
-        }
-        if (fetch == null) {
-            if (context.now() < fetchAgainAt) {
-                return fetchAgainAt;
-            }
-            Peer source = peers.chooseSource(
-                    peer -> peer.standing().diskPhase() == DiskPhase.ACTIVE
-                            && peer.standing().diskHealthy()
-                            && !suspects.contains(peer.seat),
-                    peer -> peer.standing().diskCaughtUp() && !peer.standing().leadsDisk());
-            if (source == null) {
-                suspects.clear();
-                fetchAgainAt = context.now() + context.pace.urgent();
-                return fetchAgainAt;
-            }
-            fetch = new CheckpointFetch(
-                    context, source, running.group.raft.log().commitIndex() + 1);
-        }
-        if (!fetch.complete()) {
-            return fetch.poll();
-        }
-        install(fetch, running.group.raft.ballot());
-        return 0;
     }
 
     /** The term is stored first: no leader older than the checkpoint's source may be told that we hold its entries. */
     private void install(CheckpointFetch fetched, Ballot ballot) {
-        fetch = null;
         putDown();
         Ballot next = fetched.sourceTerm() > ballot.term() ? new Ballot(fetched.sourceTerm(), null) : ballot;
-        Runnable finish = () -> fetched.installation().finish(inThisLife(this::open));
+        Runnable finish = () -> fetched.installation().finish(life.during(this::open));
         context.ports
                 .logStore()
-                .write(new WriteBatch().put(LogKeys.BALLOT, RaftCodec.encode(next)), true, inThisLife(finish));
+                .write(new WriteBatch().put(LogKeys.BALLOT, RaftCodec.encode(next)), true, life.during(finish));
     }
 
     /** For a disk whose content no other node may have. Its files stay until an operator deletes them. */
-    void giveUpKeepingFiles(String reason) {
+    private void giveUpKeepingFiles(String reason) {
         endBoot();
-        keepSetAside(() -> giveUp(reason));
-    }
-
-    private void keepSetAside(Runnable done) {
-        context.ports
-                .logStore()
-                .keepSetAside(inThisLife(() -> context.ports.tableStore().keepSetAside(inThisLife(done))));
+        stores.keepSetAside(() -> giveUp(reason));
     }
 
     /** The id goes first, with the log, so that a crash half way leaves no voter that has forgotten something. */
@@ -454,34 +388,19 @@ public final class DiskSide {
                 reason);
         identity = null;
         trust.startAfresh();
-        setAsideDiscarded = false;
         writeFailure.end();
-        doomed = List.of(context.ports.logStore(), context.ports.tableStore());
+        stores.doomBoth();
         recover();
     }
 
     /** Starts from the files as a new process would, with a new boot to be checked. A doomed disk stays doomed. */
     private void recover() {
         endBoot();
-        settingAside = null;
-        Store log = context.ports.logStore();
-        Runnable replaceTables = inThisLife(() -> emptyTables(context.charter()));
-        if (doomed.contains(log)) {
-            setAside(log, replaceTables);
-        } else if (doomed.isEmpty()) {
-            log.reopen(inThisLife(() -> context.ports.tableStore().reopen(inThisLife(this::open))));
-        } else {
-            log.reopen(replaceTables);
-        }
+        stores.reopen(this::open, () -> emptyTables(context.charter()));
     }
 
     private void emptyTables(@Nullable Charter charter) {
-        doomed = List.of(context.ports.tableStore());
-        Runnable rejoin = inThisLife(() -> {
-            doomed = List.of();
-            begin(Identity.stranger(context.newId(), charter));
-        });
-        store(Identity.stranger(0, charter), () -> setAside(context.ports.tableStore(), rejoin));
+        store(Identity.stranger(0, charter), stores.doomTables(() -> begin(Identity.stranger(context.newId(), charter))));
     }
 
     /** A new id has promised nothing, so nobody else needs to vouch for it. */
@@ -497,19 +416,8 @@ public final class DiskSide {
         bootAccepted = false;
     }
 
-    private void setAside(Store store, Runnable done) {
-        SettingAside attempt = new SettingAside(store, done);
-        settingAside = attempt;
-        store.setAside(() -> {
-            if (attempt.equals(settingAside)) {
-                settingAside = null;
-                done.run();
-            }
-        });
-    }
-
     private void putDown() {
-        life++;
+        life.end();
         joining = false;
         image = null;
         enter(DiskPhase.OPENING);
@@ -523,10 +431,7 @@ public final class DiskSide {
 
     private void dropCheckpoints() {
         checkpoints.releaseAll();
-        if (fetch != null) {
-            fetch.installation().abandon();
-            fetch = null;
-        }
+        seeker.abandon();
     }
 
     private void noteAcknowledgements() {
@@ -555,24 +460,6 @@ public final class DiskSide {
     private void store(Identity next, Runnable done) {
         Identity stored = next.atLeastAt(context.levels.current());
         storedLevel = stored.level();
-        context.ports.logStore().write(new WriteBatch().put(LogKeys.IDENTITY, stored.encode()), true, inThisLife(done));
-    }
-
-    private Runnable inThisLife(Runnable action) {
-        int during = life;
-        return () -> {
-            if (during == life) {
-                action.run();
-            }
-        };
-    }
-
-    private <T> Consumer<T> inThisLife(Consumer<T> action) {
-        int during = life;
-        return value -> {
-            if (during == life) {
-                action.accept(value);
-            }
-        };
+        context.ports.logStore().write(new WriteBatch().put(LogKeys.IDENTITY, stored.encode()), true, life.during(done));
     }
 }
