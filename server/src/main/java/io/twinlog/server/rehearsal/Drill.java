@@ -11,11 +11,8 @@ import io.twinlog.core.cluster.Seat;
 import io.twinlog.core.node.Node;
 import io.twinlog.core.node.NodeSettings;
 import io.twinlog.core.port.Clock;
-import io.twinlog.core.port.Lane;
-import io.twinlog.core.port.PeerNetwork;
 import io.twinlog.core.port.Ports;
 import io.twinlog.core.worker.Worker;
-import io.twinlog.protocol.ByteSink;
 import io.twinlog.server.clients.OwnClients;
 import io.twinlog.server.transport.Loop;
 import io.twinlog.server.transport.Sockets;
@@ -23,7 +20,6 @@ import io.twinlog.server.transport.WorkerThreads;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.SplittableRandom;
@@ -67,7 +63,7 @@ final class Drill implements AutoCloseable {
         actors.forEach(Actor::start);
     }
 
-    private final class Actor implements PeerNetwork {
+    private final class Actor {
         private final Loop loop = new Loop("drill", thrown -> bug = thrown);
         private final WorkerThreads threads = new WorkerThreads(
                 loop, Math.min(MOST_WORKERS, WorkerThreads.countForThisMachine()), thrown -> bug = thrown);
@@ -78,7 +74,7 @@ final class Drill implements AutoCloseable {
                     .with(PATIENT)
                     .with(ClusterSettings.Sizes.DEFAULT.withWindowBytes(WINDOW_BYTES));
             Ports ports =
-                    new Ports(clock, new SplittableRandom(), this, new ScratchStore(loop), new ScratchStore(loop));
+                    new Ports(clock, new SplittableRandom(), new ToyNetwork(Drill.this::deliver), new ScratchStore(loop), new ScratchStore(loop));
             node = new Node(new NodeSettings(cluster, Stage.BUDGETS), ports, threads);
             threads.assignTo(node.workers());
         }
@@ -86,20 +82,11 @@ final class Drill implements AutoCloseable {
         void start() {
             threads.start(node::poll);
         }
+    }
 
-        @Override
-        public void send(String address, Lane lane, byte[]... parts) {
-            ByteSink message = new ByteSink();
-            Arrays.stream(parts).forEach(message::writeRaw);
-            Actor other = actorAt(address);
-            other.loop.execute(() -> other.node.peers().onMessage(message.toByteArray()));
-        }
-
-        @Override
-        public void watch(String address, long process) {}
-
-        @Override
-        public void forget(String address) {}
+    private void deliver(String address, byte[] message) {
+        Actor receiver = actorAt(address);
+        receiver.loop.execute(() -> receiver.node.peers().onMessage(message));
     }
 
     /** Returns how many calls it made, which is fewer if it was broken off. */

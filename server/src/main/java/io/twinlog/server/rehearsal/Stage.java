@@ -6,15 +6,12 @@ import io.twinlog.core.manager.EngineSettings;
 import io.twinlog.core.node.Node;
 import io.twinlog.core.node.NodeSettings;
 import io.twinlog.core.port.Clock;
-import io.twinlog.core.port.Lane;
 import io.twinlog.core.port.PeerNetwork;
 import io.twinlog.core.port.Ports;
 import io.twinlog.core.port.Store;
 import io.twinlog.core.port.Threads;
-import io.twinlog.protocol.ByteSink;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
@@ -36,7 +33,7 @@ final class Stage implements Clock, AutoCloseable {
     private final SplittableRandom random = new SplittableRandom(1);
     private long now = 1;
 
-    final class Actor implements PeerNetwork, Threads {
+    final class Actor implements Threads {
         private final Seat seat;
         private final ArrayDeque<Runnable> inbox = new ArrayDeque<>();
         private final Store logStore = new ScratchStore(inbox::add);
@@ -56,7 +53,7 @@ final class Stage implements Clock, AutoCloseable {
                     .with(ClusterSettings.Sizes.DEFAULT.withWindowBytes(WINDOW_BYTES));
             node = new Node(
                     new NodeSettings(cluster, BUDGETS),
-                    new Ports(Stage.this, random, this, logStore, tableStore),
+                    new Ports(Stage.this, random, new ToyNetwork(Stage.this::deliver), logStore, tableStore),
                     this);
         }
 
@@ -68,23 +65,6 @@ final class Stage implements Clock, AutoCloseable {
                 actors.forEach(other -> other.tell(peers -> peers.onClosed(seat.address())));
             }
         }
-
-        @Override
-        public void send(String address, Lane lane, byte[]... parts) {
-            ByteSink message = new ByteSink();
-            Arrays.stream(parts).forEach(message::writeRaw);
-            for (Actor other : actors) {
-                if (other.seat.address().equals(address)) {
-                    other.tell(peers -> peers.onMessage(message.toByteArray()));
-                }
-            }
-        }
-
-        @Override
-        public void watch(String address, long process) {}
-
-        @Override
-        public void forget(String address) {}
 
         @Override
         public int workers() {
@@ -106,7 +86,7 @@ final class Stage implements Clock, AutoCloseable {
             throw new IllegalStateException("the worker runs only between the loop's passes");
         }
 
-        private void tell(Consumer<Listener> news) {
+        private void tell(Consumer<PeerNetwork.Listener> news) {
             if (node != null) {
                 inbox.add(() -> news.accept(node().peers()));
             }
@@ -122,6 +102,12 @@ final class Stage implements Clock, AutoCloseable {
             }
             return Math.min(node.poll(), node.workers().getFirst().poll(Integer.MAX_VALUE));
         }
+    }
+
+    private void deliver(String address, byte[] message) {
+        actors.stream()
+                .filter(actor -> actor.seat.address().equals(address))
+                .forEach(actor -> actor.tell(peers -> peers.onMessage(message)));
     }
 
     List<Actor> actors() {
