@@ -23,6 +23,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nine nodes under an open load of one row each millisecond, over links that cannot all carry it. */
 class FlowTest {
@@ -62,6 +63,26 @@ class FlowTest {
         assertThat(status().mayLoseOne()).as("a node to spare").isEqualTo(slow < 4);
     }
 
+    /** With no relays, only the window can leave a link idle. The rows are so large that the probes hardly count. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 150})
+    void theWindowKeepsTheFollowersLinksFull(int pauseMillis) {
+        rowBytes = 4 * ROW_BYTES;
+        start(Links.DEFAULT.withDelivery("direct"));
+        followers.forEach(node -> node.host().downlink().set(Condition.narrow(800L * rowBytes)));
+        run(SECOND);
+        followers.forEach(SimulatedNode::pause);
+        run(pauseMillis * MILLISECOND);
+        followers.forEach(SimulatedNode::resume);
+        run(SECOND / 2);
+
+        run(SECOND);
+
+        assertThat(committed).as("98 in 100 of the 797 that the links carry").isGreaterThan(781);
+        assertThat(longestQueue).isLessThan(20);
+    }
+
+    /** Each relay's link is idle between its turns, so relays carry a little less. */
     @Test
     void fullLinksStayFullAndKeepTheirLockManagerWhileTheCallsWaitOutsideTheLog() {
         start(Links.DEFAULT);
