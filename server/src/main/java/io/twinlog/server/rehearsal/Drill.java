@@ -73,8 +73,12 @@ final class Drill implements AutoCloseable {
             ClusterSettings cluster = ClusterSettings.defaults(seat.name(), SEATS)
                     .with(PATIENT)
                     .with(ClusterSettings.Sizes.DEFAULT.withWindowBytes(WINDOW_BYTES));
-            Ports ports =
-                    new Ports(clock, new SplittableRandom(), new ToyNetwork(Drill.this::deliver), new ScratchStore(loop), new ScratchStore(loop));
+            Ports ports = new Ports(
+                    clock,
+                    new SplittableRandom(),
+                    new ToyNetwork(Drill.this::deliver),
+                    new ScratchStore(loop),
+                    new ScratchStore(loop));
             node = new Node(new NodeSettings(cluster, Stage.BUDGETS), ports, threads);
             threads.assignTo(node.workers());
         }

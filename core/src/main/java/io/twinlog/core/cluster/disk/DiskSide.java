@@ -400,7 +400,9 @@ public final class DiskSide {
     }
 
     private void emptyTables(@Nullable Charter charter) {
-        store(Identity.stranger(0, charter), stores.doomTables(() -> begin(Identity.stranger(context.newId(), charter))));
+        store(
+                Identity.stranger(0, charter),
+                stores.doomTables(() -> begin(Identity.stranger(context.newId(), charter))));
     }
 
     /** A new id has promised nothing, so nobody else needs to vouch for it. */
@@ -460,6 +462,8 @@ public final class DiskSide {
     private void store(Identity next, Runnable done) {
         Identity stored = next.atLeastAt(context.levels.current());
         storedLevel = stored.level();
-        context.ports.logStore().write(new WriteBatch().put(LogKeys.IDENTITY, stored.encode()), true, life.during(done));
+        context.ports
+                .logStore()
+                .write(new WriteBatch().put(LogKeys.IDENTITY, stored.encode()), true, life.during(done));
     }
 }

@@ -23,7 +23,7 @@ import org.slf4j.Logger;
  */
 final class PullStream {
     private static final Logger LOG = NodeLog.of(PullStream.class);
-    private static final int REPLIES_AHEAD = 8;
+    private static final int REPLIES_AHEAD = 32;
     private static final long NO_WORK = Long.MAX_VALUE;
 
     final String asker;
@@ -94,7 +94,9 @@ final class PullStream {
                     || (place.after() >= 0
                             && nextEntry <= tables.applied()
                             && tables.bytesAfter(place.after()) > batchBytes())) {
-                return reply(tables.entriesAfter(place.after(), tables.applied(), batchBytes(), stripe), null);
+                // A copy's replies are small, so that some are on their way while the joiner applies the others.
+                long mostBytes = cursor == null ? batchBytes() : 2 * batchBytes() / REPLIES_AHEAD;
+                return reply(tables.entriesAfter(place.after(), tables.applied(), mostBytes, stripe), null);
             }
             reading = true;
             tables.readCopy(stripe.narrow(cursor), read -> part = read);
