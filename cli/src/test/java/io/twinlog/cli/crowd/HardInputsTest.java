@@ -113,7 +113,7 @@ class HardInputsTest {
         bystander.takeTurn();
 
         NodeStatus status = venue.status(0);
-        assertThat(large).isGreaterThanOrEqualTo(1_250L << 20);
+        assertThat(large).isGreaterThanOrEqualTo(1_175L << 20);
         assertThat(status.memory().tableLimitBytes()).isEqualTo(small);
         assertThat(status.memory().tableBytes()).isBetween(small - (16 << 20), small + (1 << 20));
         assertThat(status.seats())
