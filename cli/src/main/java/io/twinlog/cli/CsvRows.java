@@ -41,13 +41,13 @@ final class CsvRows implements RowSource {
 
     private long line;
 
-    CsvRows(FileText file, FileFormat format, Table table) throws IOException {
+    CsvRows(FileText file, FileFormat format, char usualDelimiter, Table table) throws IOException {
         this.file = file;
         this.table = table;
         String firstLine = file.peekFirstLine();
         startsWithHint = DELIMITER_HINT.matcher(firstLine).matches();
         Matcher delimiter = (startsWithHint ? DELIMITER_HINT : USUAL_DELIMITER).matcher(firstLine);
-        CSVFormat csv = format.csv(delimiter.find() ? delimiter.group(1).charAt(0) : ',');
+        CSVFormat csv = format.csv(delimiter.find() ? delimiter.group(1).charAt(0) : usualDelimiter);
         // No name starts with a space, so one in the header shows that spaces are layout and no part of the values.
         boolean spaced = firstLine.contains(csv.getDelimiterString() + " ");
         parser = csv.builder().setIgnoreSurroundingSpaces(spaced).get().parse(file.reader());

@@ -87,7 +87,7 @@ final class ExportCommand extends ClientCommand {
     private void export(Twinlog db, Table table, OutputStream to) throws IOException {
         if (format.isCsv(file)) {
             Writer text = new BufferedWriter(new OutputStreamWriter(to, UTF_8));
-            CSVPrinter csv = format.csv(',').print(text);
+            CSVPrinter csv = format.csv(FileFormat.usualDelimiter(file)).print(text);
             List<String> columns = TextValues.columnNames(table);
             csv.printRecord(columns);
             forEachRow(

@@ -74,7 +74,7 @@ final class ImportCommand extends ClientCommand {
 
     private RowSource rowsOf(FileText text, Table table) throws IOException {
         if (format.isCsv(file)) {
-            return new CsvRows(text, format, table);
+            return new CsvRows(text, format, FileFormat.usualDelimiter(file), table);
         }
         String start = text.peekFirstLine().strip();
         return start.startsWith("[") || start.equals("{") ? new JsonDocumentRows(text) : new JsonLineRows(text);

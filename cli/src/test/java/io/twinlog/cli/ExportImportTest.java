@@ -197,4 +197,13 @@ class ExportImportTest {
         });
         assertThat(twinlog("import users")).isEqualTo(ExitCodes.BAD_INPUT);
     }
+
+    @Test
+    void aNameThatEndsInTsvMeansCellsBetweenTabs() throws IOException {
+        assertThat(twinlog("import users " + file("rows.tsv", "id\tname~a\tLovelace, Ada")))
+                .isZero();
+        Path exported = folder.resolve("exported.TSV");
+        assertThat(twinlog("export users " + exported)).isZero();
+        assertThat(Files.readString(exported)).startsWith("\"id\"\t\"name\"\t").contains("\"Lovelace, Ada\"");
+    }
 }
