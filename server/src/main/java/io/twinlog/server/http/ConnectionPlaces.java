@@ -17,8 +17,9 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Keeps the number of HTTP connections under a limit. Near it, each new one displaces the one that has been idle
- * longest, so that idle connections cannot shut out callers and health checks. At it, new ones are refused.
+ * Keeps the number of HTTP connections under a limit. Near it, each new one displaces an idle one, so that idle
+ * connections cannot shut out callers and health checks. Those that have never sent a request go first, and then those
+ * that have been idle longest. At the limit, new ones are refused.
  * They share their part of the heap with the sessions of the binary protocol, which come first.
  */
 final class ConnectionPlaces {
@@ -43,10 +44,10 @@ final class ConnectionPlaces {
         int excess = places.size() - limit();
         if (excess > 0) {
             Map<Boolean, List<Place>> byIdleness = places.values().stream()
-                    .filter(place -> place.registered)
-                    .collect(Collectors.partitioningBy(Place::mayBeDisplaced));
-            Stream.of(true, false)
-                    .flatMap(idle -> byIdleness.getOrDefault(idle, List.of()).stream())
+                    .filter(place -> place.watched)
+                    .collect(Collectors.partitioningBy(place -> place.busy));
+            Stream.of(false, true)
+                    .flatMap(busy -> byIdleness.getOrDefault(busy, List.of()).stream())
                     .limit(excess)
                     .forEach(place -> {
                         var _ = place.channel.close();
@@ -54,18 +55,23 @@ final class ConnectionPlaces {
         }
     }
 
-    /** Only on the thread that accepts. */
-    boolean admit(Channel channel) {
+    /** On a thread that accepts. */
+    synchronized boolean admit(Channel channel) {
         int limit = limit();
-        // The last eighth is for newcomers whose predecessors are still being closed.
-        if (places.size() >= limit - limit / 8) {
-            places.values().stream()
-                    .filter(Place::mayBeDisplaced)
-                    .min(Comparator.comparing((Place place) -> place.used).thenComparingLong(place -> place.idleSince))
-                    .ifPresent(Place::displace);
-        }
         if (places.size() >= limit) {
             return false;
+        }
+        // The last eighth is for newcomers whose predecessors are still being closed.
+        if (places.size() >= limit - limit / 8) {
+            List<Place> staying =
+                    places.values().stream().filter(place -> !place.leaving).toList();
+            if (staying.size() >= limit - limit / 8) {
+                staying.stream()
+                        .filter(place -> !place.busy)
+                        .min(Comparator.comparing((Place place) -> place.used)
+                                .thenComparingLong(place -> place.idleSince))
+                        .ifPresent(Place::displace);
+            }
         }
         places.put(channel, new Place(channel));
         return true;
@@ -75,14 +81,17 @@ final class ConnectionPlaces {
     ChannelDuplexHandler watcherOf(Channel channel) {
         channel.closeFuture().addListener(_ -> places.remove(channel));
         Place place = places.getOrDefault(channel, new Place(channel));
-        place.registered = true;
+        place.watched = true;
+        if (place.leaving) {
+            place.displace();
+        }
         return place;
     }
 
     private static final class Place extends ChannelDuplexHandler {
         private final Channel channel;
         private int unanswered;
-        private volatile boolean registered;
+        private volatile boolean watched;
         private volatile boolean used;
         private volatile boolean busy;
         private volatile boolean leaving;
@@ -92,18 +101,18 @@ final class ConnectionPlaces {
             this.channel = channel;
         }
 
-        boolean mayBeDisplaced() {
-            return registered && !busy && !leaving;
-        }
-
+        /** One that its thread has yet to set up is closed when that is done. One that sends a request first stays. */
         void displace() {
             leaving = true;
-            channel.eventLoop().execute(() -> {
-                leaving = !busy;
-                if (leaving) {
-                    var _ = channel.close();
-                }
-            });
+            if (watched) {
+                channel.eventLoop().execute(() -> {
+                    if (leaving && !busy) {
+                        var _ = channel.close();
+                    } else {
+                        leaving = false;
+                    }
+                });
+            }
         }
 
         @Override
@@ -112,6 +121,7 @@ final class ConnectionPlaces {
                 unanswered++;
                 used = true;
                 busy = true;
+                leaving = false;
             }
             context.fireChannelRead(message);
         }
