@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.DirectoryStream;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
@@ -13,6 +14,8 @@ import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.nio.file.attribute.UserPrincipal;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -30,6 +33,10 @@ import org.slf4j.LoggerFactory;
 public final class TallyFile implements TallyStore, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(TallyFile.class);
     private static final Set<PosixFilePermission> OWNER_ONLY = PosixFilePermissions.fromString("rwx------");
+    /** Beside each count is a link to its data folder, with this ending. */
+    private static final String LINK = ".folder";
+
+    private static final Duration KEPT_WITHOUT_FOLDER = Duration.ofDays(7);
 
     private final @Nullable RandomAccessFile file;
     /** A length and the content. It is always written whole, in one call, to a page that the file already has. */
@@ -49,8 +56,12 @@ public final class TallyFile implements TallyStore, AutoCloseable {
         for (Path place : places) {
             try {
                 byte[] owner = (seat + " " + data.toRealPath()).getBytes(StandardCharsets.UTF_8);
-                return open(privateFolderIn(place)
-                        .resolve(UUID.nameUUIDFromBytes(owner).toString()));
+                Path folder = privateFolderIn(place);
+                String name = UUID.nameUUIDFromBytes(owner).toString();
+                removeAbandoned(folder);
+                Files.deleteIfExists(folder.resolve(name + LINK));
+                Files.createSymbolicLink(folder.resolve(name + LINK), data.toRealPath());
+                return open(folder.resolve(name));
             } catch (IOException unusable) {
                 problems.add(place + " (" + unusable + ")");
             }
@@ -59,6 +70,23 @@ public final class TallyFile implements TallyStore, AutoCloseable {
                 "After each restart this node needs more than a bare majority to vouch for its disk, because it cannot keep its count of flushes in {}",
                 String.join(" or ", problems));
         return new TallyFile(null, new byte[1 + MAX_BYTES]);
+    }
+
+    /**
+     * Removes the counts whose data folders are gone. A recent one stays, since its folder may only be unmounted, or lie
+     * in another container. A count that is removed by mistake costs its node no more than a reboot does.
+     */
+    private static void removeAbandoned(Path folder) throws IOException {
+        Instant recent = Instant.now().minus(KEPT_WITHOUT_FOLDER);
+        try (DirectoryStream<Path> links = Files.newDirectoryStream(folder, "*" + LINK)) {
+            for (Path link : links) {
+                Path count = folder.resolve(link.getFileName().toString().replace(LINK, ""));
+                if (Files.notExists(link) && count.toFile().lastModified() < recent.toEpochMilli()) {
+                    Files.deleteIfExists(count);
+                    Files.deleteIfExists(link);
+                }
+            }
+        }
     }
 
     private static TallyFile open(Path path) throws IOException {

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -71,6 +72,25 @@ class TallyFileTest {
         Path folder = Folders.list(place).getFirst();
         Files.createSymbolicLink(folder, Files.move(folder, place.resolve("elsewhere")));
         assertThat(read(List.of(place), data, "n1")).isEmpty();
+    }
+
+    @Test
+    void isRemovedOnceItsFolderIsGoneAndItHasLongBeenUnused() throws IOException {
+        write(List.of(place));
+        Path counts = Folders.list(place).getFirst();
+        Path gone = Files.createDirectory(data.resolve("gone"));
+        read(List.of(place), gone, "n1");
+        Files.delete(gone);
+        assertThat(read(List.of(place), data, "n1")).isEqualTo(COUNT);
+        assertThat(Folders.list(counts)).hasSize(4);
+
+        for (Path file : Folders.list(counts)) {
+            if (!Files.isSymbolicLink(file)) {
+                Files.setLastModifiedTime(file, FileTime.fromMillis(1000));
+            }
+        }
+        assertThat(read(List.of(place), data, "n1")).isEqualTo(COUNT);
+        assertThat(Folders.list(counts)).hasSize(2);
     }
 
     private void write(List<Path> places) throws IOException {
