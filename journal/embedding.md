@@ -21,4 +21,15 @@ A second start on the same folder in one JVM was refused, but closing its file w
 open in a JVM are now listed there too.
 
 Starting and closing 22 nodes, each with 24 MiB of rows, took the memory beside the heap from 129 to 276 MiB, which looked like a leak. With `MALLOC_ARENA_MAX=1` and a fixed threshold for mapping, it rose from 106 to 137 MiB in
-seven lives and then stayed there. The C library keeps freed memory in an arena for each of many threads. The test sets those variables so that it can have a tight limit.
+seven lives and then stayed there. The C library keeps freed memory in an arena for each of many threads.
+
+An application has no launcher to set those variables. These are the resident MiB of a process with a heap of 256 MiB, in one run each of 100 lives:
+
+| option | after 2 lives | after 100 |
+| --- | --- | --- |
+| Nothing | 425 | 694 |
+| `malloc_trim` after each life, which leaves the top of every arena but the first | 427 | 606 |
+| The launcher's variables | 413 | 443 |
+| **`mallopt` for the two thresholds when a node ends, then `malloc_trim`** | 412 | 427 |
+
+The thresholds hold for the whole process. So they are set only when a node ends, which most applications see once, and never over the user's own. The test now runs with no variables.

@@ -48,6 +48,7 @@ public final class TwinlogServer implements AutoCloseable {
     private final AutoCloseable whatIsLeft = this::closeServer;
     private final AutoCloseable allClients = this::closeClients;
     private final AutoCloseable clientsThread = this::stopClientThread;
+    private final AutoCloseable freedMemory = FreedMemory::giveBack;
     private final AutoCloseable news = this::announceEnd;
 
     private TwinlogServer(ServerSettings settings) {
@@ -103,6 +104,7 @@ public final class TwinlogServer implements AutoCloseable {
             teardown.close(whatIsLeft);
             teardown.close(allClients);
             teardown.close(clientsThread);
+            teardown.close(freedMemory);
             teardown.close(news);
         }
     }

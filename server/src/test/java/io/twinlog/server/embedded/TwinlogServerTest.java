@@ -21,7 +21,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -201,8 +200,6 @@ class TwinlogServerTest {
                 .redirectErrorStream(true)
                 .redirectOutput(output.toFile());
         command.command().addAll(1, List.of(flags));
-        // Otherwise the C library keeps freed memory in an arena for each of many threads, which would hide a leak.
-        command.environment().putAll(Map.of("MALLOC_ARENA_MAX", "1", "MALLOC_MMAP_THRESHOLD_", "65536"));
         Process java = command.start();
         try {
             boolean ended = java.waitFor(4, TimeUnit.MINUTES);
