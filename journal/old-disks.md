@@ -106,6 +106,20 @@ Forty seeds of one scripted fork, in which seats that were declared lost come ba
 operator had let go on, which took a vote from the new history. And they elected leaders that they then refused, for ever and with no word of a fork, since
 no such leader could commit. Now a boot that went on by the operator's word is not exposed, and a conflict with an entry whose committing term is known is a fork at once.
 
+## `seats lost` is not remembered
+
+After `seats lost`, the next reboot of a survivor waits for the same seats again. That was reported as a fault, and it is still so. The reason is that the lost seats may have
+come back meanwhile, committed with that one survivor, and gone again. If its folder was then put back, nothing in reach shows it. The options were argued, not built:
+
+| option | verdict |
+| --- | --- |
+| Each survivor stores the declaration until it hears the seat again | Unsafe: in the case above one old disk loses commits, which the guarantees rule out |
+| The declaration takes the seats' votes in the disk log | Safe, but if one survivor then dies, eight intact disks of nine cannot elect a leader |
+| A returning seat must be noted by two survivors before it takes part | Probably safe, but it needs a stored mark, a new field and a way to stop a live member, and has the same wait in another place |
+| **The command's answer says to remove or replace seats that are gone for good** | Chosen. A change of seats is the remembered form, and `OldDiskTest` shows that no reboot waits after it |
+
+`--lost-after-silence-ms` does not end this wait either. It agrees to lose memory tables, and a timer must not give up disk commits.
+
 ## What is left
 
 - The rule is argued and simulated, not modelled.

@@ -85,6 +85,9 @@ public interface Logs {
     /** In one line for users, why there is no lock manager, naming any silent seats and the command that helps. */
     String whyUnavailable();
 
+    /** Names the disks that keep the disk log from committing, because they are full or hang; empty if none do. */
+    String diskTrouble();
+
     /** Sends the engine's own message, which arrives at {@link MemoryMachine#onMessage} in the same epoch or not at all. */
     void send(String address, Lane lane, byte[] message);
 

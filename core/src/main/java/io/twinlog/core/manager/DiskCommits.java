@@ -61,6 +61,7 @@ final class DiskCommits implements DiskLog {
     private final Long2ObjectHashMap<Pending> byIndex = new Long2ObjectHashMap<>();
     private long publishedThrough;
     private volatile long outcomeBytes;
+    private volatile String trouble = "";
 
     DiskCommits(EngineContext context, long registration, Sequencer sequencer, LockTable locks, Room room) {
         this.room = room;
@@ -94,8 +95,14 @@ final class DiskCommits implements DiskLog {
                 <= context.settings().pendingBytes() + (bytes <= SMALL_RESULT_BYTES ? SMALL_RESULTS_BYTES : 0);
     }
 
+    @Override
+    public String trouble() {
+        return trouble;
+    }
+
     /** Tells the workers what room the stages after the publish have. */
     void noteRoom() {
+        trouble = context.logs().diskTrouble();
         DiskState disk = context.disk();
         outcomeBytes =
                 disk.outcomeBytes() + (long) OUTCOME_BYTES * disk.outcomes().size();

@@ -29,6 +29,9 @@ public interface DiskLog {
     /** From any thread: whether one more result can be kept until its client confirms it. */
     boolean hasRoomForResult(int bytes);
 
+    /** From any thread: why nothing can commit on disk now, or empty. */
+    String trouble();
+
     /** On the loop, once the entries of the memory log hold all that the transaction read. */
     void submit(Commit commit);
 }

@@ -71,6 +71,10 @@ final class LockingRuns {
     }
 
     private boolean hasRoomOnDisk(Call call, LockingWorkspace run, int resultBytes) {
+        String trouble = manager.diskLog().trouble();
+        if (!trouble.isEmpty()) {
+            throw ErrorCode.OVERLOADED.failure("nothing can commit on disk, because " + trouble);
+        }
         if (!manager.diskLog().hasRoomForResult(resultBytes)) {
             throw TOO_MANY_RESULTS;
         }

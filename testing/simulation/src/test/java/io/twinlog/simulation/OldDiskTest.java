@@ -151,6 +151,8 @@ class OldDiskTest {
         all.subList(0, 5).forEach(SimulatedNode::start);
         cluster.runFor(5 * SECOND);
         assertThat(status(old).awaitedSeats()).isEqualTo(names(knowing));
+        assertThat(status(old).waitingFor()).contains("any one of n6, n7, n8, n9", "loses nothing unless");
+        assertThat(cluster.world().trace().counts().keySet()).anyMatch(line -> line.contains("The cluster waits"));
 
         knowing.getFirst().start();
 
@@ -167,6 +169,50 @@ class OldDiskTest {
 
         assertThat(cluster.await(cluster.declareLost(old, knowing)).done()).isTrue();
 
+        assertThat(cluster.await(count(db, "a", DISK))).isEqualTo(COMMITS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void nobodyIsToldToDeclareSeatsLostOnceTheyBeginToReturn(boolean reboot) {
+        start(9);
+        cluster.isolate(knowing);
+        List<SimulatedNode> waiting = cluster.nodesExcept(knowing);
+        List<SimulatedNode> restarted = reboot ? waiting : List.of(old);
+        restarted.forEach(reboot ? SimulatedNode::cutPower : SimulatedNode::kill);
+        restarted.forEach(SimulatedNode::start);
+        cluster.runFor(5 * SECOND);
+        assertThat(status(old).awaitedSeats()).isEqualTo(names(knowing));
+
+        cluster.heal();
+        for (int look = 0; look < 2000; look++) {
+            cluster.runFor(MILLISECOND);
+            for (SimulatedNode node : waiting) {
+                ClusterStatus status = status(node);
+                boolean anyReturned = status.seats().stream()
+                        .anyMatch(seat ->
+                                names(knowing).contains(seat.name()) && seat.contact() == ClusterStatus.Contact.HEARD);
+                assertThat(anyReturned ? status.awaitedSeats() : List.of()).isEmpty();
+            }
+        }
+        cluster.awaitReady(all);
+    }
+
+    @Test
+    void aRebootNoLongerWaitsForLostSeatsOnceTheyAreRemoved() {
+        start(5);
+        commit();
+        List<SimulatedNode> left = cluster.nodesExcept(knowing);
+        all.forEach(SimulatedNode::cutPower);
+        left.forEach(SimulatedNode::start);
+        cluster.runFor(5 * SECOND);
+        assertThat(cluster.await(cluster.declareLost(old, knowing)).message()).contains("remove or replace them");
+        assertThat(cluster.await(cluster.changeSeats(old, left)).done()).isTrue();
+
+        old.cutPower();
+        old.start();
+
+        cluster.awaitReady(left);
         assertThat(cluster.await(count(db, "a", DISK))).isEqualTo(COMMITS);
     }
 

@@ -22,6 +22,7 @@ public final class Peer {
     private @Nullable Report report;
     private long firstHeardAt = NEVER;
     private long heardAt = NEVER;
+    private long returnedAt = NEVER;
     private long answeredAfter = NEVER;
     private long disconnectedAt = NEVER;
     private long brokenAt = NEVER;
@@ -59,6 +60,9 @@ public final class Peer {
             answeredAfter = NEVER;
         } else {
             return false;
+        }
+        if (!heard() && (beacon == null || beacon.process() == next.process())) {
+            returnedAt = context.now();
         }
         beacon = next;
         report = told;
@@ -153,6 +157,11 @@ public final class Peer {
     /** Whether it has been heard lately, and since its connection last broke. */
     public boolean heard() {
         return context.now() - heardAt < context.pace.patience() && heardAt > disconnectedAt;
+    }
+
+    /** Whether it has just come within reach. A restart does not count, since it may repeat without end. */
+    boolean justReturned() {
+        return context.now() - returnedAt < context.pace.patience();
     }
 
     /** Whether its last report still stands. A connection that is made again may lead to another process. */

@@ -74,6 +74,11 @@ public final class Peers {
                 .toList();
     }
 
+    /** When a cut heals, the seats are heard again one by one. Meanwhile silence says nothing about the rest. */
+    public boolean mayBeHealing() {
+        return seated().stream().anyMatch(Peer::justReturned);
+    }
+
     /** A random one of the {@link #sources}, or null. */
     public @Nullable Peer chooseSource(Predicate<Peer> able, Predicate<Peer> preferred) {
         List<Peer> choices = sources(able, preferred);

@@ -83,7 +83,7 @@ public final class MemoryFetch {
                 stripes = List.of(new StripeFetch(context, Place.START_OF_COPY));
                 stripes.getFirst().turnTo(stripe.source);
             } else if (stripe.isAnsweredBy(declined)) {
-                stripe.turnTo(declined.askInstead());
+                stripe.onDeclined(declined.askInstead());
             }
         }
     }

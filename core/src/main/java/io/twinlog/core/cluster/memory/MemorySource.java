@@ -13,7 +13,8 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Answers pulls from the memory tables: copies for joiners, and the feed of read replicas. Replicas beyond its share are sent on to one that it already feeds, so that they form a tree.
+ * Answers pulls from the memory tables: copies for joiners, and the feed of read replicas. Replicas beyond its share are
+ * sent on to one that it already feeds, so that they form a tree. One that cannot reach those is fed here after all.
  */
 public final class MemorySource {
     /** How this node follows the memory log. */
@@ -102,7 +103,7 @@ public final class MemorySource {
             return false;
         }
         int share = context.settings.replica() ? REPLICAS_PER_REPLICA : REPLICAS_PER_VOTER;
-        if (!replicas.containsKey(name) && replicas.size() >= share) {
+        if (!replicas.containsKey(name) && replicas.size() >= share && !pull.insists()) {
             List<String> fed = List.copyOf(replicas.keySet());
             String instead = context.addressOf(fed.get(context.ports.random().nextInt(fed.size())));
             decline(name, pull, instead.isEmpty() ? null : instead);

@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Pulls one stripe from one source at a time. A reply is acknowledged once it is used, which bounds those that wait here. */
 final class StripeFetch {
+    /** A replica that was sent on to this many others without an answer probably cannot reach any. */
+    private static final int MOST_VAIN_REFERRALS = 3;
+
     private final Context context;
     private final ArrayDeque<Pulled> waiting = new ArrayDeque<>();
 
@@ -30,6 +33,10 @@ final class StripeFetch {
     private int taken;
     private long askAt;
     private boolean asked;
+    /** The node that the last source sent us on to. */
+    private @Nullable String referral;
+
+    private int vainReferrals;
 
     StripeFetch(Context context, Place from) {
         this.context = context;
@@ -51,6 +58,8 @@ final class StripeFetch {
     }
 
     void add(Pulled pulled) {
+        vainReferrals = 0;
+        referral = null;
         waiting.add(pulled);
         place = pulled.to();
         dropIfUsed(false);
@@ -106,6 +115,14 @@ final class StripeFetch {
         return declined.stream() == stream;
     }
 
+    void onDeclined(@Nullable String askInstead) {
+        if (referral != null && !referral.equals(source)) {
+            vainReferrals++;
+        }
+        referral = askInstead;
+        turnTo(askInstead);
+    }
+
     void turnTo(@Nullable String next) {
         source = next;
         restart(next == null ? context.pace.urgent() : 0);
@@ -148,7 +165,8 @@ final class StripeFetch {
                             epoch,
                             atLeast,
                             place,
-                            context.levels.highestWithPullers()));
+                            context.levels.highestWithPullers(),
+                            vainReferrals >= MOST_VAIN_REFERRALS));
         }
         return askAt;
     }

@@ -92,6 +92,9 @@ public final class PeerCodec {
                         .writeVarLong(m.atLeast());
                 writePlace(m.place(), out);
                 out.writeByte(m.highestLevel());
+                if (m.insists()) {
+                    out.writeBoolean(true);
+                }
             }
             case Pulled m -> writePulled(m, parts);
             case Declined m -> {
@@ -203,7 +206,8 @@ public final class PeerCodec {
                         in.readVarLong(),
                         in.readVarLong(),
                         readPlace(in, kind == STRIPED_PULL),
-                        in.readByte());
+                        in.readByte(),
+                        in.hasRemaining() && in.readBoolean());
             case PULLED, STRIPED_PULLED -> readPulled(in, kind == STRIPED_PULLED);
             case DECLINED -> new Declined(in.readLong(), in.readBoolean(), Optionals.read(in, PeerCodec::readAddress));
             case NEWS -> new News(Charter.read(in), Roster.read(in), readRacks(in));

@@ -88,6 +88,7 @@ public sealed interface PeerMessage {
      * @param revision of the asker's roster, or -1 if it has none; a replica that is behind is sent {@link News}
      * @param atLeast how far the source must have applied
      * @param highestLevel the highest feature level that the asker, and every replica below it, can follow
+     * @param insists whether the asker is a replica that was sent on to others in vain, and must not be sent on again
      */
     record Pull(
             String fromAddress,
@@ -98,7 +99,8 @@ public sealed interface PeerMessage {
             long epoch,
             long atLeast,
             Place place,
-            int highestLevel)
+            int highestLevel,
+            boolean insists)
             implements PeerMessage {}
 
     /**

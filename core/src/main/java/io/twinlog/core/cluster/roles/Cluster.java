@@ -299,6 +299,11 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
     }
 
     @Override
+    public String diskTrouble() {
+        return participant instanceof SeatedNode node ? node.diskTrouble() : "";
+    }
+
+    @Override
     public void send(String address, Lane lane, byte[] message) {
         context.sendTo(address, lane, new EngineNote(context.settings.self().address(), tables.epoch(), message));
     }
@@ -417,7 +422,7 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
     private void order(Order order, Duration timeLimit, Consumer<OrderResult> done) {
         if (participant instanceof SeatedNode node
                 && order instanceof DeclareLost lost
-                && lost.seats().stream().anyMatch(new DiskWaits(context, node).awaited()::contains)) {
+                && lost.seats().stream().anyMatch(new DiskWaits(context, node)::waitsFor)) {
             node.orders.add(order, true, timeLimit, done);
         } else if (participant instanceof SeatedNode node
                 && context.roster().epoch().number() != 0) {

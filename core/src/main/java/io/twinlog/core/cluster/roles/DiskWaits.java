@@ -1,6 +1,9 @@
 package io.twinlog.core.cluster.roles;
 
 import io.twinlog.core.cluster.membership.Context;
+import io.twinlog.core.cluster.membership.Peer;
+import io.twinlog.core.cluster.membership.Peers;
+import io.twinlog.core.cluster.messages.DiskPhase;
 import io.twinlog.core.cluster.messages.DiskTestimony;
 import io.twinlog.core.cluster.messages.DiskTestimony.Trust;
 import java.util.List;
@@ -12,10 +15,12 @@ import java.util.stream.Collectors;
 final class DiskWaits {
     private final Map<String, DiskTestimony> bySeat = new TreeMap<>();
     private final String self;
+    private final Peers peers;
 
     DiskWaits(Context context, SeatedNode node) {
         self = context.name();
         bySeat.put(self, node.disk.testimony());
+        peers = node.peers;
         // With a leader, another node's wait holds up nothing here.
         if (node.diskLeader() == null) {
             node.peers
@@ -24,14 +29,26 @@ final class DiskWaits {
         }
     }
 
-    /** The seats that {@code twinlog seats lost} would stop the disks from waiting for. */
+    boolean waitsFor(String seat) {
+        return !seat.equals(self)
+                && bySeat.values().stream()
+                        .anyMatch(testimony -> testimony.awaited().contains(seat));
+    }
+
+    /** The seats to name in the advice to run {@code twinlog seats lost}. */
     List<String> awaited() {
         return bySeat.values().stream()
                 .flatMap(testimony -> testimony.awaited().stream())
-                .filter(seat -> !seat.equals(self))
+                .filter(seat -> !seat.equals(self) && !peers.mayBeHealing() && !isWorking(peers.get(seat)))
                 .distinct()
                 .sorted()
                 .toList();
+    }
+
+    /** A seat that answers holds a disk up only if its own disk does not work. */
+    private static boolean isWorking(Peer peer) {
+        return peer.inTouch()
+                && (peer.standing().diskHealthy() || peer.standing().diskPhase() == DiskPhase.CHECKING);
     }
 
     /** Sentences to follow the reason why this node is not ready; empty if no disk waits. */
@@ -45,9 +62,16 @@ final class DiskWaits {
                 .filter(seat -> !seat.getValue().awaited().isEmpty())
                 .map(Map.Entry::getKey)
                 .collect(Collectors.joining(", "));
-        return known + ". " + String.join(", ", awaited) + " may hold commits that the disks of " + waiting
-                + " have lost. Bring them back, or give up any such commits with: twinlog seats lost "
-                + String.join(" ", awaited);
+        String seats = String.join(", ", awaited);
+        String command = "twinlog seats lost " + String.join(" ", awaited);
+        if (bySeat.values().stream().anyMatch(testimony -> testimony.trust() != Trust.SOUND)) {
+            return known + ". " + seats + " may hold commits that the disks of " + waiting
+                    + " lack. Bring them back, or give up any such commits with: " + command;
+        }
+        return ". After a reboot, other seats must confirm that a disk is not an old copy, and too few have done so for "
+                + waiting + ". Bringing back any one of " + seats
+                + " ends the wait. So does this command, which loses nothing unless a data folder was put back from a"
+                + " snapshot: " + command;
     }
 
     private String others(Trust trust, String label) {

@@ -68,7 +68,9 @@ final class Orders {
                 next.done.accept(new OrderResult(
                         true,
                         "the cluster goes on without those seats, in epoch "
-                                + context.roster().epoch().number()));
+                                + context.roster().epoch().number()
+                                + ". If they are gone for good, remove or replace them, or the next reboot of a node"
+                                + " waits for them again"));
             }
         }
     }

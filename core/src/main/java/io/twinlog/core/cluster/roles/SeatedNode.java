@@ -68,6 +68,8 @@ final class SeatedNode implements Participant {
     private final HandOvers handOvers;
     private final Leadership leadership;
     private @Nullable MemoryMember memory;
+    private String diskTrouble = "";
+    private List<String> loggedWait = List.of();
     private long reviewAt;
     private long unledSince = Long.MAX_VALUE;
     private boolean stopping;
@@ -277,6 +279,11 @@ final class SeatedNode implements Participant {
         return List.of();
     }
 
+    /** As of the last review. */
+    String diskTrouble() {
+        return diskTrouble;
+    }
+
     boolean up() {
         return memory != null && memory.up();
     }
@@ -411,6 +418,17 @@ final class SeatedNode implements Participant {
             reviewAt = Math.min(reviewAt, context.now() + context.pace.urgent());
         }
         finishHandOver(own);
+        noteTroubles();
+    }
+
+    private void noteTroubles() {
+        StatusView view = new StatusView(context, this, tables);
+        diskTrouble = view.diskTrouble();
+        List<String> awaited = led() ? List.of() : view.awaitedSeats();
+        if (!awaited.isEmpty() && !awaited.equals(loggedWait)) {
+            LOG.warn("The cluster waits: {}", view.waitingFor());
+        }
+        loggedWait = awaited;
     }
 
     private void reviewDisk(DiskMember member, Standing own) {

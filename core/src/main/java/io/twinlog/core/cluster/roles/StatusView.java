@@ -51,7 +51,8 @@ final class StatusView {
             return "this node has no seat in the cluster";
         }
         if (node.diskLeader() == null) {
-            return "the disk log has no leader" + absentees() + new DiskWaits(context, node).describe();
+            return "the disk log has no leader" + (diskTrouble().isEmpty() ? "" : ", and " + diskTrouble())
+                    + absentees() + new DiskWaits(context, node).describe();
         }
         if (!node.memoryLed()) {
             return whyNoMemoryLeader();
@@ -76,6 +77,24 @@ final class StatusView {
             return String.join(", ", unreachedBy) + " cannot reach this node yet";
         }
         return own.stopping() ? "this node is stopping" : "";
+    }
+
+    /** Names the disks that finish no writes, if the others make no majority. */
+    String diskTrouble() {
+        List<String> refusing = new ArrayList<>();
+        if (node.disk.phase().inGroup() && !node.disk.healthy()) {
+            refusing.add(context.name());
+        }
+        List<String> working = new ArrayList<>(node.disk.healthy() ? List.of(context.name()) : List.of());
+        for (Peer peer : node.peers.present()) {
+            if (peer.standing().diskPhase().inGroup()) {
+                (peer.standing().diskHealthy() ? working : refusing).add(peer.seat);
+            }
+        }
+        return refusing.isEmpty() || context.roster().hasMajority(working::contains)
+                ? ""
+                : "the disks of " + String.join(", ", refusing.stream().sorted().toList())
+                        + " are full, failing or hung";
     }
 
     ClusterStatus status() {
@@ -128,7 +147,7 @@ final class StatusView {
                 node.led() && context.racks.mayLoseAny(context.roster(), voting));
     }
 
-    private List<String> awaitedSeats() {
+    List<String> awaitedSeats() {
         return Stream.concat(awaitedForMemory().stream(), new DiskWaits(context, node).awaited().stream())
                 .distinct()
                 .sorted()
@@ -140,8 +159,11 @@ final class StatusView {
         boolean waits = context.roster().epoch().number() != 0
                 && node.diskLeader() != null
                 && !node.memoryLed()
-                && !context.roster().hasMajority(seatsUp()::contains);
-        return waits ? absent(_ -> true) : List.of();
+                && !context.roster().hasMajority(seatsUp()::contains)
+                && !node.peers.mayBeHealing();
+        List<String> absent = absent(_ -> true);
+        // Word of the disk leader can come before any beacon does.
+        return waits && !absent.contains(node.diskLeader()) ? absent : List.of();
     }
 
     private List<String> seatsUp() {
@@ -156,7 +178,7 @@ final class StatusView {
     private String whyNoMemoryLeader() {
         List<String> awaited = awaitedForMemory();
         if (awaited.isEmpty()) {
-            return "the memory log has no leader yet";
+            return "the memory log has no leader yet" + absentees();
         }
         return "only " + seatsUp().size() + " of " + context.roster().allSeats().size()
                 + " seats are known to hold the memory tables"

@@ -93,4 +93,19 @@ class SeatsTest {
         all.expectAgreement(everyone);
         assertThat(everyone).allMatch(node -> node.epoch() == 2);
     }
+
+    @Test
+    void replicasThatCannotReachEachOtherAreFedByTheSeats() {
+        all.world.runFor(5 * SECOND);
+        List<ToyNode> replicas =
+                IntStream.range(0, 6).mapToObj(i -> all.addReplica("r" + i)).toList();
+        for (ToyNode one : replicas) {
+            replicas.stream().filter(other -> other != one).forEach(other -> all.network.cut(one.host, other.host));
+        }
+
+        all.await(
+                "every replica is fed",
+                () -> replicas.stream().allMatch(replica -> replica.cluster.ready()),
+                30 * SECOND);
+    }
 }

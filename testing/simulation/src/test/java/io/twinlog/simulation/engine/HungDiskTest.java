@@ -121,4 +121,21 @@ class HungDiskTest extends EngineScenario {
         assertThat(commits.getFirst()).isNotDone();
         assertFails(commits.getLast(), ErrorCode.TIMED_OUT, "disk log");
     }
+
+    @Test
+    void withMostDisksFullAWriteToDiskIsRefusedWithTheirNames() {
+        await(increment(db, "user", DISK));
+        Twinlog client = connectWithoutRetries();
+        cluster.nodes().forEach(node -> node.logDisk().setFull(true));
+        var _ = increment(db, "first", DISK);
+        cluster.runFor(3 * SECOND);
+
+        assertFails(increment(client, "user", DISK), ErrorCode.OVERLOADED, "disks of n1, n2, n3 are full");
+        await(increment(client, "a", MEMORY));
+
+        cluster.nodes().forEach(node -> node.logDisk().setFull(false));
+        cluster.runFor(10 * SECOND);
+        await(increment(db, "user", DISK));
+        assertThat(count(DISK, "user")).isEqualTo(2);
+    }
 }
