@@ -89,3 +89,13 @@ A follower showed the leader 17 entries behind in the simulator, because it comp
 | `--disk-restored`, and old copies that go unnoticed | See [old-disks.md](old-disks.md) |
 | `lost-after-refusing-ms`, `lost-after-silence-ms`, `seats lost` | See [resets.md](resets.md) |
 | Give every node the same `memory`; rights ration nothing; the seat port's limits under load | Not settled here. They belong to the work on overload and memory budgets |
+
+## Smaller faults of 0.3.0
+
+| fault | cause | what was done |
+| --- | --- | --- |
+| A name with both kinds of address failed where only IPv6 is routed | Callers took the first kind, and the node listened only on that | After a failed attempt a caller takes the other kind, and the node listens on both. Asking the kernel for a route would have missed a route that drops packets |
+| A read replica that could not reach others was never fed | Each seat sent it on to a replica | After three referrals without an answer it insists, in a last field of its pull that 0.3.0 ignores. A timer at the source was rejected: after an outage every replica has waited long, and the tree would be flat |
+| A flood of idle HTTP connections displaced a used one | Connections that their thread had not yet set up could not be chosen | They can, and those that are already leaving no longer count |
+| Errors did not name full disks | A disk commit waited for its deadline | The lock manager refuses it while the working disks are no majority. A commit that was already in the log still ends as `unknown_outcome`, with no word of the disk |
+| Counts in `/dev/shm` piled up | Nothing knew whose they were | Each has a link to its folder. A starting node removes those whose folder is gone and that are a week old, since a folder may only be unmounted or lie in another container |

@@ -29,6 +29,10 @@ final class StatusCommand extends ClientCommand {
         NodeStatus.Reset reset = status.reset();
         NodeStatus.Memory memory = status.memory();
         String replica = status.replicaSource() == null ? "" : ", a read replica of " + status.replicaSource();
+        long up = status.seats().stream().filter(NodeStatus::isUp).count();
+        long running = status.seats().stream()
+                .filter(seat -> seat.contact() == ClusterStatus.Contact.HEARD)
+                .count();
         TextTable text =
                 new TextTable("Seen from", status.node() + (status.ready() ? ", ready" : ", NOT ready") + replica);
         if (!status.waitingFor().isEmpty()) {
@@ -39,12 +43,14 @@ final class StatusCommand extends ClientCommand {
                 "Lock manager", manager == null ? "none" : manager.node() + ", registration " + manager.registration());
         text.add("Epoch", status.epoch() + (reset == null ? "" : ", since " + reset.at() + ": " + reset.cause()));
         text.add(
-                "Seats up",
-                "%d of %d; %s"
+                "Seats",
+                "%d of %d running%s; %s"
                         .formatted(
-                                status.seats().stream().filter(NodeStatus::isUp).count(),
+                                running,
                                 status.seats().size(),
+                                running > up ? ", " + up + " of them voting" : "",
                                 status.mayLoseOne() ? "one more node may go down" : "NO more nodes may go down"));
+        status.troubleBySeat().forEach((seat, trouble) -> text.add("Seat " + seat, trouble));
         addLinks(status.links(), text);
         if (status.restartObstacle() != null) {
             text.add("Do not restart", status.restartObstacle());

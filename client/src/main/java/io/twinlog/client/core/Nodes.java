@@ -84,9 +84,10 @@ final class Nodes {
     void openDetour(long now) {
         List<Node> helpers = all().stream()
                 .filter(node -> node.connection != null && node.connection.isWell(now))
+                .filter(node -> driver.hasDetourThrough(node.address))
                 .filter(node -> detours.stream().noneMatch(detour -> detour.address.equals(node.address)))
                 .toList();
-        if (driver.hasDetours() && !helpers.isEmpty()) {
+        if (!helpers.isEmpty()) {
             Node detour = Node.detourThrough(helpers.get(Math.floorMod(driver.randomLong(), helpers.size())));
             connect(detour);
             detours.add(detour);

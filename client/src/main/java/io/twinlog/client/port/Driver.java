@@ -41,7 +41,7 @@ public interface Driver {
     /** Starts to connect, and tells the listener nothing before returning. Only the event thread may call it. */
     Link connect(String address, Link.Listener listener);
 
-    default boolean hasDetours() {
+    default boolean hasDetourThrough(String address) {
         return false;
     }
 

@@ -5,6 +5,8 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -12,6 +14,7 @@ import java.util.regex.Pattern;
 /** Reads {@code HOST:PORT}, and looks the host up. */
 public final class Addresses {
     private static final Pattern FORM = Pattern.compile("(?:\\[([^\\]]+)]|([^\\s:,/]+)):([0-9]{1,5})");
+    private static final Map<InetSocketAddress, Class<?>> FAILED_VERSIONS = new ConcurrentHashMap<>();
 
     private Addresses() {}
 
@@ -30,12 +33,37 @@ public final class Addresses {
         return HostNames.SYSTEM.lookUp(host);
     }
 
-    /** A name may stand for several nodes, so each attempt takes one at random, of the IP version that comes first. */
-    static InetSocketAddress resolve(String address) throws UnknownHostException {
+    /**
+     * The addresses to try now, which are all of one IP version. If a name has both and the last attempt failed, they are
+     * of the other version, since this machine may be able to route only one.
+     */
+    public static List<InetSocketAddress> toTry(String address) throws UnknownHostException {
         InetSocketAddress named = parse(address);
         List<InetAddress> all = lookUp(named.getHostString());
-        List<InetAddress> hosts =
-                all.stream().filter(all.get(0).getClass()::isInstance).toList();
-        return new InetSocketAddress(hosts.get(ThreadLocalRandom.current().nextInt(hosts.size())), named.getPort());
+        Class<?> failed = FAILED_VERSIONS.get(named);
+        InetAddress first = all.stream()
+                .filter(host -> host.getClass() != failed)
+                .findFirst()
+                .orElse(all.get(0));
+        return all.stream()
+                .filter(first.getClass()::isInstance)
+                .map(host -> new InetSocketAddress(host, named.getPort()))
+                .toList();
+    }
+
+    /** To be told of each attempt to connect that was refused or got no answer. */
+    public static void noteFailure(InetSocketAddress tried) {
+        if (FAILED_VERSIONS.size() >= HostNames.MAX_NAMES) {
+            FAILED_VERSIONS.clear();
+        }
+        FAILED_VERSIONS.put(
+                InetSocketAddress.createUnresolved(tried.getHostString(), tried.getPort()),
+                tried.getAddress().getClass());
+    }
+
+    /** A name may stand for several nodes, so each attempt takes one at random. */
+    static InetSocketAddress resolve(String address) throws UnknownHostException {
+        List<InetSocketAddress> choices = toTry(address);
+        return choices.get(ThreadLocalRandom.current().nextInt(choices.size()));
     }
 }

@@ -22,7 +22,7 @@ final class HostNames {
     static final HostNames SYSTEM = new HostNames(HostNames::askJvm, HostNames::askSystem);
 
     private static final long FRESH_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-    private static final int MAX_NAMES = 1024;
+    static final int MAX_NAMES = 1024;
     private static final Pattern NAME = Pattern.compile("(?!localhost$)(?![0-9.]+$)\\w[\\w.-]*");
 
     /** Gives nothing for a name that it does not know. */

@@ -110,7 +110,7 @@ public final class SocketDriver implements Driver {
     }
 
     @Override
-    public boolean hasDetours() {
+    public boolean hasDetourThrough(String address) {
         return true;
     }
 

@@ -17,6 +17,7 @@ import java.net.UnknownHostException;
 import java.nio.ByteBuffer;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.SocketChannel;
+import java.nio.channels.UnsupportedAddressTypeException;
 import java.util.Objects;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
@@ -81,7 +82,7 @@ final class SocketLink implements Link {
             key = channel.register(loop.selector, SelectionKey.OP_CONNECT, this);
             channel.connect(address);
             finishConnect(channel);
-        } catch (IOException e) {
+        } catch (IOException | UnsupportedAddressTypeException e) {
             fail(e);
         }
     }
@@ -259,6 +260,9 @@ final class SocketLink implements Link {
 
     private void closeSocket(boolean flushFirst) {
         closed = true;
+        if (peer != null && stream == null) {
+            Addresses.noteFailure(peer);
+        }
         noteWhetherOwed();
         loop.countSockets(channel == null ? 0 : -1);
         try (SocketChannel socket = channel) {

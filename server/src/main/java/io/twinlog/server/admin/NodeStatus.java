@@ -13,6 +13,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param version the last transaction that this node has applied
  * @param certificateExpiresAt in ISO 8601; null without TLS
  * @param restartObstacle why a node that is up could not rejoin after a restart; null if nothing is known against it
+ * @param troubleBySeat why a new connection to a seat fails, such as a name that does not resolve
  */
 public record NodeStatus(
         String node,
@@ -47,7 +49,13 @@ public record NodeStatus(
         FeatureStatus features,
         LinkStatus links,
         @Nullable String certificateExpiresAt,
-        @Nullable String restartObstacle) {
+        @Nullable String restartObstacle,
+        Map<String, String> troubleBySeat) {
+
+    public NodeStatus {
+        // The status of release 0.3.0 lacks it.
+        troubleBySeat = Objects.requireNonNullElse(troubleBySeat, Map.of());
+    }
 
     public record LockManager(String node, String address, long registration) {}
 
@@ -142,7 +150,8 @@ public record NodeStatus(
                 node.cluster().features(),
                 new LinkStatus(links.delivery(), links.racks(), links.mayLoseRack() && restartObstacle.isEmpty()),
                 security.expires() == null ? null : security.expires().toString(),
-                restartObstacle.isEmpty() ? null : restartObstacle);
+                restartObstacle.isEmpty() ? null : restartObstacle,
+                security.troubleBySeat());
     }
 
     /** Whether it is heard from, and votes in both groups. */

@@ -13,7 +13,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 
 /** Runs a client on one of the node's own threads, so that it needs none of its own. */
-final class LoopDriver implements Driver {
+class LoopDriver implements Driver {
     private final EventLoop thread;
     private final BiFunction<String, Link.Listener, Link> connector;
     /** A client's id comes from here, and two clients with one id would get each other's answers. */

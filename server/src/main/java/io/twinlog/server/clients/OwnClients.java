@@ -9,6 +9,7 @@ import io.twinlog.core.cluster.ClusterSettings;
 import io.twinlog.core.cluster.Seat;
 import io.twinlog.core.port.Authenticator;
 import io.twinlog.core.worker.Worker;
+import io.twinlog.protocol.wire.Wire;
 import io.twinlog.server.transport.SeatLinks;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -43,7 +44,17 @@ public final class OwnClients {
 
     /** For one client, whose event thread is then this one. */
     public Driver driverOn(EventLoop thread) {
-        return new LoopDriver(thread, (address, listener) -> connect(address, thread, listener));
+        return new LoopDriver(thread, (address, listener) -> connect(address, thread, listener)) {
+            @Override
+            public boolean hasDetourThrough(String address) {
+                return !address.equals(ownAddress);
+            }
+
+            @Override
+            public Link detour(String address, Link.Listener listener) {
+                return otherNodes.connect(address, Wire.DETOUR_MAGIC, thread, listener);
+            }
+        };
     }
 
     /** For a client of a cluster that lies wholly within this process, and asks for no credentials. */
@@ -55,7 +66,7 @@ public final class OwnClients {
 
     private Link connect(String address, EventLoop thread, Link.Listener listener) {
         if (!address.equals(ownAddress)) {
-            return otherNodes.connect(address, thread, listener);
+            return otherNodes.connect(address, Wire.MAGIC, thread, listener);
         }
         Worker worker = workers.get(Math.floorMod(sessions.getAndIncrement(), workers.size()));
         return new SessionLink(worker, authenticator, thread, listener);

@@ -18,6 +18,7 @@ import io.twinlog.server.OpenFileBudget;
 import io.twinlog.server.clients.WatchRoom;
 import io.twinlog.server.transport.AcceptLimit;
 import io.twinlog.server.transport.KeptBuffers;
+import io.twinlog.server.transport.ListenAddress;
 import io.twinlog.server.transport.Sockets;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -64,7 +65,7 @@ public final class HttpServer implements AutoCloseable {
             EventLoop thread = (EventLoop) each;
             byThread.put(thread, new HttpThread(thread, shared, new Gateways(node, thread, holdings, clients)));
         }
-        listening = new ServerBootstrap()
+        var server = new ServerBootstrap()
                 .group(threads)
                 .channel(Sockets.serverChannel())
                 .option(ChannelOption.SO_REUSEADDR, true)
@@ -76,14 +77,14 @@ public final class HttpServer implements AutoCloseable {
                     protected void initChannel(Channel channel) {
                         accept(channel);
                     }
-                })
-                .bind(address);
+                });
+        listening = ListenAddress.bind(server, address);
     }
 
     /** Also makes the node answer operators' requests on its seat's port. */
     public static HttpServer start(InetSocketAddress address, NodeHandle node) throws IOException {
         HttpServer server = new HttpServer(address, node);
-        Throwable failure = server.listening.awaitUninterruptibly().cause();
+        Throwable failure = server.listening.cause();
         if (failure != null) {
             server.close();
             throw new IOException(

@@ -140,19 +140,30 @@ final class SecurityWatch implements AutoCloseable {
             settings.cluster().seats().forEach(seat -> addresses.put(seat.name(), seat.address()));
         }
         addresses.remove(cluster.node());
-        // A node with no such files has nothing that can go bad. It asks only to learn why it is not ready.
+        // A node with no such files has nothing that can go bad. It asks only to learn why a seat is silent.
         if (tls == null && rootHashes == null && cluster.ready()) {
-            addresses.clear();
+            cluster.seats().stream()
+                    .filter(seat -> seat.contact() == ClusterStatus.Contact.HEARD || cluster.replicaSource() != null)
+                    .forEach(seat -> addresses.remove(seat.name()));
         }
         findings.keySet().retainAll(addresses.keySet());
         addresses.forEach((seat, address) -> {
-            var _ = node.probe.apply(address).thenAccept(finding -> {
-                // Silence does not show that an earlier trouble is over.
-                if (!(finding instanceof Finding.NoAnswer)) {
-                    findings.put(seat, finding);
-                }
-            });
+            var _ = node.probe.apply(address).thenAccept(finding -> note(seat, address, finding));
         });
+    }
+
+    private void note(String seat, String address, Finding finding) {
+        Finding before = findings.get(seat);
+        if (finding instanceof Finding.UnknownHost && !finding.equals(before)) {
+            LOG.warn(
+                    "The name in {}, the address of seat {}, does not resolve. This node keeps trying it",
+                    address,
+                    seat);
+        }
+        // Silence shows that a name resolves again, but not that any other trouble is over.
+        if (!(finding instanceof Finding.NoAnswer) || before instanceof Finding.UnknownHost) {
+            findings.put(seat, finding);
+        }
     }
 
     SecurityStatus status() {
@@ -161,6 +172,8 @@ final class SecurityWatch implements AutoCloseable {
         findings.forEach((seat, finding) -> {
             if (finding instanceof Finding.Trouble(String reason)) {
                 trouble.put(seat, reason);
+            } else if (finding instanceof Finding.UnknownHost) {
+                trouble.put(seat, "its host name does not resolve");
             } else if (finding instanceof Finding.Welcome(Instant expires) && expires.isBefore(now)) {
                 trouble.put(seat, "its certificate expired at " + expires);
             }

@@ -1,6 +1,7 @@
 package io.twinlog.server.transport;
 
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.util.function.Predicate;
@@ -9,6 +10,7 @@ import java.util.function.Predicate;
  * Decides on each connection on the thread that accepts it. A decision on the connection's own thread could come after
  * any number of others had been accepted, each with a file descriptor.
  */
+@ChannelHandler.Sharable
 public final class AcceptLimit extends ChannelInboundHandlerAdapter {
     private final Predicate<Channel> admits;
 

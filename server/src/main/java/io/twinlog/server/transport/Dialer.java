@@ -10,9 +10,11 @@ import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.twinlog.client.socket.Addresses;
 import io.twinlog.server.security.Tls;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
 import java.util.Objects;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -28,7 +30,8 @@ final class Dialer implements AutoCloseable {
     enum Result {
         ACCEPTED,
         REFUSED,
-        NO_ANSWER
+        NO_ANSWER,
+        UNKNOWN_HOST
     }
 
     private final @Nullable Tls tls;
@@ -43,19 +46,25 @@ final class Dialer implements AutoCloseable {
     void dial(String seat, EventLoop thread, Function<Channel, ChannelHandler> handler, Consumer<Result> done) {
         resolvers.execute(() -> {
             Address address;
+            InetSocketAddress resolved;
             try {
                 address = Address.parse(seat);
-            } catch (IllegalArgumentException e) {
-                done.accept(Result.NO_ANSWER);
+                resolved = Addresses.toTry(seat).getFirst();
+            } catch (IllegalArgumentException | UnknownHostException e) {
+                done.accept(Result.UNKNOWN_HOST);
                 return;
             }
-            InetSocketAddress resolved = address.resolve();
-            if (resolved.isUnresolved() || thread.isShuttingDown()) {
+            if (thread.isShuttingDown()) {
                 done.accept(Result.NO_ANSWER);
                 return;
             }
             ChannelFuture attempt = bootstrap(address, thread, handler).connect(resolved);
-            attempt.addListener(_ -> done.accept(resultOf(attempt)));
+            attempt.addListener(_ -> {
+                if (!attempt.isSuccess()) {
+                    Addresses.noteFailure(resolved);
+                }
+                done.accept(resultOf(attempt));
+            });
         });
     }
 

@@ -31,8 +31,8 @@ public final class SeatLinks implements AutoCloseable {
     }
 
     /** On the client's thread, which then serves the socket too. */
-    public Link connect(String address, EventLoop thread, Link.Listener listener) {
-        SeatLink link = new SeatLink(thread, listener);
+    public Link connect(String address, int magic, EventLoop thread, Link.Listener listener) {
+        SeatLink link = new SeatLink(magic, thread, listener);
         if (sockets.tryAcquire()) {
             dialer.dial(address, thread, link::readerFor, link::onDialled);
         } else {
@@ -47,12 +47,14 @@ public final class SeatLinks implements AutoCloseable {
     }
 
     private final class SeatLink extends BatchingLink {
+        private final int magic;
         private volatile @Nullable Channel channel;
         private boolean connected;
         private String trouble = "the node closed the connection";
 
-        SeatLink(EventLoop thread, Listener listener) {
+        SeatLink(int magic, EventLoop thread, Listener listener) {
             super(thread, listener);
+            this.magic = magic;
         }
 
         Reader readerFor(Channel opened) {
@@ -69,7 +71,12 @@ public final class SeatLinks implements AutoCloseable {
                 sockets.release();
             }
             if (result != Dialer.Result.ACCEPTED && !thread.isShuttingDown()) {
-                thread.execute(() -> fail(result == Dialer.Result.REFUSED ? "connection refused" : "no connection"));
+                thread.execute(() -> fail(
+                        switch (result) {
+                            case REFUSED -> "connection refused";
+                            case UNKNOWN_HOST -> "its host name does not resolve";
+                            default -> "no connection";
+                        }));
             }
         }
 
@@ -117,7 +124,7 @@ public final class SeatLinks implements AutoCloseable {
             public void channelActive(ChannelHandlerContext context) {
                 connected = true;
                 var _ = context.writeAndFlush(
-                        context.alloc().ioBuffer(Integer.BYTES).writeInt(Wire.MAGIC));
+                        context.alloc().ioBuffer(Integer.BYTES).writeInt(magic));
                 flush();
                 if (isClosed()) {
                     disconnect();

@@ -66,7 +66,7 @@ public final class SeatPort implements AutoCloseable {
 
     /** Returns the address that it listens on. */
     public InetSocketAddress listen(InetSocketAddress address) throws IOException {
-        var bound = new ServerBootstrap()
+        var server = new ServerBootstrap()
                 .group(acceptors)
                 .channel(Sockets.serverChannel())
                 .option(ChannelOption.SO_REUSEADDR, true)
@@ -76,12 +76,10 @@ public final class SeatPort implements AutoCloseable {
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
-
                         accept(channel);
                     }
-                })
-                .bind(address)
-                .awaitUninterruptibly();
+                });
+        var bound = ListenAddress.bind(server, address);
         if (!bound.isSuccess()) {
             throw new IOException(
                     "cannot listen on " + Address.of(address) + ": "

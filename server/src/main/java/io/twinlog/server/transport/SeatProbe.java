@@ -27,6 +27,8 @@ public final class SeatProbe extends SimpleChannelInboundHandler<ByteBuf> {
 
         record Trouble(String reason) implements Finding {}
 
+        record UnknownHost() implements Finding {}
+
         /** The seat is down or out of reach, or ended the connection without a reason. */
         record NoAnswer() implements Finding {}
     }
@@ -45,7 +47,8 @@ public final class SeatProbe extends SimpleChannelInboundHandler<ByteBuf> {
         CompletableFuture<Finding> finding = new CompletableFuture<>();
         dialer.dial(address, thread, _ -> new SeatProbe(hello, finding), result -> {
             if (result != Dialer.Result.ACCEPTED) {
-                finding.complete(new Finding.NoAnswer());
+                finding.complete(
+                        result == Dialer.Result.UNKNOWN_HOST ? new Finding.UnknownHost() : new Finding.NoAnswer());
             }
         });
         return finding.completeOnTimeout(new Finding.NoAnswer(), TIMEOUT_SECONDS, TimeUnit.SECONDS);

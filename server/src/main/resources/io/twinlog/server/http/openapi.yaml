@@ -453,6 +453,7 @@ components:
         links: {$ref: "#/components/schemas/Links"}
         certificateExpiresAt: {type: [string, "null"], format: date-time, description: Null without TLS}
         restartObstacle: {type: [string, "null"], description: Why a node that is up could not rejoin after a restart}
+        troubleBySeat: {type: object, additionalProperties: {type: string}, description: Why a new connection to a seat fails}
     Integrity:
       type: object
       required: [comparisons, divergences, lastDivergence, disputed]

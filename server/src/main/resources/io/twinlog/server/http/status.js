@@ -33,7 +33,7 @@ function seatRow(seat, status) {
   for (const [textContent, className] of [
     [seat.name + (seat.name === status.node ? " (this node)" : ""), ""],
     [seat.address + (Object.hasOwn(status.links.racks, seat.name) ? ` in ${status.links.racks[seat.name]}` : ""), ""],
-    [seat.contact, heard ? "" : "bad"],
+    [seat.contact + (Object.hasOwn(status.troubleBySeat, seat.name) ? `: ${status.troubleBySeat[seat.name]}` : ""), heard ? "" : "bad"],
     ...group(seat.disk, seat.diskLag),
     ...group(seat.memory, seat.memoryLag),
   ]) {
@@ -50,7 +50,8 @@ function showCertificate(expiresAt) {
 }
 
 function showStatus(status) {
-  const up = status.seats.filter((seat) => seat.contact === "heard" && isUp(seat.disk) && isUp(seat.memory)).length;
+  const running = status.seats.filter((seat) => seat.contact === "heard");
+  const up = running.filter((seat) => isUp(seat.disk) && isUp(seat.memory)).length;
   document.title = `Twinlog ${status.node}`;
   show("node", status.node + (status.replicaSource ? `, a read replica of ${status.replicaSource}` : ""));
   if (!status.ready) show("verdict", "Not ready", "bad");
@@ -69,7 +70,8 @@ function showStatus(status) {
   byId("racks").hidden = Object.keys(status.links.racks).length === 0;
   show("may-lose-rack", status.links.mayLoseRack ? "yes" : "no", status.links.mayLoseRack ? "good" : "bad");
   const changing = status.outgoingSeats.length ? `; changing from ${status.outgoingSeats.join(", ")}` : "";
-  show("seats-up", `${up} of ${status.seats.length} seats up${changing}`);
+  const voting = up < running.length ? `, ${up} of them voting` : "";
+  show("seats-up", `${running.length} of ${status.seats.length} seats running${voting}${changing}`);
   show("memory", mebibytes(status.memory.tableBytes));
   show("memory-note", `of ${mebibytes(status.memory.tableLimitBytes)}; the memory log takes ${mebibytes(status.memory.logBytes)}`);
   byId("seats").replaceChildren(...status.seats.map((seat) => seatRow(seat, status)));

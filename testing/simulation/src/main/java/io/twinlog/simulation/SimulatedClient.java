@@ -87,7 +87,7 @@ public final class SimulatedClient implements Driver {
     }
 
     @Override
-    public boolean hasDetours() {
+    public boolean hasDetourThrough(String address) {
         return true;
     }
 
