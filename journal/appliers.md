@@ -99,3 +99,16 @@ The gain was not measured, and cannot exceed those 0.04 cores. Most of the rest,
 | A copy is whole only when its last part is written | no seed of 400; `AppliersTest` |
 
 The simulator interleaves appliers between writes. Races within a write are left to `BacklogTest`, which uses real threads.
+
+## The rules as built in 0.4.0
+
+### Applying on a follower
+
+A follower's loop stores and acknowledges entries, and gathers the row images of committed ones into *rounds* (`state.Backlog`). It writes a small round itself.
+It hands a larger one to up to four *appliers* on the workers' threads, and meanwhile gathers the next.
+
+- A key's hash decides its applier, so the writes of one key keep their order. Appliers need latches in ordered or indexed tables, but not in large hashed ones.
+- Readers get in only between rounds, so they never see part of a transaction.
+- A checksum mark ends its round. A registration, a schema change and a copy of the tables wait for every earlier round.
+- Each applier keeps the rows that it replaced. They are merged into one order only if a watch needs them (`state.OldRows`).
+- An entry waits up to 2 ms for others to join its round, unless a current read or a watch is waiting for it. If an entry is 20 ms old, the loop waits for the appliers to catch up.

@@ -126,3 +126,63 @@ Two minutes with the final shares and allocator, on a real disk, reached 2,011 M
 
 With 900 wide tables the live heap is now 191 MiB before any pool is used. The pools add 112 and a large run about 48, which is all of the 352, with nothing to spare.
 A larger heap would have come out of the memory tables, and a rolling upgrade with full tables would then have refused writes.
+
+## The rules as built in 0.4.0
+
+### Memory
+
+The setting `memory` covers the whole process. It is divided like this:
+
+| part | share | of `2g`, MiB | of `1g`, MiB |
+| --- | --- | --- | --- |
+| Java heap, for calls in flight | fixed | 352 | 352 |
+| Code, compilers, stacks, socket buffers and copies of large writes | fixed | 368 | 368 |
+| RocksDB, for the disk log | fixed | 24 | 24 |
+| RocksDB, for disk tables | 1/32, and at least 64 MiB | 64 | 64 |
+| Shared memory | the rest | 1,240 | 216 |
+| The part of the shared memory that memory tables may use | about 95% | 1,175 | 192 |
+
+Three other parts borrow the shared memory that the tables are not using, and give it back as the tables grow:
+
+| borrower | share | of `2g` with 500 MiB of tables | with full tables |
+| --- | --- | --- | --- |
+| The window of recent entries of the memory log | 2/5 | 296 | up to 26 |
+| History for watches | 1/5 | 148 | up to 13 |
+| The cache of disk rows, and those written in the last half second | 2/5 | 296 | up to 26 |
+
+The window decides how far a watch or a slow node can fall behind. Beyond it, the watch gets a gap and the node needs a whole copy. At 60,000 transactions of 210 bytes a second,
+the window lasts about 24 s with 500 MiB of tables, and about 2 s with full tables. So leave a few hundred MiB of the tables' room free.
+
+When the memory tables are full, writes that would grow them are refused, and deletes still work.
+
+Expect a node to use nearly all of its setting. It touches its whole heap at the start, and under steady writes the window fills even if the tables are small.
+Leave the machine more than that for the kernel's socket buffers, and for the page cache, which serves most reads of large disk tables.
+
+If the seats have different settings, the smallest one limits the tables, and `twinlog status` lists the limits. A node that starts with too little memory for the existing tables takes no part, and says so.
+So does a read replica once the tables outgrow it. Restart either with a larger setting.
+
+### Open files
+
+A node divides up its limit of open files, so that callers cannot take the files that it needs for its stores and for the other nodes.
+
+| `ulimit -n` | clients | HTTP connections | connections that have not yet identified themselves |
+| --- | --- | --- | --- |
+| under 640 | The node does not start | | |
+| 1,024 | 228 | 76 | 19 |
+| 20,000 | `max-clients`, up to 10,536 | 3,512 | 878 |
+| 65,536 | `max-clients`, up to 37,860 | 10,000, shared with clients | 2,048 |
+
+A client over the limit is refused with `overloaded`. Near the HTTP limit, each new connection displaces an idle one, starting with those that have never sent a request. If none is idle, the new one is closed.
+A node also reserves a sixth as many files as for clients, to pass HTTP requests on to other nodes.
+
+### Limits of the seat port
+
+| case | what the node does |
+| --- | --- |
+| A new connection does not identify itself | Closes it after 10 s. If there are too many of them, it closes the oldest sooner. |
+| A request has begun to arrive but does not end | Closes the connection if less than 1 MiB of it arrives in 30 s, or in 2 s while others wait for memory. |
+| A client has no room in the budget | Reads no more from it until it has room. Calls whose time runs out meanwhile are dropped without running. |
+| A client closes its socket, or only its sending half | Closes the connection too, and drops the requests that it had no room for. It reads at most 1 MiB of those. |
+| A client leaves 2 MiB of replies unread | Takes no more calls from it. If memory is short, it closes the connection within half a second. |
+| Clients that cannot reach the lock manager go through this node | Carries at most 128 at a time, and counts each as two client connections. |
+| Another node acknowledges nothing for 1 to 1.5 s | Connects to it again. |

@@ -74,3 +74,23 @@ A JVM repeats the answer for a host name for 30 seconds, and only a setting of t
 | **Run `getent` when a name is needed again** | Chosen. It is the system's own resolver, and runs about four times a second for a name that is being retried |
 
 Only the last was built. In `new-addresses`, five nodes each restarted at a new address. The slowest was ready 2.8 s after its start, and the longest time with no commit was 345 ms.
+
+## The rules as built in 0.4.0
+
+### Evidence of a death
+
+Each node keeps a **lifeline** to every other seat's process: two TCP connections that carry nothing after their hello (`DeathWatch`,
+`transport.Lifeline`). The watched process sets them up so that its kernel, at its death, closes the first with a FIN and resets the
+second. While it lives, it only ever resets them. A node that is closed inside a running JVM ends them in the same way, after its last step.
+
+| what ends a lifeline | why it is not taken for a death |
+| --- | --- |
+| A firewall, a rebooted host, or a timeout | The first connection gets no FIN |
+| A proxy or a service router | The two ends saw different addresses or ports |
+| A proxy that keeps the caller's address and port | It ends both connections alike |
+| Anything else | A later beacon of the process voids the death. A witness waits 800 ms for one, and a death does not count while any node hears the process |
+
+Beacons carry each node's `Testimony`: the voters in its memory log, and which of them it saw die. One witness is enough for a death.
+But the seat may have a successor that no witness has heard of, so the disk leader must also rule that out (`Vacancies`). It takes a majority
+of the voters to admit one, and the dead voter is not among them. So there is none if enough voters say, after the deaths, that
+they know of no such change: four of nine, two of five, or one of three.

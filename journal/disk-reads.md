@@ -53,3 +53,20 @@ Merging equal reads that wait in the line was considered. The second read of a r
 ## Not done
 
 Followers' caches still do not add up by key.
+
+## The rules as built in 0.4.0
+
+### Reading a disk row
+
+A disk commit stays in the outbox until it is settled (`manager.Settler`), so RocksDB is never ahead of what has been published. A read combines RocksDB with the recently published rows.
+
+| step | where |
+| --- | --- |
+| The worker looks in the cache, and then among the recently published rows. Both are off the heap. | `disk.DiskRows.get`, `RowCache`, `RecentWrites` |
+| A prefix with few rows is cached whole. If a table's absent keys are often sought, a filter rules them out with no read. | `disk.PrefixCache`, `AbsentKeys` |
+| On a miss the run is undone and waits. If the read would come too late for its deadline, the call is refused instead. | `worker.ParkedCalls`, `disk.Fetcher`, `LineGauge` |
+| Reader threads take the queued misses to RocksDB in batches. A long scan moves to a queue of its own, and any long run of deleted rows that it met is compacted away. | `disk.StoreReader`, `storage.RocksStore`, `Reclaimer` |
+| If the lock manager's queue has waited for 3 ms, followers read rows and short scans for it. Each gets about 30 ms of work, and whatever it has not returned in 100 ms is queued again. | `engine.FollowerReads` |
+| Each answer says which commits its store had. It is used only if the recently published rows cover every later commit, so those rows are kept until it arrives. The program then runs again. | `disk.Found`, `Holds`, `DiskRows.isUsable` |
+
+Because of that last test, a follower that lags can waste time but cannot give a wrong row. A read replica gets its disk rows in the same way, from the node that feeds it (`engine.DiskSource`).

@@ -50,3 +50,49 @@ reply either fits or is dropped, whichever source or attempt it came from.
 - *With no disk, an entry can be acknowledged at once.* Then nothing slows the leader to the follower's speed. A follower that had missed
   5,000 entries held 3,470 of them unapplied on its heap (`SlowFollowerTest`); with a real window that is most of 192 MiB. It now
   withholds its acknowledgement until it has room.
+
+## The rules as built in 0.4.0
+
+### A voter lives as long as its storage
+
+Raft is unsafe if a voter forgets a vote or an entry. So no voter forgets: it dies, and another takes its **seat**. A seat's voter in
+the disk log is a random id on its disk. Its voter in the memory log is a random id made when the process starts. Every message
+names the cluster and both voters, and in the memory log the epoch.
+
+A restarted process or an empty disk is therefore a stranger. It catches up as a learner, and then replaces the seat's dead voter by
+joint consensus (`Voters`). One step would not do: the dead voter's late vote plus four others, and the new voter plus the other
+four, are two majorities that share nobody.
+
+A process is **up** from when it knows that a committed, non-joint configuration of the memory log names it, until it ends. A
+voter that has only fallen behind stays up. While it fetches a copy it votes by the log that it had, does not stand, and
+acknowledges nothing.
+
+### Founding
+
+The first seat by name founds the cluster, once every listed seat answers with a blank disk and the same list (`Founding`). It
+flushes a **charter** (a random cluster id and the first voters), and the others take it from whoever has it. First it listens for 400 ms, and
+joins any cluster that has a seat for it, since its list may be from before that cluster grew. A disk that ever held
+data is never blank, so losing every disk does not pass for a first start. Restored folders found a cluster only with the same
+backup, and its first epoch is the wall clock in milliseconds. Clients and read replicas are told the cluster's id only once its first epoch has begun.
+
+### Gossip
+
+Each node sends every seat a **beacon** every 700 ms: at once when its standing changes, and every 25 ms while it is joining or there
+has been no lock manager for 100 ms. A beacon carries the charter, the committed **roster** (epoch and seats) and the node's state in
+both logs. It also echoes the receiver's clock from the last beacon that came the other way. That makes it a poll, since the
+receiver knows that it was made after that moment, and it tells a seat's new process from a late message of the old one.
+
+A node is not ready while a seat that others hear has never reached it. A node that has connected to a seat, and had no
+answer for 3.2 s, looks its host up again and reconnects, since another node may have taken that address.
+
+### Changing seats
+
+`Steward` takes one list of seats to another:
+
+1. The new seats catch up as learners of both logs.
+2. The disk log commits the old seats, the new seats and the joiners' ids. The joiners now count as up.
+3. Both groups change their voters by joint consensus.
+4. The disk log notes that both have finished.
+
+Between 2 and 4, losing the majority of either set resets, and a reset needs a majority of both. Every change of the roster names
+the revision that it follows, and is void after any other.

@@ -38,3 +38,28 @@ A convicted node could simply exit. It would then lose its vote in the memory lo
 ## A rebuild hides bugs
 
 A node that heals itself would let a real bug pass every other check. So the simulator fails a seed on any conviction, and the fault runner and the benchmarks fail if any node has had one since it started.
+
+## The rules as built in 0.4.0
+
+### Divergence
+
+Nodes that apply the same logs must have the same tables. `io.twinlog.core.integrity` checks that they do.
+
+The lock manager ends an entry with a **mark** four times a second, or every five seconds when nothing is written (`Marker`). It makes the mark at its tail,
+and every other node reads it just after applying that entry, so all look at the same position. A node that is still copying passes it over.
+
+| the mark carries | which finds |
+| --- | --- |
+| The sum of a hash of every memory row, kept up to date by each write | A lost, extra or wrong write, at the next mark |
+| The sum over the next 64 KiB of memory rows or index entries, read for this mark | A wrong index, or a row that changed by itself. The slices go round 500 MB in about half an hour of writes |
+| A hash chained over every change to the disk rows, and its index in the disk log (`DiskChecksum`) | A disk with another history. The chain is stored with the rows, so it outlasts restarts and goes with a checkpoint |
+
+A node that agrees says nothing. One that does not asks every seat for its value at that place, and the lock manager, being asked, does the same (`Inquiry`).
+A node with a majority of the seats against it drops its memory tables, gives up any lead, and takes a copy. It keeps its vote in the memory log. If its disk
+differs, that also gives up its vote and is set aside. With no majority nothing is dropped, and the nodes report a dispute.
+
+**A full comparison** (`Verification`) leads all nodes through every slice, with one mark each 2 ms at most. A mark in the disk log has every seat take a snapshot of its
+table store and read that. The lock manager compares the totals table by table.
+
+**Limits.** A disk row that changes inside RocksDB and still passes its block's checksum is found only by a full comparison. A wrong write that the lock manager
+also logs is the same everywhere, so no comparison sees it. A node serves from a wrong row until that row is found.

@@ -97,3 +97,22 @@ At a load average of 45 to 65:
 | Frozen, under that wave | 583 ms |
 | SIGTERM, lightly used | 99, 109 ms, and nothing refused |
 | Five of nine restarted, from the fifth listening to the first commit | 760, 420, 630 ms |
+
+## The rules as built in 0.4.0
+
+### One leader for both logs
+
+The logs elect separately, and the memory leader then hands over to the disk leader (`HandOvers`). They usually agree at once,
+because followers take turns in the same order in both: the next seat after the lost leader first, and the others 10 ms apart.
+
+| event | what happens |
+| --- | --- |
+| The leader's connections close | The election starts at once. It still needs a majority's pre-votes, so one broken connection deposes nobody |
+| The leader is silent for 400 ms | The same. A node does not count the time for which it was itself paused |
+| The leader is told to stop | It hands over both logs at once, tells clients the successor, and stays until that has them |
+| The leader's machine is sick | It hands over both logs at once. If the end of the memory log takes over 100 ms more, the successor raises that log's term |
+| A write to the leader's disk fails | It hands over, once a new entry has committed. With too few disks to elect another, it stays, and memory transactions go on |
+| A flush of the leader's log takes 1 s | The same, to a node that has had no flush over 0.5 s for 10 s. After 10 s a slower node will do |
+| The disk leader is not up, or for 800 ms other nodes keep leading the memory log | It hands over, to that node or to one that hears it |
+
+All these times but the flushes' are multiples of `--silence-ms` (`Pace`).

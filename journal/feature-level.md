@@ -47,3 +47,17 @@ The first byte of a message may still be 1, because a node of 0.3.0 sends that u
 A backup used to carry no level, so a node that was held at a lower one would start on it. The level is now in its first line, and `restore` puts it in the folder's mark.
 A backup of level 2 keeps the old first line, so that a cluster which is held at that level can still go back to 0.3.0 with it.
 
+## The rules as built in 0.4.0
+
+### The feature level
+
+Each kind of message and entry belongs to a level (`FeatureLevel`), and is used only once the cluster has reached it.
+
+- **Every message begins with its sender's level.** A node that can follow adopts that level, and queues it for its disk, before it reads on (`Levels`).
+  A node that cannot drops the message and says why. So no node reads or stores what it does not understand, whenever the level rises.
+- **The disk leader raises it** once every seat answers, and for 4.8 s no seat, joiner or read replica has been older (`LevelRaiser`). Each replica reports the
+  oldest node below it to its source. A new cluster starts at the highest level that all its founders can follow.
+- **Applying an entry never depends on the level,** because nodes learn of a rise at different places in the logs. New behavior gets a new kind of entry.
+
+If a bug lets something unknown past the level, a message is dropped with a warning. An entry cannot be skipped, so the node halts: it serves nothing, and its
+status names the entry.

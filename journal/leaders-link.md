@@ -1,7 +1,7 @@
 # Getting past the leader's link
 
 **Result.** Under load each entry of the memory log goes to one follower, which passes it on, and the followers take turns. The busiest of nine nodes then sends
-about 245 B a wave transaction instead of 1,650, answers included. [Consensus](../docs/consensus.md#the-leaders-link) has the rules.
+about 245 B a wave transaction instead of 1,650, answers included. [A later entry](one-controller.md#the-leaders-link) has the rules.
 
 ## The problem
 

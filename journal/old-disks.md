@@ -145,3 +145,72 @@ aside, only when the change has ended: operators go by that signal, and it leave
 
 In seed 7117004596 the founder lost its disk just after the others had taken its charter. Their disks hung, so they still reported themselves blank, and it founded a second cluster that nobody could join.
 A disk now stops being blank when it takes a charter, and not when it has stored it. It reports itself orphaned meanwhile. "Opening" would fit better, but a boot check waits for such a node, and a full disk could stay there.
+
+## The rules as built in 0.4.0
+
+### Old and damaged disks
+
+An old copy of a disk has a valid id, and has forgotten votes and entries. Nothing on it shows that. So at each start a node:
+
+1. flushes a new **boot** (a count and a random id) before telling anyone, so that a crash cannot make a healthy disk look old;
+2. compares the disk with its **tally**, a count of its flushes that is kept in the machine's memory (`Tally`). The count is raised
+   before a vote or an acknowledgement leaves, so a disk that has reached it has lost nothing that anyone relies on;
+3. compares the disk with what every seat in reach remembers of its boots and committed acknowledgements (`Witness`, `BootCheck`).
+   It waits 400 ms for a silent seat, and 4.8 s for one that is still opening its own disk. A lone voter waits 1.6 s, in case seats
+   that were added since come looking for it. This comparison goes on while the node runs;
+4. waits until a majority of its voters has flushed the new boot.
+
+| the disk is | because | what follows (`DiskTrust`) |
+| --- | --- | --- |
+| current | It has reached the tally | It takes part at once, so a bare majority of killed processes comes back |
+| in doubt | There is no tally for it, as after a reboot | It asks the other seats |
+| old | It is behind the tally or a witness, or has `--disk-restored` | It takes no part. Once a leader has a majority without it, it is rebuilt |
+| forked | It has committed another history | The same, and its files are kept for good |
+| damaged | A checksum fails | It is rebuilt at once |
+
+To be **rebuilt**, a disk gives up its id, sets its files aside and rejoins as a stranger. The files are deleted, and the node is
+ready, when it is a caught-up voter again and the joint configuration that took it in has ended.
+
+When too few disks are current to rebuild the old ones, they wait for the operator's word: `--disk-restored` or `seats lost`. Then, once
+every other seat has answered or is declared lost, they go on as disks in doubt. The newest log wins, and the next epoch is the wall
+clock in milliseconds.
+
+### A disk in doubt
+
+The node looks for a **floor**, a position at or beyond every entry that it may have helped to commit (`Hearing`). It takes no part
+until it has one. It then follows a leader as usual, but votes only in terms that it cannot have voted in, and for no log behind the
+floor, not even its own. The doubt ends, and the tally begins, when its log reaches the floor (`Doubt`).
+
+| who has answered | the floor | why that is safe |
+| --- | --- | --- |
+| Every other seat, apart from those declared lost. A blank disk counts as an answer | The newest of their logs | Any leader or candidate that holds a forgotten acknowledgement or vote has told its log and its term |
+| Voters who overlap every majority: five of the other eight. A blank or old disk does not count | The newest log of the five that are furthest behind | Each majority that the disk was in has a member among them |
+
+The second way needs a **fence**. A leader that the node cannot hear may hold its forgotten acknowledgement, and complete a majority
+later. A candidate may do the same with a vote. So the node takes the term after the highest that it is told, and counts only answers
+from voters who have flushed that term. It cannot have voted beyond it, since a candidate needs a majority in the term before.
+The fence costs one election.
+
+- **Seats that changed.** The voters are those of the newest log among the answers, and a joint configuration needs the overlap in both sets. Any later
+  change was committed by a majority of those voters, so one of the answers would show it.
+- **A power cut.** Disks in doubt are witnesses for each other. That is safe with one old disk, since all the others are then intact.
+- **A folder that moved.** A witness counts only once it has flushed the boot. So if the first machine starts again on the folder that
+  it kept, any majority exposes it, although its own tally agrees with it.
+
+### Forks
+
+Two old disks, a wrong `seats lost`, or a machine that is rolled back together with its tally or its running process can still give two histories.
+A follower compares each position that a leader sends with what it has committed. At a conflict, or if two leaders share a term, the member
+halts (`Raft.fork`). If a crash has lost it the term that committed the entry, the leader may only be a deposed one. It then takes nothing
+from that leader, and halts once the leader has committed the position too.
+
+In the disk log the node stores the finding, names it in its status, and waits to be rebuilt. In the memory log the process
+exits, and the next one joins as a stranger. A node can defend only the entries that it knows to be committed, so each flush of its log
+stores the commit index. It replaces later entries like any uncommitted tail, and takes a checkpoint from a leader whose log no longer reaches back to its own.
+
+### A write that fails
+
+A node whose disk refuses a write stores nothing more in those open files: after a failed flush, the next may succeed without writing
+what the first lost. It keeps answering heartbeats, and stays in the memory log. Every 1.6 s it tries a small synced write beside each
+store (`WriteFailure`). Once both succeed with 64 MiB free, it closes the stores, recovers them as after a crash, and goes through the
+three steps above as a new boot. If the disk then fails again, the first pause doubles, up to 12.8 s.

@@ -1,7 +1,7 @@
 # One controller for the log's flow
 
 **Result.** `FlowControl` sets the window, the pacing and the delivery from one measurement, the time from an entry's proposal to its commit. The Raft core only carries that out.
-[Consensus](../docs/consensus.md#the-leaders-link) has the rules. The flow and sickness logic went from 1,816 lines and 22 numeric constants in 18 files to 1,640 and 21 in 13.
+[The last section](#the-leaders-link) has the rules. The flow and sickness logic went from 1,816 lines and 22 numeric constants in 18 files to 1,640 and 21 in 13.
 
 ## The problem
 
@@ -89,3 +89,65 @@ and one stripe is the old protocol. Each source still scans every row, which div
 A stripe that has all its rows still brings its entries. One simulator seed left such a stripe with a source that had lost its seat and answered for ever that it had nothing new, so the copy never ended.
 An empty answer now sends a seat to another source. Seeds 920000002000760 and 920000006001437 both pass with that change alone. The scripted test in `FlowTest` needs stripes that are larger
 than what a source sends ahead, or the slow ones are read before any entry is missed.
+
+## The rules as built in 0.4.0
+
+### The leader's link
+
+One controller runs the memory log's flow (`FlowControl`). It times each entry from its proposal to its commit, and sets everything below from that.
+A commit needs only the quickest majority, so a slow minority never shows in those times, and is never waited for.
+
+| it sets | to |
+| --- | --- |
+| The window of uncommitted bytes | What the links have lately carried in twice the quickest commit plus 16 ms, and at least 64 KiB. It is shut while an entry is 100 ms overdue. Calls beyond it wait before the workers, where a deadline can still drop them |
+| When a small entry is proposed | Once fewer than two are in flight, and the last one's pause is over: 40 µs for each answer that it held, and at most 250 µs. A lone caller never meets that pause |
+| The delivery | Direct or rotating |
+
+| delivery | how | copies that the leader of nine sends | when |
+| --- | --- | --- | --- |
+| direct | To every follower | 8 | While the copies fit 1 Gbit/s: up to 75,000 wave transactions a second. Always on loopback, and in the disk log |
+| rotating | Each entry goes to one follower, which passes it to the rest. They take turns, so every node sends about one copy | 1 | Above that, and for 400 ms after |
+
+Every follower acknowledges to the leader itself, so relays change only the path of the bytes. Relayed entries are kept to 16 KiB or a quarter of a millisecond's load,
+since a relay sends each many times before the last follower has it. Entries over 512 KiB go directly.
+
+**A narrower link** shows as a queue: for 100 ms even the quickest commit is 8 ms slower than usual. For a minute, the leader then sends directly only half of what it saw the link carry.
+
+**Batches** (`Dispatcher`). Waking a follower costs more than the bytes do. So in direct delivery only the quickest majority, one spare, and the next in line for the lead, get each entry at once.
+From 1 MB a second on, the others get a batch every 4 ms, and their current reads and watches are that much later. In the disk log they get one every 25 ms.
+If a commit takes twice as long as usual, all get everything at once.
+
+**Racks** (`Routes`). When nodes name their racks, an entry enters each rack once, from about 9,000 transactions a second. A copy, a tutor and a read replica's
+source are taken from the same rack if there is a fit one.
+
+| what goes wrong | what follows |
+| --- | --- |
+| Entries from different relays arrive out of order | The follower holds the early ones |
+| A relay is slow | It is charged for the entries that waited behind its own, and gets fewer turns. One that is slow to acknowledge gets none |
+| A relay dies, or cannot reach a follower | After three times the usual commit, from 4 to 400 ms, the leader asks the follower what it misses. It then sends directly whatever went to it through that relay (`Feed`) |
+| Only a minority misses an entry | The leader waits 100 ms longer, since their own links are the likely cause, and a resend would load them more |
+| The same relay fails a follower again | That path is avoided for four times the wait, and then twice as long each time, up to 6.4 s |
+| A follower is more than 8 MiB behind | All the other followers take turns as its **tutors**, and send it the committed entries |
+| Only a bare majority keeps up | Commits go on at full speed. `mayLoseOne` turns false in the status, since the next failure would stop them until another voter had caught up |
+
+A relayed entry carries its leader's name and term, so it is as safe as one that was delayed on the wire. It is no sign that the leader lives.
+
+### Catching up
+
+| | memory log | disk log |
+| --- | --- | --- |
+| kept for nodes that are away | A window of bytes off the heap (`ByteRing`) | 512 MiB behind the table store's last flush; while a running node is behind, up to 32 times that, within a quarter of the free room |
+| beyond that | A copy of the tables | A RocksDB checkpoint, at up to 200 MiB/s |
+| from | Up to four followers that are caught up. Failing that the lock manager, which gives one copy at a time | One such follower |
+| if the source dies | It goes on from another | It starts again from another |
+| if the source's files are damaged | | Each table file is checked as it arrives, and the next attempt turns to another node |
+
+There are no snapshots of the memory tables. A copy comes in parts of 256 KiB, and each part brings the entries that were applied
+since the last (`PullStream`, `MemoryFetch`). The joiner is thus always level with its source, in the rows that it has. It serves
+nothing until it is whole and caught up.
+
+One connection may carry less than the log. So from feature level 3 a seat's copy divides into **stripes**, by the hash of a row's key and by an entry's index. Each stripe has
+its own source, and can change it (`StripeFetch`). The joiner merges them, and installs each part just after the entry that it shows.
+
+A **read replica** pulls in the same way and never stops. Each follower feeds one replica and each replica three; the rest are sent
+down the tree. The leader feeds a replica only when it has no follower.

@@ -65,3 +65,49 @@ which a cache hit does to all the misses before it; and the window opens fully w
 
 A lease's time ran only while the lock manager did, so one that kept stalling ended leases very late. But renewals are delayed by the longest stall, and not by the sum. Time is now real, and a lease that falls due just after a stall
 or a slow round gets a grace, until it is four seconds overdue.
+
+## The rules as built in 0.4.0
+
+### A disk or mixed transaction
+
+These use strict two-phase locking, as do interactive transactions that take locks. The worker runs the program with its writes kept private, and notes the locks
+that it needs (`LockingWorkspace`). It takes them all at the end of the run, while its latches still keep the rows that it read unchanged (`worker.LockingRuns`, `locks.LockTable`).
+A memory transaction looks for locks only after it has its latch, so neither can miss the other. Wound-wait prevents deadlock: an older transaction takes the locks of a younger one, which runs again with its original age.
+
+A program starts on this path if its last call wrote a disk table. If it turns out to write only memory tables, it commits with no locks. Otherwise the loop takes it through four steps (`manager.DiskCommits`):
+
+1. It waits until the memory log has committed everything that it read. Otherwise the disk could keep the effect of a read that a failover undoes.
+2. One entry of the disk log holds both its disk writes and its memory writes. **This is the commit point**, after which nothing can abort it.
+   Every node puts it in its outbox (`state.DiskState`). Earlier publishes are settled ahead of it, so that a reset cannot rank them after it.
+3. It is published in the memory log, in the order of the disk log. Both parts become visible together, and its locks are released.
+4. It is answered when the publish has committed. If a reset comes first, it is answered in the next epoch, and ranked at the end of the old one.
+
+Memory tables are built only from the memory log, so replaying the disk log never brings back a memory row. A schema change is a disk transaction too.
+
+A call that meets a lock is parked on its worker (`worker.ParkedCalls`). When the lock is released, the next transaction in line leaves the row free for up to 4 ms, so that memory transactions are not starved.
+The store's own transactions, such as index builds, run on a worker too (`worker.OwnCalls`). Only leases are written by the loop (`manager.LeaseCalls`), and a renewal does not shut the gate.
+
+### Overload
+
+A node charges every byte that it holds for a caller to that caller's session, in one of a few pools (`callers.Budget`). No session may hold more of a pool than is still free.
+So the largest holders are stopped first, and there is always room for a newcomer's small call. The node stops reading a session that has no room for requests, and stops running one that has no room for replies.
+One very large request, one waiting transaction and one answer can be held outside the pools, where they take no room from others.
+
+Three things are scarce enough to have a queue (`callers.Line`): the disk log, the right to run a call that uses over half a MiB, and the place for the large answer. Sessions take turns in it, weighted by the size of their calls.
+The queue for a lock goes by age instead. A call joins a queue only if it can still be answered by its deadline, and while it waits, the other calls of its session go on.
+
+A call's timeout counts from when its caller made it, converted to the node's own steady clock. A call whose time is up is refused before any work is done on it.
+
+### Exactly once
+
+Each call carries the number of its Twinlog client and a sequence number. Its outcome and result are replicated with its commit, in the disk log if it committed there. They stay in the *client's record* until the client confirms that it has them.
+
+A client is bound to one session at a time. After a failover or a lost connection it asks for a new binding, which is answered only once it has committed.
+By then every earlier call has either left its outcome in the record or can never run. The client sends its unanswered calls again, and `manager.Resends` decides what to do with each:
+
+| it finds | answer |
+| --- | --- |
+| A recorded outcome | The first result, with the epoch and version of the first commit |
+| None, and none can have been dropped | The call never ran, so it runs now |
+| None, and the epoch has changed. The call could have written only memory tables (`Footprint`), or a memory table has since been dropped | `erased`. For an interactive transaction the client makes this test, since only it has all the parts |
+| The client was away for so long that its record was dropped | `unknown`. The call is never run again |

@@ -47,3 +47,23 @@ late flush.
   that loses a learner has nothing to undo.
 - **Turns, not random timeouts.** With eight followers woken by the same closed connection, random delays must be long to avoid a
   split. They stand 10 ms apart in seat order instead, and of two that pre-vote together one gives way.
+
+## The rules as built in 0.4.0
+
+### The Raft core
+
+`Raft` has no threads, sockets, files or clock. It has pre-vote, check-quorum, learners, leadership transfer and joint consensus.
+
+| rule | reason |
+| --- | --- |
+| Votes and appends never consult the receiver's configuration | It may be behind. A joiner that does not yet know that it votes may be needed for a majority |
+| A leader sends entries before its own flush | The two flushes overlap |
+| Votes and acknowledgements wait for the flush; heartbeats and their answers never do | With every disk stalled the leader stays, and memory transactions go on |
+| A follower is sent at most 8 MiB beyond what it has acknowledged | A slow follower costs bounded memory, and pins nothing |
+| A follower with 16 MiB of entries waiting to be applied acknowledges no more | Catching up cannot fill its heap |
+| While more than 64 KiB is in flight, a second heartbeat goes on the control connection | A large entry on a slow link causes no election |
+| That heartbeat stops once the oldest append has taken 2.4 s, plus 10 s for each MB of it | A leader whose entries do not pass at all is replaced |
+| With nothing in flight, the heartbeat itself goes on the control connection | The two logs share one packet each way |
+| The commit index rides on the next append, or is sent after 1 ms; in the disk log, 25 ms | Waking a follower costs more than the message |
+| Learners are not in the configuration | Each leader feeds whichever strangers it hears, so joining needs no entry |
+| There are no leases | A read is confirmed by committing an entry, so no clock decides an answer |

@@ -4,7 +4,7 @@ In 0.2.0 a call crossed three threads and was counted by eighteen separate guard
 Callers that kept within every stated limit could fill the heap, because each guard saw only its own queue. And the wave stopped near 300,000
 transactions a second with most of a 32-core machine idle.
 
-The new path is in [architecture.md](../docs/architecture.md#a-memory-transaction-from-socket-to-reply). This file says why it has that shape.
+The new path is in [the last section](#a-memory-transaction-from-socket-to-reply). This file says why it has that shape.
 [shared-tables.md](shared-tables.md) covers the latches themselves, and [threads-by-load.md](threads-by-load.md) the threads.
 
 ## Who runs a call
@@ -60,3 +60,50 @@ more cores than the lock manager gained. A follower shares only while it is thre
 
 I broke eleven rules of the path, one at a time, and ran the tests. `WorkersTest` or `FairnessTest` caught eight, and the seeded simulation one. **Two survived.**
 `TailTest` and `RowImagesTest`, which use real threads, were written for those and now catch both.
+
+## The rules as built in 0.4.0
+
+### Threads
+
+A node has one *loop* and several *workers*.
+
+- A worker owns some of the connections. It handles each of their calls from the first byte to the reply, using tables and locks that all workers share.
+- The loop runs both Raft logs, takes finished transactions through the disk log, and writes leases. Since one thread runs both logs, the rules that span them have no races.
+- Other threads accept connections, do TLS handshakes, send entries, flush, and call RocksDB.
+
+By default there are three workers for every eight cores, and at most twelve. Under light load they all run on the loop's thread, which saves waking other threads.
+As the load grows they move, with their sockets, to threads of their own (`transport.Spread`, `Post`). With fewer than three cores there is one worker, which never moves.
+
+The *gate* (`commit.Gate`) keeps the loop and the workers apart. A worker is inside the gate while it runs a batch of calls. The loop shuts the gate, and waits for the workers
+to leave, before it touches a table, the schema or the cache of disk rows. It can propose and commit the workers' transactions with the gate open.
+
+The loop and the workers are given their threads, sockets and clock from outside. That lets the simulator run the same code from a seed.
+
+### A memory transaction, from socket to reply
+
+| thread | step | where |
+| --- | --- | --- |
+| worker | It cuts the bytes into frames, and queues them undecoded. Pings, confirmations and lease renewals skip the queue. | `worker.Session`, `Inbox` |
+| worker | It picks the session that has had the least work done, refuses its expired calls, and adds the others to a batch of up to 64. | `callers.FairQueue`, `worker.Intake` |
+| worker | It enters the gate, and loads the rows that the batch will need into the processor's cache. | `worker.Runner`, `transactions.Lookahead` |
+| worker | It runs each program. The program latches what it touches, writes in place, and adds its row images to the batch. | `transactions.RowAction`, `DirectWorkspace` |
+| worker | After every eight calls it takes their positions in one atomic step, and only then releases their latches. | `commit.Tail.place` |
+| loop | It sorts the workers' batches by position, and proposes them as one entry. A small entry may wait briefly for more, because every node must wake for each. | `commit.Tail.gather`, `manager.Sequencer` |
+| loop | The entry commits when a majority has it. Followers apply the images soon after. | `engine.Applier`, `state.Backlog` |
+| worker | It sends the batch's answers. | `worker.Answers` |
+
+**Latches make the order serial.** Two calls that touch the same row cannot both hold its latch, so they take their positions in the order in which they touched it.
+A latch belongs to a hash bucket or a tree leaf, so it covers absent keys too. If writers collide on a leaf, it is latched key by key instead.
+Nobody waits while holding a latch. A call that meets another worker's latch is undone, and is tried again after its worker has released its own latches. After a few tries the other workers give way to it.
+The writes of one session start in the order in which they were sent.
+
+Tables grow and shrink while the workers run. Only compaction, and the split of a hash segment that is never free of latches, need the gate shut.
+
+**A memory transaction takes no locks**, so a hot key costs no round trip. Its reads do not wait for other transactions' locks either. A lock's holder keeps its writes private
+until it has its place in the order, so the reader sees the older row and is ordered first. That is why admitting a device does not wait for the flush of a change to its user.
+Its writes do wait for any lock on the row, an absent key, an index entry, a range, the table or a lease. A run that meets such a lock, or needs a disk row that is not cached, is undone and run again later.
+
+**Every answer waits for a commit.** That includes a failed condition and "no such table". The answer is held until an entry that was proposed after the request arrived has committed.
+This commits whatever the answer saw, and proves without a clock that the node is still the lock manager.
+
+Reads take the same path. On a follower, the worker first asks the lock manager for a confirmed position. It waits until the node has applied that position, and then answers at once.

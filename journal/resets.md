@@ -37,3 +37,24 @@ its first beacon, before it has opened its disk or knows its cluster.
 
 A new epoch's first election was won by the first seat by name, which then handed over to the disk leader: 60 ms more on a busy
 host. The disk leader now stands first.
+
+## The rules as built in 0.4.0
+
+### Epochs
+
+Only an entry of the disk log changes the epoch. The entry names the processes that start it, and lists absent seats as dead voters.
+A node that hears of a newer epoch drops everything of the older one and never goes back, so once the new epoch has a majority the
+old one cannot have one.
+
+The disk leader proposes a reset only when it can name **one instant** at which too few seats were up (`LossEvidence`). Each seat
+may give a stretch of the leader's own time in which it was certainly not up, and the stretches must overlap. Otherwise a rolling
+restart would add up to a loss.
+
+| the seat | its stretch |
+| --- | --- |
+| answers, and is not up | From when that process was first heard, to the last poll that it answered. The roster's voters and joiners count as up whatever they say |
+| has a voter that was seen to die, or has had none since the reset | From when we learned that, to the last poll that ruled out a successor |
+| is silent, or refuses connections | None: it may hold acknowledged writes. The cluster waits, and names the seat in `awaitedSeats` and in its errors |
+| is silent and declared lost, by `twinlog seats lost` or `--lost-after-silence-ms` | Until now |
+
+With that evidence the reset always happens, even if a survivor seems to hold everything.

@@ -72,3 +72,25 @@ before the election, so that they connect meanwhile. Three nodes at 10,000 a sec
 
 The noise is larger than any gain, and **the aim of 50 ms is not met**. In two further traces the successor had registered after 48 and 76 ms, and the slowest calls took 283 and 601 ms. It
 was still loading classes 200 ms later, about 80 to 100 in that second. So most of the cost seems to be a successor that has not run the request path at speed.
+
+## The rules as built in 0.4.0
+
+### Sick machines
+
+The lock manager probes its followers ten times a second, or every 700 ms when it is idle. If a probe or its own loop is 10 ms late, it calls an
+**examination** (`Probes`). All nodes then probe each other, and subtract the time for which their loops were away. The leader looks for a symptom that has lasted 3.2 s (`Checkup`).
+
+| symptom | what the leader sees |
+| --- | --- |
+| Delay | Round trips of over 10 ms to every follower, or of over 5 ms while the memory log's entries queue |
+| Loss | At least six probes held up by 20 ms within 6.4 s, towards most followers. Every 700 ms a probe and its answer have 2 KiB, which finds a path that drops only full packets |
+| Too little processor time | Its loop is over 10 ms late, although work and garbage collection take less than a third of its time |
+
+It leaves only if most followers are four times better among themselves, so nothing moves when all are slow. The successor is caught up and has no trouble of its own.
+
+A full link looks sick, and an idle one healthy. So under load the followers first have a **trial**: each sends the others what the leader sends in 200 ms, up to 4 MiB.
+Only one that does so twice as fast can succeed it. There is at most one trial in 30 s. Any other trouble that follows the lead to a new machine came with the load, and the lead then stays while it lasts.
+Large probes and trials need feature level 3.
+
+For ten minutes, a machine that was sick is not chosen in place of another sick one, is the last choice for other hand-overs, and stands last in elections.
+It can still win one, since the cluster may need its log. A node that restarts forgets who was sick.

@@ -64,3 +64,18 @@ With five nodes on eight cores a drill took 27 s, and the node's first status, w
   The rest is clients connecting, preparing and sending again, and the recompiling above. Clients could keep a prepared connection to the heir.
 - **After a reset** the lock manager may be a node that has just started, with no drill and no cache. A stored list of hot keys would be read at the same speed as the misses, only a few seconds sooner, so it was not built.
 - A seat that was sick stands last in elections, and the order of heirs does not know that.
+
+## The rules as built in 0.4.0
+
+### Heirs
+
+A follower never runs a lock manager's code or reads its disk rows, so a node that took over unprepared would be slow for seconds. Two followers are therefore **heirs** (`Succession`):
+the next in the order of elections, and the next outside the lock manager's rack. A hand-over prefers the same order.
+
+| preparation | who, and when | cost |
+| --- | --- | --- |
+| A failover on a toy cluster loads the code (`Rehearsal`) | Every node, as it starts | About a second of one core |
+| Made-up traffic on a toy cluster has the JVM compile it (`Drill`) | An heir, once the memory tables hold 32 MiB or have had 100,000 transactions, and the cluster has a node to spare | Two or three cores, once: for under ten seconds on a large machine, and up to half a minute on a crowded one |
+| The lock manager's cached disk rows are read into the node's own cache (`CacheCopier`) | An heir, for at most a fifth of the time, from feature level 3 | The reads of those rows |
+
+After a reset the lock manager may be a node that has just started. It has then had neither the drill nor the cached rows, and is slow at first.

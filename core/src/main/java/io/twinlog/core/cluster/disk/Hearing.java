@@ -21,7 +21,7 @@ import java.util.stream.Stream;
 
 /**
  * What the other seats' answers, at one moment, prove to a disk that may be an old copy. A <em>floor</em> is a position
- * that is at or beyond every entry that the disk may have helped to commit. {@code docs/consensus.md} has the argument.
+ * that is at or beyond every entry that the disk may have helped to commit. {@code journal/old-disks.md} has the argument.
  */
 final class Hearing {
     private record Log(Member disk, Position last, Configuration voters, Trust trust, boolean leads) {
