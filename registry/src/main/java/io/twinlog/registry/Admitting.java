@@ -50,16 +50,16 @@ final class Admitting {
     }
 
     private void send() {
-        Registration registration = registry.newRegistration(clientId, listener, arguments);
-        Term during = registration.term();
-        Arguments all = registration
-                .arguments(during, positionIn(during, seen), positionIn(during, beganBy))
-                .addAll(arguments);
+        Registration registration = new Registration(registry, clientId, listener, arguments);
         TwinlogException end = registry.enrol(registration);
         if (end != null) {
             outcome.completeExceptionally(end);
             return;
         }
+        Term during = registration.term();
+        Arguments all = registration
+                .arguments(during, positionIn(during, seen), positionIn(during, beganBy))
+                .addAll(arguments);
         Twinlog db = tries++ == 0 ? during.db : forTheTimeLeft(during.db);
         db.run(registry.programs.admit, all, (result, error) -> {
             if (result != null) {

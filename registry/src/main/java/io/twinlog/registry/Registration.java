@@ -26,11 +26,13 @@ public final class Registration {
 
     private final Registry registry;
     private final String clientId;
-    private final String connection;
-    private final int slot;
     private final Listener listener;
     /** The caller's, if putting its rows back needs them. */
     private final @Nullable Arguments kept;
+
+    // Connections sets these before the admission is sent.
+    long number;
+    int place;
 
     /** Set if its rows may have been put back without its listener hearing of it, or if it must be vouched for. */
     private volatile boolean mustWrite;
@@ -43,7 +45,9 @@ public final class Registration {
     /** The one in which its rows were last written. */
     private Term term;
 
-    private Version admittedAt = Version.ZERO;
+    // A version kept whole would be one more object for each connection.
+    private long admittedInEpoch;
+    private long admittedAtPosition;
     private boolean handedOver;
     /** Set if the news came before its user had it. */
     private @Nullable Loss earlyLoss;
@@ -53,13 +57,11 @@ public final class Registration {
     private boolean rowsAreGone;
     private @Nullable CompletableFuture<Boolean> gone;
 
-    Registration(Registry registry, String clientId, long number, Listener listener, @Nullable Arguments kept) {
+    Registration(Registry registry, String clientId, Listener listener, Arguments arguments) {
         this.registry = registry;
         this.clientId = clientId;
-        this.connection = registry.connectionId(number);
-        this.slot = (int) (number % Programs.SLOTS);
         this.listener = listener;
-        this.kept = kept;
+        this.kept = registry.keepsArguments ? arguments : null;
         this.term = registry.term();
     }
 
@@ -69,7 +71,7 @@ public final class Registration {
 
     /** An ID that no other connection of this cluster has ever had. */
     public String connection() {
-        return connection;
+        return registry.connections.idOf(this);
     }
 
     /** False once it was released, or the registry has heard of its loss. */
@@ -123,15 +125,16 @@ public final class Registration {
     Arguments arguments(Term during, Value seen, Value beganByOrAdmittedAt) {
         return new Arguments()
                 .add(clientId)
-                .add(connection)
+                .add(connection())
                 .add(during.lease)
-                .add(slot)
+                .add(number % Programs.SLOTS)
                 .add(seen)
                 .add(beganByOrAdmittedAt);
     }
 
     synchronized void onAdmitted(Version version) {
-        admittedAt = version;
+        admittedInEpoch = version.epoch();
+        admittedAtPosition = version.position();
         state = State.LIVE;
     }
 
@@ -212,7 +215,7 @@ public final class Registration {
     }
 
     private void sendRelease(boolean isRepair) {
-        registry.db.run(registry.programs.release, Arguments.of(clientId, connection), (result, error) -> {
+        registry.db.run(registry.programs.release, Arguments.of(clientId, connection()), (result, error) -> {
             boolean again = error != null && Trouble.passes(error);
             if (!again) {
                 forget(error == null);
@@ -228,7 +231,8 @@ public final class Registration {
     private void sendRestore() {
         everRestored = true;
         Term during = registry.term();
-        Value position = Value.of(admittedAt.epoch() == during.lease.epoch() ? admittedAt.position() : 0);
+        Value position = Value.of(admittedInEpoch == during.lease.epoch() ? admittedAtPosition : 0);
+        Version admittedAt = new Version(admittedInEpoch, admittedAtPosition);
         Arguments arguments = arguments(during, position, Value.of(admittedAt.toBytes()));
         // Writing every row again after missed notices could make the watch miss more, and so on for ever.
         boolean checkOnly = !mustWrite && during.lease.id().equals(term.lease.id());
@@ -269,7 +273,7 @@ public final class Registration {
     private synchronized void forget(boolean noRowIsLeft) {
         state = State.GONE;
         rowsAreGone = noRowIsLeft;
-        registry.forget(this);
+        registry.connections.remove(this);
         CompletableFuture<Boolean> waiting = gone;
         if (waiting != null) {
             registry.threads.execute(() -> waiting.complete(noRowIsLeft));
@@ -278,6 +282,6 @@ public final class Registration {
 
     @Override
     public String toString() {
-        return "Registration[" + clientId + ", " + connection + "]";
+        return "Registration[" + clientId + ", " + connection() + "]";
     }
 }

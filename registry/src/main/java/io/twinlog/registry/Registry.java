@@ -13,14 +13,11 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -89,7 +86,7 @@ public final class Registry implements AutoCloseable {
         public CompletableFuture<Registry> openAsync() {
             Registry registry = new Registry(this);
             return registry.presence.open(ttl).thenApply(opened -> {
-                registry.connectionPrefix = registry.term().lease.id() + ":";
+                registry.connections.beginIdsWith(registry.term().lease.id().toString());
                 return registry;
             });
         }
@@ -99,21 +96,18 @@ public final class Registry implements AutoCloseable {
     final ClientThreads threads;
     final Programs programs;
     final Repairs repairs;
+    final Connections connections = new Connections();
     final long timeoutNanos;
+    final boolean keepsArguments;
 
     /** A recent version that the cluster has given to this broker. Only the event thread writes it. */
     volatile Version seen = Version.ZERO;
 
-    private final boolean keepsArguments;
     private final Presence presence;
     private final Executor listeners;
-    private final Map<String, Registration> byConnection = new ConcurrentHashMap<>();
     private final Set<Runnable> retries = Collections.synchronizedSet(new LinkedHashSet<>());
-    private final AtomicLong connections = new AtomicLong();
     private final AtomicReference<@Nullable TwinlogException> end = new AtomicReference<>();
     private final CompletableFuture<TwinlogException> ended;
-    /** The first lease's ID, which the cluster gives to nobody else. */
-    private volatile String connectionPrefix = "";
 
     private Registry(Builder builder) {
         db = builder.db.inEpoch(0);
@@ -188,7 +182,7 @@ public final class Registry implements AutoCloseable {
 
     private CompletableFuture<Boolean> end(TwinlogException cause) {
         if (end.compareAndSet(null, cause)) {
-            byConnection.values().forEach(registration -> registration.abandon(lossBy(cause)));
+            connections.all().forEach(registration -> registration.abandon(lossBy(cause)));
             List.copyOf(retries).forEach(this::retryNow);
             tell(() -> ended.complete(cause));
         }
@@ -207,28 +201,15 @@ public final class Registry implements AutoCloseable {
         return presence.term();
     }
 
-    String connectionId(long number) {
-        return connectionPrefix + Long.toString(number, Character.MAX_RADIX);
-    }
-
-    Registration newRegistration(String clientId, Listener listener, Arguments arguments) {
-        return new Registration(
-                this, clientId, connections.incrementAndGet(), listener, keepsArguments ? arguments : null);
-    }
-
     /** Comes before the admission is sent, since word of its displacement can overtake its answer. Returns any refusal. */
     @Nullable
     TwinlogException enrol(Registration registration) {
-        byConnection.put(registration.connection(), registration);
+        connections.add(registration);
         TwinlogException cause = end.get();
         if (cause != null) {
-            forget(registration);
+            connections.remove(registration);
         }
         return cause;
-    }
-
-    void forget(Registration registration) {
-        byConnection.remove(registration.connection());
     }
 
     /** A closed client may drop its timers, so the registry's end runs the task too. */
@@ -253,12 +234,12 @@ public final class Registry implements AutoCloseable {
     private final class PresenceEvents implements Presence.Events {
         @Override
         public void onNewTerm() {
-            byConnection.values().forEach(Registration::next);
+            connections.all().forEach(Registration::next);
         }
 
         @Override
         public void onNotice(String connection, boolean isQuestion) {
-            Registration named = byConnection.get(connection);
+            Registration named = connections.find(connection);
             if (named != null && isQuestion) {
                 named.vouch();
             } else if (named != null) {

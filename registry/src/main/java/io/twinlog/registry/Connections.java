@@ -1,0 +1,64 @@
+package io.twinlog.registry;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One broker's connections, and their IDs. An ID ends with the connection's place in an array, so no map is needed: with a
+ * million connections a map's cache misses and garbage were much of the registry's cost. Safe on any thread.
+ */
+final class Connections {
+    private static final int RADIX = Character.MAX_RADIX;
+
+    private @Nullable Registration[] byPlace = new Registration[64];
+    private int[] freePlaces = new int[64];
+    private int free;
+    private int used;
+    private long lastNumber;
+    private volatile String prefix = "";
+
+    /** @param unique a text that the cluster gives to nobody else */
+    void beginIdsWith(String unique) {
+        prefix = unique + ":";
+    }
+
+    /** Gives the connection its number and its place. */
+    synchronized void add(Registration registration) {
+        if (free == 0 && used == byPlace.length) {
+            byPlace = Arrays.copyOf(byPlace, 2 * used);
+            freePlaces = new int[2 * used];
+        }
+        registration.number = ++lastNumber;
+        registration.place = free > 0 ? freePlaces[--free] : used++;
+        byPlace[registration.place] = registration;
+    }
+
+    synchronized void remove(Registration registration) {
+        if (registration.equals(byPlace[registration.place])) {
+            byPlace[registration.place] = null;
+            freePlaces[free++] = registration.place;
+        }
+    }
+
+    String idOf(Registration registration) {
+        return prefix + Long.toString(registration.number, RADIX) + ":" + Integer.toString(registration.place, RADIX);
+    }
+
+    /** Null if the connection is gone, or belonged to an earlier broker of the same name. */
+    @Nullable
+    Registration find(String id) {
+        Registration found =
+                id.startsWith(prefix) ? at(Integer.parseInt(id, id.lastIndexOf(':') + 1, id.length(), RADIX)) : null;
+        return found != null && idOf(found).equals(id) ? found : null;
+    }
+
+    private synchronized @Nullable Registration at(int place) {
+        return place < used ? byPlace[place] : null;
+    }
+
+    synchronized List<Registration> all() {
+        return Arrays.stream(byPlace, 0, used).filter(Objects::nonNull).toList();
+    }
+}
