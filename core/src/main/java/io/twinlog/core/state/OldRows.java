@@ -5,7 +5,7 @@ import io.twinlog.protocol.ByteSource;
 import java.util.List;
 
 /**
- * The memory rows that one entry replaced, as its appliers left them. Almost none are ever read, so they are put in order only then.
+ * The memory rows that one entry replaced, as its appliers left them. Almost none are ever read, so they are never merged.
  *
  * @param shares by applier; for each of its images a length, and then the row
  * @param parts the part of each image, in the entry's order; empty if there was one applier
@@ -28,19 +28,8 @@ public record OldRows(List<ByteSource> shares, byte[] parts) {
                 in.readList(ByteSource::readVarInt).stream().map(in::readSlice).toList(), parts);
     }
 
-    /** In the order of the entry's images. It uses up the shares. */
-    public ByteSource inOrder() {
-        if (shares.size() == 1) {
-            return shares.getFirst();
-        }
-        ByteSink merged =
-                new ByteSink(shares.stream().mapToInt(ByteSource::remaining).sum());
-        for (byte part : parts) {
-            ByteSource share = shares.get(RowImages.ownerOf(part, shares.size()));
-            int start = share.position();
-            share.skip(Math.max(share.readInt(), 0));
-            merged.writeRaw(share.array(), start, share.position() - start);
-        }
-        return new ByteSource(merged.array(), 0, merged.size());
+    /** The share whose next row is that of this image. The caller reads or skips the row of each image in turn. */
+    public ByteSource shareOf(int image) {
+        return shares.get(shares.size() == 1 ? 0 : RowImages.ownerOf(parts[image], shares.size()));
     }
 }

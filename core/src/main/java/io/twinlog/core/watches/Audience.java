@@ -1,6 +1,7 @@
 package io.twinlog.core.watches;
 
 import io.twinlog.core.state.MemoryEntry;
+import io.twinlog.core.state.OldRows;
 import io.twinlog.core.state.SchemaChange;
 import io.twinlog.core.state.Writes;
 import io.twinlog.protocol.ByteSource;
@@ -33,6 +34,9 @@ final class Audience {
         List<Reply.Change> changes = new ArrayList<>();
     }
 
+    /** A write to a disk table carries its own old row. */
+    private static final ByteSource NO_OLD_ROWS = new ByteSource(new byte[0]);
+
     private final Int2ObjectHashMap<NavigableMap<byte[], Group>> tables = new Int2ObjectHashMap<>();
     private final Set<Watch> all = new LinkedHashSet<>();
 
@@ -61,16 +65,16 @@ final class Audience {
     }
 
     /** Returns at most one item for each watch. */
-    Collection<News> read(byte[] entry, ByteSource undo) {
+    Collection<News> read(byte[] entry, OldRows oldRows) {
         List<Group> touched = new ArrayList<>();
         Map<String, Long> drops = new HashMap<>();
+        int images = 0;
         for (MemoryEntry record = new MemoryEntry(entry); record.next(); ) {
             for (Writes writes = record.writes(); writes.next(); ) {
                 NavigableMap<byte[], Group> prefixes = tables.get(writes.tableId());
-                if (prefixes == null) {
+                ByteSource undo = writes.onDisk() ? NO_OLD_ROWS : oldRows.shareOf(images++);
+                if (prefixes == null || !collect(record, writes, undo, prefixes, touched)) {
                     writes.skipOldValue(undo);
-                } else {
-                    collect(change(record, writes, undo), prefixes, touched);
                 }
             }
             SchemaChange change = record.schemaChange();
@@ -89,14 +93,10 @@ final class Audience {
         return news.values();
     }
 
-    private static Reply.Change change(MemoryEntry record, Writes write, ByteSource undo) {
+    private static Reply.Change change(MemoryEntry record, Writes write, byte[] key, ByteSource undo) {
         byte[] value = write.value();
         return new Reply.Change(
-                record.position(),
-                write.key(),
-                write.oldValue(undo),
-                value,
-                value == null ? record.deleteCause() : null);
+                record.position(), key, write.oldValue(undo), value, value == null ? record.deleteCause() : null);
     }
 
     /** A drop waits until the last write to its table is committed, so the two are never in one entry. */
@@ -108,15 +108,25 @@ final class Audience {
         }
     }
 
-    private static void collect(Reply.Change change, NavigableMap<byte[], Group> prefixes, List<Group> touched) {
-        byte[] key = change.key();
+    /** Returns whether anyone watches the row. Only then is the change decoded. */
+    private static boolean collect(
+            MemoryEntry record,
+            Writes write,
+            ByteSource undo,
+            NavigableMap<byte[], Group> prefixes,
+            List<Group> touched) {
+        byte[] key = write.key();
+        Reply.Change change = null;
         for (int end = 0; ; end = Keys.columnEnd(key, end)) {
             Group group = prefixes.get(Arrays.copyOf(key, end));
-            if (group != null && group.changes.add(change) && group.changes.size() == 1) {
-                touched.add(group);
+            if (group != null) {
+                change = change == null ? change(record, write, key, undo) : change;
+                if (group.changes.add(change) && group.changes.size() == 1) {
+                    touched.add(group);
+                }
             }
             if (end == key.length) {
-                return;
+                return change != null;
             }
         }
     }

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The latest applied entries of the memory log, with the rows that they replaced. Records are numbered from one. */
 final class History implements AutoCloseable {
-    record Applied(byte[] entry, long lastPosition, ByteSource undo) {}
+    record Applied(byte[] entry, long lastPosition, OldRows oldRows) {}
 
     private final Logs logs;
     /** The entry itself stays in the log's window; a record holds its index there, its last position and its undo. */
@@ -47,9 +47,7 @@ final class History implements AutoCloseable {
         }
         ByteSource in = new ByteSource(record);
         byte[] entry = logs.memoryEntry(in.readLong());
-        return entry == null
-                ? null
-                : new Applied(entry, in.readLong(), OldRows.read(in).inOrder());
+        return entry == null ? null : new Applied(entry, in.readLong(), OldRows.read(in));
     }
 
     /** The first record kept that reaches past this position, or {@link #next} if there is none. */

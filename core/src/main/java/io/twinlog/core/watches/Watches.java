@@ -146,7 +146,7 @@ public final class Watches implements AutoCloseable {
         if (live.all().isEmpty()) {
             return;
         }
-        for (Audience.News news : live.read(entry, oldRows.inOrder())) {
+        for (Audience.News news : live.read(entry, oldRows)) {
             Watch watch = news.watch();
             if (watch.connection.congested()) {
                 live.remove(watch);
@@ -207,7 +207,7 @@ public final class Watches implements AutoCloseable {
                 return bytes;
             }
             bytes += record.entry().length + 64L;
-            for (Audience.News news : alone.read(record.entry(), record.undo())) {
+            for (Audience.News news : alone.read(record.entry(), record.oldRows())) {
                 deliver(news, record.lastPosition());
                 if (news.tableDropped()) {
                     return bytes;

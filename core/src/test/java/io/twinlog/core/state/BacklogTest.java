@@ -23,6 +23,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -235,8 +236,13 @@ class BacklogTest {
             mostShares = Math.max(mostShares, oldRows.shares().size());
             largestOldRowsArray =
                     Math.max(largestOldRowsArray, oldRows.shares().getFirst().array().length);
-            ByteSource inOrder = oldRows.inOrder();
-            oldRowHashes.add(Arrays.hashCode(inOrder.readRaw(inOrder.remaining())));
+            int hash = 0;
+            for (int image = 0; oldRows.shares().stream().anyMatch(ByteSource::hasRemaining); image++) {
+                ByteSource share = oldRows.shareOf(image);
+                int length = share.readInt();
+                hash = Objects.hash(hash, length, Arrays.hashCode(share.readRaw(Math.max(length, 0))));
+            }
+            oldRowHashes.add(hash);
         }
 
         @Override
