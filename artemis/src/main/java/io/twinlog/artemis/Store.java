@@ -61,8 +61,14 @@ final class Store implements AutoCloseable {
         CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS).execute(this::open);
     }
 
-    CompletableFuture<Admission> admit(String clientId, String user, byte[] key, Listener listener) {
-        return registry.thenCompose(open -> open.admitAsync(clientId, Users.arguments(user, key), listener));
+    /** @param left completes when the device has gone, after which its admission should displace nobody */
+    CompletableFuture<Admission> admit(
+            String clientId, String user, byte[] key, Listener listener, CompletableFuture<?> left) {
+        return registry.thenCompose(open -> {
+            CompletableFuture<Admission> admission = open.admitAsync(clientId, Users.arguments(user, key), listener);
+            var unused = left.thenRun(() -> admission.cancel(false));
+            return admission;
+        });
     }
 
     Optional<List<String>> rolesOf(String user, byte[] key) {

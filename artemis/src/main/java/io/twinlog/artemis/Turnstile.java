@@ -112,7 +112,7 @@ final class Turnstile extends ChannelDuplexHandler {
         // Artemis makes up an ID for a client that has none, so it can meet no other.
         String clientId =
                 payload.clientIdentifier().isEmpty() ? UUID.randomUUID().toString() : payload.clientIdentifier();
-        var unused = store.admit(clientId, payload.userName(), payload.passwordInBytes(), this::dismiss)
+        var unused = store.admit(clientId, payload.userName(), payload.passwordInBytes(), this::dismiss, ended)
                 .whenCompleteAsync(
                         (admission, error) -> {
                             if (error == null) {
