@@ -46,6 +46,7 @@ enum Measurement {
     BROKER_DEATH("backInMs", "", Recoveries::killBroker),
     LEASE("goneMs", "", Recoveries::endLease),
     EXPIRY("goneMs", "", MassExpiry::measure),
+    COLUMNS("slowestChangeMs", "--users 2000000", ColumnChanges::measure),
     OVERLOAD("shareOfPeak", "--seconds 10 --in-flight 500000 --retry-ms 0", Pressures::overload),
     RETRY_STORM("shareOfPeak", Storms.OPTIONS, trial -> Storms.retryStorm(trial, Crowd.Kind.MEMORY)),
     INTERACTIVE_STORM("shareOfPeak", Storms.OPTIONS, trial -> Storms.retryStorm(trial, Crowd.Kind.INTERACTIVE)),
