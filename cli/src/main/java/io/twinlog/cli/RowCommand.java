@@ -55,7 +55,7 @@ abstract class RowCommand extends ClientCommand {
         if (stale) {
             request.put("read", "stale");
         }
-        return new Transactions(db).runOnce(Input.root(request)).join();
+        return new Transactions(db, null).runOnce(Input.root(request)).join();
     }
 
     private void setColumns(String field, List<String> arguments, Table table) {

@@ -35,7 +35,7 @@ final class TxCommand extends ClientCommand {
     int run(Twinlog db) throws IOException {
         byte[] request = read(source);
         Json.Output answer =
-                (key == null ? new Transactions(db).run(request).join() : runOnce(db, key, request)).json();
+                (key == null ? new Transactions(db, null).run(request).join() : runOnce(db, key, request)).json();
         if (options.json()) {
             print(answer);
         } else {
@@ -49,8 +49,7 @@ final class TxCommand extends ClientCommand {
 
     private static Transactions.Answered runOnce(Twinlog db, String key, byte[] request) {
         List<KeyedCall> made = new CopyOnWriteArrayList<>();
-        Transactions.Answered answered = new Transactions(db)
-                .keyed(view -> {
+        Transactions.Answered answered = new Transactions(db, view -> {
                     made.add(view.keyed(key, request));
                     return made.getLast();
                 })

@@ -72,10 +72,8 @@ final class DataRoutes {
 
     private CompletableFuture<Answer> transact(HttpCall call) {
         Caller caller = call.caller();
-        Transactions transactions = new Transactions(
-                caller.untimedClient(), templates, call.content().parser(), caller.deadline());
-        Function<Twinlog, KeyedCall> keyed = call.keyed();
-        return (keyed == null ? transactions : transactions.keyed(keyed))
+        return new Transactions(
+                        caller.untimedClient(), templates, call.content().parser(), caller.deadline(), call.keyed())
                 .run(call.content().body())
                 .thenApply(Answer::of);
     }

@@ -55,16 +55,12 @@ public final class Transactions {
     private final @Nullable Function<Twinlog, KeyedCall> keyed;
 
     /** Each call takes the client's own timeout, unless the request names one. */
-    public Transactions(Twinlog client) {
-        this(client, new Templates(), Runnable::run, null);
+    public Transactions(Twinlog client, @Nullable Function<Twinlog, KeyedCall> keyed) {
+        this(client, new Templates(), Runnable::run, null, keyed);
     }
 
-    /** For one request that arrived a moment ago. */
-    public Transactions(Twinlog client, Templates templates, Executor parser, @Nullable Deadline deadline) {
-        this(client, templates, parser, deadline, null);
-    }
-
-    private Transactions(
+    /** @param keyed unless it is null, a write runs at most once for the key that this gives it */
+    public Transactions(
             Twinlog client,
             Templates templates,
             Executor parser,
@@ -75,11 +71,6 @@ public final class Transactions {
         this.templates = templates;
         this.parser = parser;
         this.deadline = deadline;
-    }
-
-    /** The same, but a write runs at most once for the key that this function gives it. */
-    public Transactions keyed(Function<Twinlog, KeyedCall> newKeyed) {
-        return new Transactions(client, templates, parser, deadline, newKeyed);
     }
 
     /** Fails, at once or later, with a {@link Failure} or a {@link TwinlogException}. */
