@@ -33,10 +33,19 @@ So the transaction writes its own record, through one new expression: the result
 Any final failure is looked up before it is believed, since a request that has run before usually fails its own conditions.
 
 A transaction cannot know its version, and a retry must not get a later one, which would outrank the claims that followed. The version is noted by a second transaction. If that
-never came, a retry watches the record from a version just before it, and the first change has the answer. If the history has moved on as well, the answer is `unknown_outcome`.
-A reset takes the history too. The first design then made up a version at the end of the old epoch, and a power cut on real machines showed that to differ from an answer that had been given.
-So a disk request is now answered only after its note, which costs a second flush, and no version is made up.
-Patching the version into the row as positions are taken would close that gap, at a cost on the path of every commit.
+never came, the retry of a memory request watches the record from a version just before it, and the first change has the answer. If the history has moved on as well, the answer is `unknown_outcome`.
+Closing that gap would mean patching the row as positions are taken, on the path of every commit.
+
+A disk record outlives a reset, and the history does not.
+
+| option | verdict |
+| --- | --- |
+| Make up a version at the end of the old epoch | Built first. A power cut on real machines showed it to differ from an answer that had been given |
+| Answer `unknown_outcome` | Built next. Six of 37,900 keys got it in a fault run, though they had committed |
+| Let the nodes write the version into the record when they publish the commit and when they settle it | Chosen (`state.RequestVersions`) |
+
+A reset moves an unsettled commit to the end of its epoch. So an answer still waits for the note, which is made in the commit's own epoch and therefore follows its settling.
+If the epoch has changed by then, the answer is read from the record.
 
 ## Figures
 

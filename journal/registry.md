@@ -34,21 +34,30 @@ a connection that still has its row writes nothing, and its listener is not aske
 - An admission that a reset erased is tried again as a new connection. With the same ID, a notice about the first try would close the second.
 - An admission with an unknown outcome is not tried again, since its time is up. It is released. That is safe because no call begins after its deadline.
 
-## An admission that outlives its client
+## An admission that is held up
 
-Seed 920000005000221 found it, and two more did in 107,370. A broker that was cut off closed its client with admissions in the socket, and they failed at once as unknown. The cut healed before their deadline and before the
-lease had expired, so they committed, and displaced devices that had connected elsewhere in between. An unknown outcome is harmless only because it comes at the deadline, and closing broke that.
+Seed 920000005000221 found it. A broker that was cut off had admissions in its socket when it closed or died. The cut healed before their deadline,
+so they committed, and displaced devices that had connected elsewhere in between.
 
 | option | verdict |
 | --- | --- |
 | Say so in the manual | Done first. It cured nothing |
 | Discard the socket's unsent bytes | Those in a proxy or in the node's socket still arrive |
-| Displace only a connection that an earlier call has seen | Not built. It adds a round trip to every takeover, and n rivals for one ID take n rounds |
-| Fail the admission only at its deadline | Chosen. A device is not refused while its first try can still run |
+| Fail a closed client's admission only at its deadline | Built in 7da3b861, and removed. It does nothing for a broker that dies |
+| Displace only an owner that an earlier call has read | It adds a round trip to every takeover |
+| Compare the times of the two calls on the lock manager's clock | The clock's error decides close cases, and it changes with each lock manager |
+| Displace only an owner that began before a position which the broker has seen | Chosen |
 
-The wait needs a timer that outlives an embedded node's threads, which `ClientThreads.after` gives.
+A new expression gives a transaction the log's position, and each row keeps it. An admission carries the version of its broker's last admission. A busy broker has
+therefore seen almost every owner, and a takeover still takes one round trip. Otherwise the try aborts, and the broker reads the position and tries again. Only a living broker can do that, and it does so only within
+a second of the call, since a device that has waited for longer may have gone elsewhere. The price is that a slow takeover at an idle broker can be refused.
 
-A broker that dies answers nobody, so its last admissions can displace a device until their deadline. The check has always allowed that. Only the third option would prevent it.
+A later try writes the position of its first read into the row. So rivals for one ID are not new to each other for ever, and `RegistryTest` admits 2,000 of them at once.
+
+A late admission can also find the ID free, because the rightful owner's lease has just ended. That owner would lose when it put its row back. So if the row's admission had not seen it,
+it asks the row's broker to vouch, and tries again. A living broker writes the admission's version into the row, which decides. A dead broker's row goes with its lease.
+
+The simulator's check used to accept any rival that was never answered. Now the rival's broker must have been alive when the loser asked, and a rival that displaces must have asked at most a second before the loser.
 
 ## Speed
 
