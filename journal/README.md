@@ -88,4 +88,5 @@ it was written, and a later one may have overturned it. [The manual](../README.m
 - [Fault testing on real processes](fault-testing.md)
 - [The final check](final-check.md)
 - [The load driver](load-driver.md)
+- [The workloads, exactly](workloads.md)
 - [The baseline](baseline.md)

@@ -171,3 +171,70 @@ At 295d0687, nine nodes on a quiet machine of 32 cores took the wave at 60,000 a
 become as lossy. That cost 90 ms with no commit. From reading `Checkup.loss`: the stalls must be spread over four slices of time, and must be towards most followers, but not both at once. So the first three followers' losses supplied the
 time, and the leader's own supplied the majority. The followers' reports still covered mostly healthy seconds. The likely fix is to require the majority in each slice. It has to keep `lossy-network` within its five seconds.
 
+
+## The tests as built in 0.4.0
+
+### How each fault is made
+
+| fault | how it is made |
+| --- | --- |
+| Crash, freeze | `SIGKILL`, `SIGSTOP`. The page cache survives, so this does not test `fsync` |
+| Cut, one way or both | Each node has a network namespace, and the sender is given a wrong hardware address for the receiver. Packets vanish, and a closed port still refuses |
+| Failing relay | Followers are killed, frozen or cut apart while they pass entries on. At a light load the nodes are first restarted with `--delivery rotating` |
+| Firewall, proxy | In a node's namespace, `nft` rejects the other nodes' connections, or redirects them to `socat` |
+| New address | Seats are host names, in an `/etc/hosts` that only the run sees |
+| Narrow link, delay, loss | `tc` puts a token bucket on the node's link. For delay, `socat` keeps a queue standing in it. For loss, `nft` drops packets where they arrive, at random or by their size |
+| Too little processor time | `SIGSTOP` for 40 ms in every 50 |
+| Slow, hung or full disk | A file that the node reads before each write |
+| Reboot | The stopped node's count of flushes is cleared |
+| Old or corrupt disk | The stopped node's folder is swapped for an earlier copy, or has bytes inverted |
+| Clock jump | libfaketime |
+
+Cuts need Linux with `unshare`, `nsenter`, `mount`, `ip`, `tc`, `nft` and `socat`, and unprivileged user namespaces or root. They never touch the machine's own
+network. `power-loss-in-german` needs the C library's translations (Debian's `libc-l10n`). Where namespaces are missing, `--loopback` skips the scenarios that cut. Nodes run with a 32 MB disk log, so that joiners need
+checkpoints. `churn` requires the last third of the run to be level with the middle one, so it fails if it is too short or slow to fill the heap and the log's window in the first. The seed fixes the choices but not the timing: for an exact replay, use the simulator.
+
+### The crowd
+
+`CrowdTest` starts three real nodes with TLS and 300 credentials, nearly fills their memory tables, and lets in callers that come and go. Each does one
+of 30 things, at a size that the seed draws from up to the limits: large writes, reads, locks, programs and schema changes, over both protocols, or
+not reading, stopping in the middle of a request, and vanishing. The test fails if a bystander gets an error or a wrong answer, a node exits or has more
+resident than its `--memory`, there is an election, or the nodes do not get back what the crowd held. The build runs it for 20 s. For half an hour:
+
+    ./build -Dquick -pl cli -am test -Dtest=CrowdTest -Dcrowd.seconds=1800 -Dcrowd.memory=2g -Dcrowd.tables=900 -Dcrowd.idle=9000 -Dcrowd.seed=2
+
+`crowd.tables` is the number of wide tables and `crowd.idle` that of idle connections. `crowd.acts` takes a pattern of the acts' names.
+The nodes wait 5 s for a silent leader, and `crowd.silenceMs` changes that. On a machine that is overloaded several times over, the lock manager
+hands over for lack of processor time or a stalled disk, and the test fails.
+
+### The fuzzers
+
+Two seeded fuzzers send whole sessions in which any number, name or value may be at an edge, any request may come out of turn, and some bytes are damaged.
+They fail if a node stops or reports an internal error. The build runs both for a few seconds.
+
+| test | sends | also checks | for longer |
+| --- | --- | --- | --- |
+| `SessionFuzzTest` | The binary protocol, to simulated nodes in every role, through failovers and resets | No lock, watch or caller's memory is left | `-Dfuzz.seed=1000 -Dfuzz.seeds=2500` |
+| `SocketFuzzTest` | HTTP, detours and operators' requests, to three real nodes | Each node still commits | `-Dfuzz.seed=1000 -Dfuzz.sessions=100000` |
+
+### The checker
+
+Every appended element is unique and every write returns the old row, so the lists give the order of writes to each row. From that
+the checker builds a graph of which transaction must come before which, adds real time and the versions, and looks for a cycle.
+
+| anomaly | example |
+| --- | --- |
+| `NOT_SERIALIZABLE`, `PHANTOM` | Two transactions each miss the other's write, by key or in a scan |
+| `REAL_TIME_ORDER` | A read misses a write that was acknowledged before it began |
+| `VERSION_ORDER` | Versions contradict the order, or a stale read is untrue of its version |
+| `LOST_WRITE` | A list forks, or starts again with no delete |
+| `HALF_APPLIED` | One part of a mixed transaction is seen and the other is not |
+| `REFUSED_WRITE_VISIBLE`, `DOUBLED_EFFECT`, `INVENTED` | An element that should be absent, is there twice, or was never written |
+| `INCONSISTENT_ANSWER` | A transaction misses its own write, or a scan returns a row that it did not ask for |
+| `ROW_FROM_OLDER_EPOCH`, `RESET_WITHOUT_CAUSE` | A memory row outlives a reset, or the epoch rises with a majority up |
+| `WATCH` | A change is skipped, repeated, out of order or never committed |
+| `WRITE_UNDER_ENDED_LEASE`, `LEASE_ENDED_EARLY`, `WRONG_LEASED_ROWS` | A lease breaks one of its three promises |
+
+A write whose outcome is unknown and that nobody saw may have happened, so it excuses what it could have caused in its own row.
+
+A history with no commit, no row written under a lease, or a table whose watch delivered nothing fails too.

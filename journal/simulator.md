@@ -135,3 +135,47 @@ Two breakages cannot be reached by any seed:
 
 "A node that the reset names is up before it has heard so" is nearly moot too: the beacon that asks carries the roster, so
 whoever answers has heard. Only the joiners' half of that rule is caught.
+
+## The simulator as built in 0.4.0
+
+### What a seed does
+
+1. It picks 1, 3, 5 or 9 seats, up to 3 read replicas, racks, how the memory log is delivered, the speed of links and disks, and some kinds of fault. Most sizes
+   are tiny (a window of 2 KB, a cache of 100 bytes), so that copies, checkpoints, misses and refusals are common.
+2. Clients run the workload of the [fault runner](../docs/testing.md): one-shot and interactive transactions on both kinds of
+   table, range and index reads, reads on followers and replicas, watches and leases. Another client creates, changes and drops
+   tables and indexes while writing and counting, deadlocks with itself, and abandons transactions. One seed in eight also has brokers that use the
+   registry, and that pause, die and close. Another has rows that expire and keyed requests.
+3. Faults strike at random, and just after a node logs something. The clients' work comes in bursts around them.
+4. In some seeds a bare majority must then commit, with the other nodes dead.
+5. Everything heals, in some seeds every node loses power once more, and the run is judged.
+
+| Part | Faults |
+| --- | --- |
+| Process | Killed; host without power, or back before its node; frozen; woken late; stopped with a hand-over; rolling restarts; wall clock jumps |
+| Between nodes | Cuts in one or both directions, bridges, three-way splits; one lane blocked; a relay that fails half way through passing an entry on; closed connections; firewalls that reject; proxies, transparent ones too, and service routers that die; messages lost, repeated, or seconds late |
+| A sick machine | All that it sends is delayed, resent or squeezed through a narrow link, or it wakes late, for long enough that a leader leaves |
+| Disk | Slow, hung, full, empty, corrupt; an old copy put back. A crash, or reopening after a failed write, keeps what was synced and any prefix of the rest. Reads finish in any order |
+| Client | Frozen; cut off; connections that stall or break, with replies lost after the commit |
+| Operator | Adds, removes and replaces seats; declares dead seats lost |
+
+Faults stay within what the [guarantees](../docs/guarantees.md) assume. A majority of the disks stays intact, only dead seats
+are declared lost, and one old disk at a time comes back unflagged, whatever else is cut off or rebooted.
+
+### What is checked
+
+| Check | Where |
+| --- | --- |
+| Strict serializability, lost, doubled and half-applied writes, rows from an older epoch, watches, leases | module `checker` |
+| Each reset follows an instant at which no majority was up; the last epoch had no such instant | `checks/Epochs` |
+| All nodes apply the same memory entries, and end with equal tables, no locks and no unfinished index | `checks/Agreement` |
+| No node finds a checksum that differs, and a full comparison passes at the end | `checks/NoFalseAlarm` |
+| No call succeeds that reached a node after its deadline, and no memory commit comes from a batch that began after it | `checks/NoDeadCall` |
+| Where nodes begin as release 0.3 and are upgraded (three seeds in ten), nothing new is sent, logged or stored before the feature level rises | `checks/NothingNewEarly` |
+| Every answer about a changing table and its index, unique or not, equals a plain map replayed in version order | `schema/SchemaChurn` |
+| Once all has settled no client ID is live twice, no device was dropped without a later rival, and the registry's tables name exactly the live ones | `brokers/Brokers` |
+| No row expires early, and each goes in the end | `schema/ExpiringRows` |
+| No keyed request runs twice, and its answers agree | `schema/KeyedWrites` |
+| Once faults stop, calls are answered, seat changes finish and nodes are ready, each within 60 simulated seconds | `run/SeededRun` |
+| No node throws, or logs an exception as an error | `world/TraceProvider` |
+| One seed in 100 runs twice, with the same times and the same bytes on every connection | `run/SimulateCommand` |

@@ -1,4 +1,7 @@
-/** The lock manager of one registration: it runs transactions, puts them in order in the two logs, and answers each only when what it saw is committed. {@link io.twinlog.core.manager.LockManager} is the way in. */
+/**
+ * The lock manager's work on the loop, for one registration. It puts what the workers have run into the two logs, and
+ * tells them when it has committed. {@link io.twinlog.core.manager.LockManager} is the way in.
+ */
 @NullMarked
 package io.twinlog.core.manager;
 
