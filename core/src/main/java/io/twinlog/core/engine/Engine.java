@@ -122,7 +122,8 @@ public final class Engine implements MemoryMachine, Desk, AutoCloseable {
         Link link = links.of(connection);
         switch (request) {
             case Request.Attach attach -> roles.attach(link, attach);
-            case Request.Confirm confirm -> ifLeading(manager -> manager.confirm(link, confirm));
+            case Request.Confirm confirm ->
+                ifLeading(manager -> manager.sessions().confirm(link, confirm));
             case Request.Goodbye _ -> ifLeading(manager -> manager.goodbye(link));
             case Request.Unwatch unwatch -> watchStarts.cancel(link, unwatch.sequence());
             default -> throw new IllegalArgumentException("a worker answers " + request);
@@ -136,7 +137,7 @@ public final class Engine implements MemoryMachine, Desk, AutoCloseable {
             watchStarts.add(link, call, watch, isWhole());
             return true;
         }
-        return ifLeading(manager -> manager.call(link, call));
+        return ifLeading(manager -> manager.leaseCalls().take(link, call));
     }
 
     @Override
@@ -145,7 +146,7 @@ public final class Engine implements MemoryMachine, Desk, AutoCloseable {
         if (link != null) {
             watchStarts.forget(link);
             watches.cancelAll(connection);
-            ifLeading(manager -> manager.detach(link));
+            ifLeading(manager -> manager.sessions().unbind(link));
         }
     }
 
@@ -256,7 +257,7 @@ public final class Engine implements MemoryMachine, Desk, AutoCloseable {
         }
         if (plannedSchema != memory().schema()) {
             plannedSchema = memory().schema();
-            workplace.programs().onSchemaChanged();
+            workplace.programs.onSchemaChanged();
         }
         gate.open();
     }

@@ -46,7 +46,7 @@ final class Roles {
     void attach(Link link, Request.Attach attach) {
         if (current() instanceof Role.Leading leading) {
             links.noteAttach(link, null);
-            leading.manager().attach(link, attach);
+            leading.manager().sessions().attach(link, attach);
         } else if (logs.leadership() != 0) {
             links.noteAttach(link, attach);
         } else {
@@ -84,7 +84,7 @@ final class Roles {
                 registration,
                 applier.memory().epoch());
         LockManager manager = new LockManager(applier.context(), registration);
-        links.onRegistered(manager::attach, detached());
+        links.onRegistered(manager.sessions()::attach, detached());
         return new Role.Leading(registrar, manager);
     }
 

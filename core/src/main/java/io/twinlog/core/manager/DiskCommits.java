@@ -6,6 +6,7 @@ import io.twinlog.core.state.DiskCommand;
 import io.twinlog.core.state.DiskState;
 import io.twinlog.core.transactions.Room;
 import io.twinlog.core.worker.DiskLog;
+import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Reply;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -90,14 +91,15 @@ final class DiskCommits implements DiskLog {
     }
 
     @Override
-    public boolean hasRoomForResult(int bytes) {
-        return outcomeBytes
-                <= context.settings().pendingBytes() + (bytes <= SMALL_RESULT_BYTES ? SMALL_RESULTS_BYTES : 0);
-    }
-
-    @Override
-    public String trouble() {
-        return trouble;
+    public void checkRoom(int resultBytes) {
+        String why = trouble;
+        long extraBytes = resultBytes <= SMALL_RESULT_BYTES ? SMALL_RESULTS_BYTES : 0;
+        if (!why.isEmpty()) {
+            throw ErrorCode.OVERLOADED.failure("nothing can commit on disk, because " + why);
+        } else if (outcomeBytes > context.settings().pendingBytes() + extraBytes) {
+            throw ErrorCode.OVERLOADED.failure(
+                    "too many results of disk commits wait for their clients to confirm them");
+        }
     }
 
     /** Tells the workers what room the stages after the publish have. */

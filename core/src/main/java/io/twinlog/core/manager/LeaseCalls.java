@@ -19,12 +19,13 @@ import io.twinlog.protocol.Reply;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Grants, renews and closes leases. Only the loop writes their rows, at the gate, so workers can rely on what they have seen of them. */
-final class LeaseCalls {
+public final class LeaseCalls {
     private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
     /** A close that waits in line for the transactions which write under the lease. */
@@ -53,7 +54,7 @@ final class LeaseCalls {
         this.keeper = keeper;
     }
 
-    void take(Link link, HandedCall call) {
+    public void take(Link link, HandedCall call) {
         String principal = link.connection().principal();
         switch (call.request().command()) {
             case Command.GrantLease grant ->
@@ -76,6 +77,7 @@ final class LeaseCalls {
         Lease lease = openLeases.find(id.granted());
         long epoch = context.memory().epoch();
         if (lease == null
+                || !Objects.requireNonNull(call.binding()).isLive()
                 || !lease.principal().equals(principal)
                 || (call.request().epoch() != 0 && call.request().epoch() != epoch)
                 || context.clock().nowNanos() >= call.deadlineNanos()) {
@@ -85,10 +87,8 @@ final class LeaseCalls {
         keeper.renewed(lease);
         context.counters().countReads(1);
         byte[] ttl = new ByteSink().writeVarLong(lease.ttlMs()).toByteArray();
-        sequencer.hold(
-                link,
-                new Reply.Done(
-                        call.request().sequence(), epoch, context.memory().position(), ttl));
+        long sequence = call.request().sequence();
+        sequencer.hold(link, new Reply.Done(sequence, epoch, context.memory().position(), ttl));
         call.onTaken().run();
     }
 

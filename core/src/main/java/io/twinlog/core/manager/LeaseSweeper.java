@@ -12,11 +12,13 @@ import io.twinlog.protocol.Table;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.agrona.collections.LongHashSet;
+import org.agrona.collections.MutableLong;
 
 /**
  * Deletes the rows of closed leases, and then the leases. It works in small steps with pauses between them, since each listing of rows stops the workers.
@@ -28,6 +30,10 @@ final class LeaseSweeper {
     private static final long LONGEST_PAUSE_NANOS = TimeUnit.MICROSECONDS.toNanos(250);
     private static final int LEASES_PER_STEP = 64;
     private static final int DELETES_IN_FLIGHT = 64;
+
+    // What one transaction deletes: 512 small rows, or fewer large ones.
+    private static final int DELETE_BYTES = 256 << 10;
+    private static final int LEAST_ROW_BYTES = 512;
 
     private final EngineContext context;
     private final Sequencer sequencer;
@@ -77,32 +83,34 @@ final class LeaseSweeper {
         }
         MemoryStore store = context.memory().tables().store(context.gate().shut());
         Map<MemoryTable, Table> tables = memoryTables();
-        LeasedRows found = new LeasedRows();
+        Map<Table, List<byte[]>> found = new LinkedHashMap<>();
+        MutableLong room = new MutableLong(DELETE_BYTES);
         LeasedRowVisitor collector = (rows, key, valueLength) -> {
             Table table = tables.get(rows);
             if (table != null) {
-                found.add(table, key, valueLength);
+                found.computeIfAbsent(table, _ -> new ArrayList<>()).add(key);
+                room.value -= Math.max(LEAST_ROW_BYTES, key.length + valueLength);
             }
-            return !found.isFull();
+            return room.value > 0;
         };
         List<Long> unfinished = new ArrayList<>();
-        for (int i = 0; i < LEASES_PER_STEP && !toList.isEmpty() && !found.isFull(); i++) {
+        for (int i = 0; i < LEASES_PER_STEP && !toList.isEmpty() && room.value > 0; i++) {
             long lease = toList.removeFirst();
-            int foundBefore = found.count();
+            long roomBefore = room.value;
             boolean complete = store.visitRowsOf(lease, collector);
-            (complete && found.count() == foundBefore ? emptied : unfinished).add(lease);
+            (complete && room.value == roomBefore ? emptied : unfinished).add(lease);
             if (!complete) {
                 break;
             }
         }
-        if (found.count() == 0) {
+        if (found.isEmpty()) {
             toList.addAll(unfinished);
             return;
         }
         LongHashSet leases = new LongHashSet();
         leases.addAll(unfinished);
         inFlight++;
-        ownCalls.run(found.delete(leases), _ -> {
+        ownCalls.run(LeaseOperations.deleteRows(found, leases::contains), _ -> {
             inFlight--;
             toList.addAll(unfinished);
         });

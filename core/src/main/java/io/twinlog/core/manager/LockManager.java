@@ -4,13 +4,10 @@ import io.twinlog.core.locks.LockTable;
 import io.twinlog.core.state.MemoryEntry;
 import io.twinlog.core.transactions.Lease;
 import io.twinlog.core.transactions.Room;
-import io.twinlog.core.worker.HandedCall;
 import io.twinlog.core.worker.OwnCalls;
 import io.twinlog.core.worker.View;
-import io.twinlog.protocol.Request;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Supplier;
 
 /** The lock manager, from the moment that both logs have committed its registration until it loses either. */
@@ -69,19 +66,8 @@ public final class LockManager {
         room.limitTables(bytes);
     }
 
-    public void attach(Link link, Request.Attach attach) {
-        sessions.attach(link, attach);
-    }
-
-    public void detach(Link link) {
-        sessions.unbind(link);
-    }
-
-    public void confirm(Link link, Request.Confirm confirm) {
-        Client client = link.client;
-        if (client != null && client.binding != null) {
-            sessions.confirm(client, confirm);
-        }
+    public SessionKeeper sessions() {
+        return sessions;
     }
 
     public void goodbye(Link link) {
@@ -97,13 +83,8 @@ public final class LockManager {
         return new View.Leading(context.memory(), sequencer.tail(), locks, room, diskCommits, resends);
     }
 
-    /** For a call about a lease. One from an earlier binding is dropped, since it will be sent again. */
-    public void call(Link link, HandedCall handed) {
-        if (Objects.requireNonNull(handed.binding()).isLive()) {
-            leaseCalls.take(link, handed);
-        } else {
-            handed.onTaken().run();
-        }
+    public LeaseCalls leaseCalls() {
+        return leaseCalls;
     }
 
     /** Runs the action once all that is in the tables now is committed and this lock manager is confirmed, or never. */

@@ -20,7 +20,7 @@ import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 
 /** Binds each client's session to one connection at a time, and drops the sessions of clients that are gone. */
-final class SessionKeeper {
+public final class SessionKeeper {
     private static final Logger LOG = NodeLog.of(SessionKeeper.class);
     private static final int MAX_SESSIONS = 30_000;
     private static final int CONFIRM_EXCEPTIONS = 4_096;
@@ -67,7 +67,7 @@ final class SessionKeeper {
      * The answer waits for the memory log, so by then every earlier call of this client has either left its record or
      * can never run.
      */
-    void attach(Link link, Request.Attach attach) {
+    public void attach(Link link, Request.Attach attach) {
         Outcomes outcomes = context.memory().outcomes();
         String principal = link.connection().principal();
         ClientRecord known = outcomes.session(attach.clientId());
@@ -124,7 +124,7 @@ final class SessionKeeper {
                 .bind(client.binding, new Reply.Attached(attempt, registration, opened, client.diskPositionSent));
     }
 
-    void unbind(Link link) {
+    public void unbind(Link link) {
         Client client = link.client;
         if (client != null) {
 
@@ -170,7 +170,11 @@ final class SessionKeeper {
     }
 
     /** Every node keeps the exceptions, so a confirmation with too many is taken only as far as they fit. */
-    void confirm(Client client, Request.Confirm confirm) {
+    public void confirm(Link link, Request.Confirm confirm) {
+        Client client = link.client;
+        if (client == null || client.binding == null) {
+            return;
+        }
         long below = confirm.below();
         long[] except = confirm.except();
         boolean full = sequencer.isFull();

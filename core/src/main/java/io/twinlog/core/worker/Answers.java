@@ -7,7 +7,6 @@ import io.twinlog.core.locks.LockOwner;
 import io.twinlog.core.locks.LockTable;
 import io.twinlog.core.state.MemoryState;
 import io.twinlog.protocol.ByteSink;
-import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Schema;
@@ -22,7 +21,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Answers implements Batch.Holder {
     private static final int KEPT_BYTES = 32 << 10;
-    private static final Failure ROLE_CHANGED = ErrorCode.UNAVAILABLE.failure("this node's role has just changed");
 
     final Batch batch;
     private final Worker worker;
@@ -30,10 +28,9 @@ final class Answers implements Batch.Holder {
     private final @Nullable Session[] sessions = new Session[Runner.CALLS];
     private final @Nullable Failure[] failures = new Failure[Runner.CALLS];
     private final Line.@Nullable Pass[] passes = new Line.Pass[Runner.CALLS];
-    private final boolean[] reads = new boolean[Runner.CALLS];
 
-    /** A stale read needs no lock manager, so it is kept, and starts over if this one is deposed. */
-    private final @Nullable Call[] staleReads = new Call[Runner.CALLS];
+    /** A read needs no lock manager, so it is kept, and starts over if this one is deposed. */
+    private final @Nullable Call[] reads = new Call[Runner.CALLS];
 
     private final long[] sequences = new long[Runner.CALLS];
     private final long[] positions = new long[Runner.CALLS];
@@ -97,11 +94,10 @@ final class Answers implements Batch.Holder {
             passes[count] = call.answerPass;
             call.answerPass = null;
         }
-        reads[count] = call.binding == null;
         sequences[count] = call.encoded.sequence();
         positions[count] = unplacedCommits;
-        if (call.encoded.isStaleRead()) {
-            staleReads[count] = call;
+        if (call.binding == null) {
+            reads[count] = call;
             call.leaveLines();
         } else {
             worker.recycle(call);
@@ -167,16 +163,11 @@ final class Answers implements Batch.Holder {
     public void onAbandoned() {
         worker.execute(() -> {
             for (int i = 0; i < count; i++) {
-                Call stale = staleReads[i];
-                staleReads[i] = null;
+                Call read = reads[i];
+                reads[i] = null;
                 passes[i] = Call.leave(passes[i]);
-                if (stale != null) {
-                    stale.session.intake.wake(stale);
-                } else if (reads[i]) {
-                    Objects.requireNonNull(sessions[i])
-                            .outbox
-                            .send(new Reply.Failed(
-                                    sequences[i], epoch, ROLE_CHANGED.code(), ROLE_CHANGED.getMessage()));
+                if (read != null) {
+                    read.session.intake.wake(read);
                 }
             }
             end();
@@ -206,11 +197,11 @@ final class Answers implements Batch.Holder {
         chargeResults(-1);
         for (int i = 0; i < count; i++) {
 
-            Call stale = staleReads[i];
-            if (stale != null) {
-                worker.recycle(stale);
+            Call read = reads[i];
+            if (read != null) {
+                worker.recycle(read);
             }
-            staleReads[i] = null;
+            reads[i] = null;
             sessions[i] = null;
             failures[i] = null;
         }

@@ -1,6 +1,5 @@
 package io.twinlog.core.worker;
 
-import io.twinlog.core.commit.Tail;
 import io.twinlog.core.disk.DiskRows;
 import io.twinlog.core.memory.TableAccess;
 import io.twinlog.core.state.MemoryState;
@@ -20,13 +19,7 @@ final class Bench {
     private final DiskRows.Reader diskRows;
 
     /** Null on a follower. */
-    final @Nullable Writing writing;
-
-    record Writing(DirectWorkspace workspace, LockingRuns locking, View.Leading manager) {
-        Tail tail() {
-            return manager.tail();
-        }
-    }
+    final @Nullable LockingRuns writing;
 
     private Bench(Worker worker, View view, MemoryState memory, DiskRows.Reader diskRows) {
         this.view = view;
@@ -36,12 +29,9 @@ final class Bench {
         tables = memory.tables().store().newAccess(mode);
         reader = new Workspace(memory, tables, diskRows);
         lookahead = new Lookahead(memory, tables, diskRows);
-        if (view instanceof View.Leading leading) {
-            DirectWorkspace direct = new DirectWorkspace(memory, tables, diskRows, leading.locks());
-            writing = new Writing(direct, new LockingRuns(worker, this, direct, leading), leading);
-        } else {
-            writing = null;
-        }
+        writing = view instanceof View.Leading leading
+                ? new LockingRuns(worker, this, new DirectWorkspace(memory, tables, diskRows, leading.locks()), leading)
+                : null;
     }
 
     LockingWorkspace newLockingWorkspace() {

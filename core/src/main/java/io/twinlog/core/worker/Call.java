@@ -68,9 +68,6 @@ final class Call {
     Line.@Nullable Pass answerPass;
     Line.@Nullable Pass diskPass;
 
-    /** The size of the answer that it had no room for. */
-    int answerBytes;
-
     /** For a read on a follower: the tables that have been proved to hold all that was acknowledged before it. */
     @Nullable
     MemoryState currentIn;
@@ -78,14 +75,8 @@ final class Call {
     /** Whether a stale read has to be current after all. */
     boolean mustBeCurrent;
 
-    /** Changes whenever it stops waiting, so that a late wake-up is known for what it is. */
-    int waitNumber;
-
     /** How often it has met a lock. */
     int timesBlocked;
-
-    /** What it waits for, in the words of an error. */
-    String waitsFor = "";
 
     /** What it is charged while it waits. Until it first does, it is paid for with its frame. */
     private final Holding room;
@@ -170,25 +161,6 @@ final class Call {
         diskPass = leave(diskPass);
     }
 
-    /** Returns false if a line has turned it away. Otherwise it keeps only the passes that have been admitted. */
-    boolean stopWaitingInLine() {
-        if (isOut(runPass) || isOut(answerPass) || isOut(diskPass)) {
-            return false;
-        }
-        runPass = leaveUnlessAdmitted(runPass);
-        answerPass = leaveUnlessAdmitted(answerPass);
-        diskPass = leaveUnlessAdmitted(diskPass);
-        return true;
-    }
-
-    private static boolean isOut(Line.@Nullable Pass pass) {
-        return pass != null && pass.isOut();
-    }
-
-    private static Line.@Nullable Pass leaveUnlessAdmitted(Line.@Nullable Pass pass) {
-        return pass != null && pass.isAdmitted() ? pass : leave(pass);
-    }
-
     static Line.@Nullable Pass leave(Line.@Nullable Pass pass) {
         if (pass != null) {
             pass.leave();
@@ -226,7 +198,6 @@ final class Call {
             transaction = null;
         }
         encoded.clear();
-        waitNumber++;
         age = timesBlocked = 0;
         operation = null;
         binding = null;

@@ -26,11 +26,8 @@ public interface DiskLog {
             Line.Pass pass,
             Consumer<Reply> caller) {}
 
-    /** From any thread: whether one more result can be kept until its client confirms it. */
-    boolean hasRoomForResult(int bytes);
-
-    /** From any thread: why nothing can commit on disk now, or empty. */
-    String trouble();
+    /** From any thread. Throws a {@link io.twinlog.protocol.Failure} unless a commit with such a result can be taken now. */
+    void checkRoom(int resultBytes);
 
     /** On the loop, once the entries of the memory log hold all that the transaction read. */
     void submit(Commit commit);

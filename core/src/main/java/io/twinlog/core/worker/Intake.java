@@ -101,7 +101,7 @@ final class Intake {
             Call call = worker.newCall(session);
             call.read(session, frame, new ByteSource(frame.bytes, start, in.position() - start), frame.arrivedNanos);
             call.binding = binding;
-            handOver(call);
+            var _ = dispatch(call);
         }
         worker.screened.clear();
     }
@@ -269,22 +269,24 @@ final class Intake {
         if (call.large && !worker.parked.mayRunLarge(call)) {
             return false;
         }
-        if (!runsHere(call)) {
-            share.charge(call.encoded.bytes() / 8);
-            handOver(call);
-            return false;
-        }
+        return dispatch(call);
+    }
+
+    /** Returns true if the call is sound and runs here. Otherwise it has been refused, or has gone to the loop. */
+    private boolean dispatch(Call call) {
         try {
             check(call);
-            return true;
+            if (runsHere(call)) {
+                return true;
+            }
+            handOver(call);
         } catch (Failure failure) {
             refuse(call, failure);
-            return false;
         } catch (MalformedException e) {
             worker.recycle(call);
             session.closeAsMalformed(e);
-            return false;
         }
+        return false;
     }
 
     /** A program that has outgrown its allowance probably will again, so its next call waits for its turn before it runs. */
@@ -338,23 +340,16 @@ final class Intake {
 
     /** Has the loop look up a call that may have run, or else answer it. */
     private void handOver(Call call) {
-        try {
-            check(call);
-            if (call.mayHaveRun) {
-                session.link().lookUp(call, asResent(call));
-                call.dropDecoded();
-                call.leaveRunLine();
-                return;
-            }
+        share.charge(call.encoded.bytes() / 8);
+        if (call.mayHaveRun) {
+            session.link().lookUp(call, asResent(call));
+            call.dropDecoded();
+            call.leaveRunLine();
+        } else {
             Request.Call request = call.encoded.decode(null);
             session.link().access().check(request.command());
             session.link().hand(call, request);
             worker.recycle(call);
-        } catch (Failure failure) {
-            refuse(call, failure);
-        } catch (MalformedException e) {
-            worker.recycle(call);
-            session.closeAsMalformed(e);
         }
     }
 

@@ -7,7 +7,6 @@ import io.twinlog.core.transactions.LockingWorkspace;
 import io.twinlog.core.transactions.Workspace;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.Command;
-import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -21,14 +20,11 @@ final class LockingRuns {
     /** The disk log holds this many small commits. More would only wait where no deadline can drop them. */
     private static final int MOST_DISK_COMMITS = 1024;
 
-    private static final Failure TOO_MANY_RESULTS =
-            ErrorCode.OVERLOADED.failure("too many results of disk commits wait for their clients to confirm them");
-
     private final Worker worker;
     private final Workplace place;
     private final Bench tools;
-    private final DirectWorkspace direct;
-    private final View.Leading manager;
+    final DirectWorkspace direct;
+    final View.Leading manager;
     private final ByteSink noResult = new ByteSink(0);
 
     LockingRuns(Worker worker, Bench tools, DirectWorkspace direct, View.Leading manager) {
@@ -44,7 +40,7 @@ final class LockingRuns {
         if (!call.isPart()) {
             return tools.newLockingWorkspace();
         }
-        Transaction transaction = worker.transactions.of(call, tools, nowNanos);
+        Transaction transaction = worker.transactions.of(call, manager.locks(), tools, nowNanos);
         transaction.checkAlive();
         return Objects.requireNonNull(transaction.workspace);
     }
@@ -63,7 +59,7 @@ final class LockingRuns {
         if (!goesOn) {
             return true;
         } else if (call.encoded.ending() == Command.Ending.CONTINUE) {
-            worker.transactions.awaitNextPart(Objects.requireNonNull(call.transaction), nowNanos);
+            Objects.requireNonNull(call.transaction).awaitNextPart(nowNanos);
             answers.addDone(call, false, result);
             return true;
         }
@@ -71,13 +67,7 @@ final class LockingRuns {
     }
 
     private boolean hasRoomOnDisk(Call call, LockingWorkspace run, int resultBytes) {
-        String trouble = manager.diskLog().trouble();
-        if (!trouble.isEmpty()) {
-            throw ErrorCode.OVERLOADED.failure("nothing can commit on disk, because " + trouble);
-        }
-        if (!manager.diskLog().hasRoomForResult(resultBytes)) {
-            throw TOO_MANY_RESULTS;
-        }
+        manager.diskLog().checkRoom(resultBytes);
         long weight = place.budget.diskLog().capacity() / MOST_DISK_COMMITS + run.commitBytes() + resultBytes;
         boolean room = worker.parked.mayCommitOnDisk(call, weight);
         if (!room) {

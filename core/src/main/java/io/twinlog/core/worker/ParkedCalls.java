@@ -12,14 +12,11 @@ import io.twinlog.protocol.Limits;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
-import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -33,19 +30,34 @@ final class ParkedCalls {
     private static final Failure DISK_BUSY = ErrorCode.OVERLOADED.failure("too many reads are waiting for the disk");
     private static final Failure LATE_READ =
             ErrorCode.UNAVAILABLE.failure("this node could not reach a confirmed state, or its disk, in time");
-    private static final String LOCK = "a lock";
-    private static final String ROOM_FOR_ANSWER = "room for its answer";
 
     /** A call that has met locks this often takes locks itself, and with them a place in line. */
     private static final int MOST_BLOCKS = 8;
 
-    private record Ticket(Call call, int waitNumber) {
-        Ticket(Call call) {
-            this(call, call.waitNumber);
+    /** One wait of one call. A wake-up that comes after it has ended does nothing. */
+    private final class Ticket {
+        final Call call;
+
+        /** In the words of an error. */
+        final String waitsFor;
+
+        Line.@Nullable Pass pass;
+
+        /** The size of the answer that it had no room for, if that is why it waits. */
+        int answerBytes;
+
+        Ticket(Call call, String waitsFor) {
+            this.call = call;
+            this.waitsFor = waitsFor;
         }
 
         boolean isVoid() {
-            return call.waitNumber != waitNumber;
+            return !equals(parked.get(call));
+        }
+
+        Line.Pass join(Line.Caller line, long weight, long deadlineNanos) {
+            pass = line.join(weight, deadlineNanos, () -> worker.execute(() -> wake(this)));
+            return pass;
         }
     }
 
@@ -56,8 +68,8 @@ final class ParkedCalls {
         final LockOwner holder;
         final List<Ticket> bystanders = new ArrayList<>();
         final List<Ticket> lockers = new ArrayList<>();
-        final AtomicInteger bystanderCount = new AtomicInteger();
-        final AtomicInteger lockerCount = new AtomicInteger();
+        volatile int count;
+        volatile int bystanderCount;
 
         Blocked(LockOwner holder) {
             this.holder = holder;
@@ -76,18 +88,18 @@ final class ParkedCalls {
         }
 
         private void recount() {
-            bystanderCount.lazySet(bystanders.size());
-            lockerCount.lazySet(lockers.size());
+            count = bystanders.size() + lockers.size();
+            bystanderCount = bystanders.size();
         }
 
         @Override
         public int count() {
-            return bystanderCount.get() + lockerCount.get();
+            return count;
         }
 
         @Override
         public int bystanders() {
-            return bystanderCount.get();
+            return bystanderCount;
         }
 
         @Override
@@ -102,7 +114,7 @@ final class ParkedCalls {
 
     private final Worker worker;
     private final Workplace place;
-    private final SequencedSet<Call> parked = new LinkedHashSet<>();
+    private final Map<Call, Ticket> parked = new LinkedHashMap<>();
     private final Map<LockOwner, Blocked> blocked = new LinkedHashMap<>();
     private final Queue<Alarm> alarms = new PriorityQueue<>(Comparator.comparingLong(Alarm::atNanos));
 
@@ -122,8 +134,9 @@ final class ParkedCalls {
             ask();
             unaskedIn = memory;
         }
-        if (park(call, "the lock manager's word")) {
-            unasked.add(new Ticket(call));
+        Ticket ticket = new Ticket(call, "the lock manager's word");
+        if (park(ticket, true)) {
+            unasked.add(ticket);
         }
     }
 
@@ -147,11 +160,12 @@ final class ParkedCalls {
     }
 
     void awaitRelease(Call call, LockOwner holder) {
+        Ticket ticket = new Ticket(call, "a lock");
         if (call.transaction == null && ++call.timesBlocked > MOST_BLOCKS) {
             call.takesLocks = true;
             call.session.intake.wake(call);
-        } else if (park(call, LOCK)) {
-            blocked.computeIfAbsent(holder, Blocked::new).add(new Ticket(call));
+        } else if (park(ticket, false)) {
+            blocked.computeIfAbsent(holder, Blocked::new).add(ticket);
         }
     }
 
@@ -162,8 +176,8 @@ final class ParkedCalls {
         }
         Fetched fetched = call.fetched != null ? call.fetched : new Fetched();
         call.fetched = fetched;
-        if (park(call, "a disk read")) {
-            Ticket ticket = new Ticket(call);
+        Ticket ticket = new Ticket(call, "a disk read");
+        if (park(ticket, true)) {
             List<Wanted> wanted = List.copyOf(missed);
             Consumer<List<Found>> done = found -> worker.execute(() -> onRows(ticket, fetched, found));
             place.threads.onLoop(() -> worker.desk.fetch(wanted, fetched, done));
@@ -173,114 +187,107 @@ final class ParkedCalls {
     private void onRows(Ticket ticket, Fetched fetched, List<Found> found) {
         if (!ticket.isVoid()) {
             fetched.addAll(found);
-            if (ticket.call.chargeForWaiting(true)) {
-                wake(ticket);
-            } else {
-                parked.remove(ticket.call);
-                ticket.call.session.intake.refuse(ticket.call, NO_ROOM);
-            }
+            end(ticket, ticket.call.chargeForWaiting(true) ? null : NO_ROOM);
         }
     }
 
     /** Each of these three returns true if it is the call's turn. Otherwise the call waits for that, or has been refused. */
     boolean mayRunLarge(Call call) {
-        if (call.runPass == null) {
-            // One that may have run would be refused with an unknown outcome, so it waits for as long as it can.
-            call.runPass =
-                    call.session.largeRuns.join(1, call.mayHaveRun ? Long.MAX_VALUE : call.deadlineNanos, onTurn(call));
+        if (call.runPass != null) {
+            return true;
         }
-        return awaitTurn(call, call.runPass, "its turn to run");
+        Ticket ticket = new Ticket(call, "its turn to run");
+        // One that may have run would be refused with an unknown outcome, so it waits for as long as it can.
+        call.runPass = ticket.join(call.session.largeRuns, 1, call.mayHaveRun ? Long.MAX_VALUE : call.deadlineNanos);
+        return awaitTurn(ticket, call.runPass);
     }
 
     boolean mayAnswer(Call call, int bytes) {
         if (call.session.answers.hasShareFor(bytes)) {
             call.answerPass = Call.leave(call.answerPass);
-            return true;
+        } else if (call.answerPass == null) {
+            Ticket ticket = new Ticket(call, "room for its answer");
+            ticket.answerBytes = bytes;
+            call.answerPass = ticket.join(call.session.largeAnswers, 1, call.deadlineNanos);
+            return awaitTurn(ticket, call.answerPass);
         }
-        if (call.answerPass == null) {
-            call.answerPass = call.session.largeAnswers.join(1, call.deadlineNanos, onTurn(call));
-            call.answerBytes = bytes;
-        }
-        return awaitTurnAfterRun(call, call.answerPass, ROOM_FOR_ANSWER);
+        return true;
     }
 
     boolean mayCommitOnDisk(Call call, long weight) {
-        if (call.diskPass == null || call.diskPass.weight() < weight / 2) {
-            call.diskPass = Call.leave(call.diskPass);
-            call.diskPass = call.session.diskCommits.join(weight, call.deadlineNanos, onTurn(call));
-        }
-        return awaitTurnAfterRun(call, call.diskPass, "the disk log");
-    }
-
-    private boolean awaitTurnAfterRun(Call call, Line.Pass pass, String what) {
-        if (pass.isAdmitted()) {
+        if (call.diskPass != null && call.diskPass.weight() >= weight / 2) {
             return true;
         }
-        call.leaveRunLine();
-        return awaitTurn(call, pass, what);
+        Ticket ticket = new Ticket(call, "the disk log");
+        call.diskPass = Call.leave(call.diskPass);
+        call.diskPass = ticket.join(call.session.diskCommits, weight, call.deadlineNanos);
+        return awaitTurn(ticket, call.diskPass);
     }
 
-    private Runnable onTurn(Call call) {
-        Ticket ticket = new Ticket(call);
-        return () -> worker.execute(() -> wake(ticket));
-    }
-
-    private boolean awaitTurn(Call call, Line.Pass pass, String what) {
+    private boolean awaitTurn(Ticket ticket, Line.Pass pass) {
+        Call call = ticket.call;
         if (pass.isAdmitted()) {
             return true;
+        } else if (!pass.equals(call.runPass)) {
+            call.leaveRunLine();
         }
+        parked.put(call, ticket);
         if (pass.isOut()) {
-            refuseAsHopeless(call, what);
-        } else if (call.chargeForWaiting(true)) {
-            call.waitsFor = what;
-            parked.add(call);
-        } else {
-            call.session.intake.refuse(call, NO_ROOM);
+            wake(ticket);
+        } else if (!call.chargeForWaiting(true)) {
+            end(ticket, NO_ROOM);
         }
         return false;
     }
 
-    private static void refuseAsHopeless(Call call, String what) {
-        call.session.intake.refuse(
-                call, ErrorCode.OVERLOADED.failure("the request would wait for " + what + " past its deadline"));
-    }
-
     /** Returns false, having refused the call, if there is no room. */
-    private boolean park(Call call, String what) {
+    private boolean park(Ticket ticket, boolean briefly) {
+        Call call = ticket.call;
         call.leaveLines();
-        if (!call.chargeForWaiting(!what.equals(LOCK))) {
+        if (!call.chargeForWaiting(briefly)) {
             call.session.intake.refuse(call, NO_ROOM);
             return false;
         }
         if (!(place.view() instanceof View.Leading)) {
             call.deadlineNanos = Math.min(call.deadlineNanos, place.clock.nowNanos() + PATIENCE_NANOS);
         }
-        call.waitsFor = what;
-        return parked.add(call);
-    }
-
-    private void wake(Ticket ticket) {
-        if (!ticket.isVoid()) {
-            wake(ticket.call);
-        }
+        parked.put(call, ticket);
+        return true;
     }
 
     /** Does nothing unless the call waits. */
     void wake(Call call) {
-        if (parked.remove(call)) {
-            call.waitNumber++;
-            if (call.stopWaitingInLine()) {
-                call.session.intake.wake(call);
-            } else {
-                refuseAsHopeless(call, call.waitsFor);
-            }
+        Ticket ticket = parked.get(call);
+        if (ticket != null) {
+            wake(ticket);
         }
+    }
+
+    private void wake(Ticket ticket) {
+        Failure refusal = ticket.pass == null || !ticket.pass.isOut()
+                ? null
+                : ErrorCode.OVERLOADED.failure("the request would wait for " + ticket.waitsFor + " past its deadline");
+        end(ticket, refusal);
+    }
+
+    /** The call is refused, or else runs again. It then keeps only the passes that have been admitted. */
+    private void end(Ticket ticket, @Nullable Failure refusal) {
+        Call call = ticket.call;
+        if (!parked.remove(call, ticket)) {
+            return;
+        } else if (refusal != null) {
+            call.session.intake.refuse(call, refusal);
+            return;
+        } else if (ticket.pass != null && !ticket.pass.isAdmitted()) {
+            call.leaveLines();
+        }
+        call.session.intake.wake(call);
     }
 
     /** They were waiting under other rules, so each is run again from the start. */
     void wakeAll() {
         blocked.clear();
-        List.copyOf(parked).forEach(this::wake);
+        List.copyOf(parked.values()).forEach(this::wake);
     }
 
     /** A session has closed, and others may wait for its locks. */
@@ -299,24 +306,19 @@ final class ParkedCalls {
         }
         if (hasDeadlines() && nowNanos >= nextExpiryNanos) {
             nextExpiryNanos = nowNanos + EXPIRY_PERIOD_NANOS;
-            List.copyOf(parked).forEach(call -> review(call, nowNanos));
+            List.copyOf(parked.values()).forEach(ticket -> review(ticket, nowNanos));
             worker.transactions.expire(nowNanos);
             blocked.values().forEach(Blocked::dropVoidTickets);
         }
     }
 
-    private void review(Call call, long nowNanos) {
+    private void review(Ticket ticket, long nowNanos) {
+        Call call = ticket.call;
         if (nowNanos >= call.deadlineNanos || call.isOrphan()) {
-            if (parked.remove(call)) {
-                call.session.intake.refuse(
-                        call,
-                        call.binding == null
-                                ? LATE_READ
-                                : ErrorCode.TIMED_OUT.failure(
-                                        "the request's time ran out while it waited for " + call.waitsFor));
-            }
-        } else if (call.waitsFor.equals(ROOM_FOR_ANSWER) && call.session.answers.hasShareFor(call.answerBytes)) {
-            wake(call);
+            String why = "the request's time ran out while it waited for " + ticket.waitsFor;
+            end(ticket, call.binding == null ? LATE_READ : ErrorCode.TIMED_OUT.failure(why));
+        } else if (ticket.answerBytes > 0 && call.session.answers.hasShareFor(ticket.answerBytes)) {
+            wake(ticket);
         }
     }
 

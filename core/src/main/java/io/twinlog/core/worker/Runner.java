@@ -122,9 +122,10 @@ final class Runner {
             return enter();
         }
         Bench tools = Objects.requireNonNull(bench);
-        Bench.Writing writing = tools.writing;
+        LockingRuns writing = tools.writing;
         boolean ran =
-                !(writing != null && groupCalls == 0 && writing.tail().mustGiveWay(worker.number)) && runFirst(tools);
+                !(writing != null && groupCalls == 0 && writing.manager.tail().mustGiveWay(worker.number))
+                        && runFirst(tools);
         if (!ran) {
             return onBlocked(tools);
         }
@@ -156,7 +157,7 @@ final class Runner {
         if (tools != null && tools.writing != null) {
             answers = spareAnswers.isEmpty() ? new Answers(worker) : spareAnswers.pop();
             answers.open(tools.memory, nowNanos);
-            tools.writing.workspace().writeTo(answers.batch.records(), answers.batch.undo());
+            tools.writing.direct.writeTo(answers.batch.records(), answers.batch.undo());
         }
         Pool room = place.budget.answers();
         allowance = Math.clamp(room.freeBytes() / 16, room.grainBytes(), SMALL_RUN_BYTES);
@@ -244,10 +245,10 @@ final class Runner {
         if (call.binding == null) {
             return tools.reader;
         }
-        Bench.Writing writing = Objects.requireNonNull(tools.writing);
+        LockingRuns writing = Objects.requireNonNull(tools.writing);
         return call.takesLocks || call.isPart() || call.transaction != null || LockingWorkspace.isLikelyFor(frame)
-                ? writing.locking().workspaceFor(call, nowNanos)
-                : writing.workspace();
+                ? writing.workspaceFor(call, nowNanos)
+                : writing.direct;
     }
 
     private @Nullable Failure run(Call call, Frame frame, Workspace workspace) {
@@ -265,7 +266,7 @@ final class Runner {
     private boolean suspend(Call call, Frame frame, Bench tools, Workspace workspace) {
         Workspace.Obstacle obstacle = workspace.obstacle();
         if (obstacle == Workspace.Obstacle.NONE && workspace instanceof LockingWorkspace locking) {
-            Objects.requireNonNull(tools.writing).locking().beforeFetch(call, locking, nowNanos);
+            Objects.requireNonNull(tools.writing).beforeFetch(call, locking, nowNanos);
         }
         workspace.discard();
         if (obstacle == Workspace.Obstacle.NEEDS_LOCKS) {
@@ -320,9 +321,9 @@ final class Runner {
             answerAtOnce(call, tools.memory, null);
         } else if (workspace instanceof LockingWorkspace locking) {
             LockingWorkspace.noteDiskWrite(frame, onDisk);
-            return tools.writing.locking().finish(call, locking, result, answers, nowNanos);
+            return tools.writing.finish(call, locking, result, answers, nowNanos);
         } else if (workspace instanceof DirectWorkspace direct && call.binding != null) {
-            tools.writing.manager().room().checkCommit(direct, call.record(), result.size());
+            tools.writing.manager.room().checkCommit(direct, call.record(), result.size());
             answers.addDone(call, direct.commit(call.binding.clientId(), call.encoded.sequence(), result), result);
         } else {
             answers.addDone(call, false, result);
@@ -358,7 +359,7 @@ final class Runner {
 
     /** Another worker has a latch that the first call needs, or has precedence. */
     private long onBlocked(Bench tools) {
-        Tail tail = Objects.requireNonNull(tools.writing).tail();
+        Tail tail = Objects.requireNonNull(tools.writing).manager.tail();
         endGroup(tools);
         if (++tries >= TRIES_BEFORE_PRECEDENCE) {
             tail.claimPrecedence(worker.number);
@@ -372,7 +373,7 @@ final class Runner {
 
     private void endGroup(Bench tools) {
         if (answers != null && tools.writing != null) {
-            Tail tail = tools.writing.tail();
+            Tail tail = tools.writing.manager.tail();
             answers.place(tail);
             tools.tables.releaseLatches();
             if (groupCalls > 0) {
@@ -395,12 +396,12 @@ final class Runner {
         Answers held = answers;
         if (held != null && tools != null && tools.writing != null) {
             endGroup(tools);
-            tools.writing.tail().dropPrecedence(worker.number);
+            tools.writing.manager.tail().dropPrecedence(worker.number);
             if (held.isEmpty()) {
                 spareAnswers.push(held);
             } else {
                 heldBatches++;
-                held.handTo(tools.writing.tail());
+                held.handTo(tools.writing.manager.tail());
             }
         }
         for (int i = nextFrame; i < loadedFrames; i++) {

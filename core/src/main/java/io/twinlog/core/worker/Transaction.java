@@ -16,8 +16,6 @@ import org.jspecify.annotations.Nullable;
 final class Transaction {
     private static final Failure WOUNDED =
             ErrorCode.CONFLICT.failure("an older transaction needed one of this transaction's locks");
-    private static final Failure OUT_OF_TIME =
-            ErrorCode.CONFLICT.failure("the transaction held its locks past its time limit");
 
     /** Its client's name for an interactive transaction. */
     record Id(Session session, Binding binding, long number) {}
@@ -74,10 +72,7 @@ final class Transaction {
             throw ErrorCode.OVERLOADED.failure("too many transactions are waiting, or holding locks");
         }
         idleEndNanos = nowNanos + TimeUnit.MILLISECONDS.toNanos(Limits.TRANSACTION_IDLE_MS);
-        letGoOfCall();
-    }
-
-    private void letGoOfCall() {
+        session.worker.transactions.idle.add(this);
         if (call != null) {
             call.transaction = null;
             call = null;
@@ -90,10 +85,6 @@ final class Transaction {
                 || (call == null && nowNanos >= idleEndNanos)
                 || session.isClosed()
                 || !Objects.requireNonNull(id).binding.isLive();
-    }
-
-    void expire() {
-        abort(OUT_OF_TIME);
     }
 
     /** Takes its locks away. Its call, if it has one, finds that out when it next runs, which is soon. */

@@ -16,14 +16,18 @@ final class Transactions {
             ErrorCode.CONFLICT.failure("the transaction lost its locks to an older one, a time limit or a failover");
     private static final Failure OVERLAP =
             ErrorCode.BAD_REQUEST.failure("a transaction runs one part at a time, and begins once");
+    private static final Failure OUT_OF_TIME =
+            ErrorCode.CONFLICT.failure("the transaction held its locks past its time limit");
     private static final Failure PART_REFUSED =
             ErrorCode.CONFLICT.failure("another part of the transaction was refused");
 
     private final Map<Transaction.Id, Transaction> open = new LinkedHashMap<>();
-    private final Set<Transaction> idle = new HashSet<>();
+
+    /** Those that wait for their clients. */
+    final Set<Transaction> idle = new HashSet<>();
 
     /** Finds or begins the transaction of a part that is about to run, or throws. */
-    Transaction of(Call part, Bench tools, long nowNanos) {
+    Transaction of(Call part, LockTable locks, Bench tools, long nowNanos) {
         Transaction known = part.transaction;
         if (known != null) {
             return known;
@@ -34,7 +38,6 @@ final class Transactions {
             throw LOST;
         } else if (known == null) {
             long age = part.session.ageHere(part.encoded.age(), TimeUnit.NANOSECONDS.toMicros(nowNanos));
-            LockTable locks = Objects.requireNonNull(tools.writing).manager().locks();
             known = new Transaction(part, locks, age, id, tools.newLockingWorkspace());
             open.put(id, known);
         } else if (known.call != null || !part.encoded.isLaterPart()) {
@@ -59,11 +62,6 @@ final class Transactions {
         }
     }
 
-    void awaitNextPart(Transaction transaction, long nowNanos) {
-        transaction.awaitNextPart(nowNanos);
-        idle.add(transaction);
-    }
-
     void forget(Transaction transaction) {
         idle.remove(transaction);
         open.remove(transaction.id, transaction);
@@ -73,15 +71,10 @@ final class Transactions {
         return open.isEmpty();
     }
 
-    /** Those that wait for their clients. */
-    int idleCount() {
-        return idle.size();
-    }
-
     void expire(long nowNanos) {
         open.values().stream()
                 .filter(transaction -> transaction.isOver(nowNanos))
                 .toList()
-                .forEach(Transaction::expire);
+                .forEach(transaction -> transaction.abort(OUT_OF_TIME));
     }
 }

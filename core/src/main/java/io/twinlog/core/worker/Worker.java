@@ -90,10 +90,6 @@ public final class Worker {
         execute(parked::wakeAll);
     }
 
-    public View view() {
-        return place.view();
-    }
-
     /** Whether its last pass ended before its batch did. */
     public boolean isInBatch() {
         return !runner.isIdle();
@@ -130,7 +126,7 @@ public final class Worker {
         }
         parked.ask();
         sleep = Math.min(sleep, parked.waitNanos(now));
-        int waiting = parked.count() + transactions.idleCount();
+        int waiting = parked.count() + transactions.idle.size();
         if (parkedCount != waiting) {
             parkedCount = waiting;
         }

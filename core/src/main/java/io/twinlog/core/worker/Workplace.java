@@ -16,10 +16,10 @@ public final class Workplace {
     final Clock clock;
     final Threads threads;
     final Gate gate;
-    final Budget budget;
-    final Programs programs;
+    public final Budget budget;
+    public final Programs programs;
     final DiskRows diskRows;
-    final Counters counters;
+    public final Counters counters;
     final SchemaFeed schemaFeed;
     final AtomicInteger sessions = new AtomicInteger();
 
@@ -39,21 +39,9 @@ public final class Workplace {
         this.schemaFeed = new SchemaFeed(budget.answers());
     }
 
-    public Budget budget() {
-        return budget;
-    }
-
     /** The open sessions of all workers. */
     public int sessionCount() {
         return sessions.get();
-    }
-
-    public Counters counters() {
-        return counters;
-    }
-
-    public Programs programs() {
-        return programs;
     }
 
     public View view() {

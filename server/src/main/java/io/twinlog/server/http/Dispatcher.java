@@ -48,7 +48,7 @@ final class Dispatcher {
     }
 
     private List<MetricSnapshot> metrics() {
-        Budget.Http budget = node.workplace().budget().http();
+        Budget.Http budget = node.workplace().budget.http();
         GaugeSnapshot.Builder held =
                 GaugeSnapshot.builder().name("twinlog_http_held_bytes").help("Memory that HTTP callers hold");
         Map.of("requests", budget.bodies(), "answers", budget.results())
@@ -104,7 +104,7 @@ final class Dispatcher {
         if (problem.epoch() != 0) {
             return refusal(problem, cause);
         }
-        node.workplace().counters().countFailure(problem.code());
+        node.workplace().counters.countFailure(problem.code());
         return refusal(problem.inEpoch(node.workplace().pong().epoch()), cause);
     }
 

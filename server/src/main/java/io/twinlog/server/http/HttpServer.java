@@ -49,7 +49,7 @@ public final class HttpServer implements AutoCloseable {
 
     private HttpServer(InetSocketAddress address, NodeHandle node) {
         this.node = node;
-        Budget budget = node.workplace().budget();
+        Budget budget = node.workplace().budget;
         largeBodies = new LargeBodies(budget.largeRun());
         dispatcher = new Dispatcher(node, largeBodies);
         OpenFileBudget files = OpenFileBudget.ofThisProcess();

@@ -112,7 +112,7 @@ public final class Server implements NodeHandle, AutoCloseable {
         workers.assignTo(node.workers());
         int sockets = OpenFileBudget.ofThisProcess().ownClientSockets();
         SeatLinks otherNodes =
-                own(new SeatLinks(settings.tls(), sockets, workplace().budget().http()));
+                own(new SeatLinks(settings.tls(), sockets, workplace().budget.http()));
         clients = new OwnClients(settings.cluster(), node.workers(), authenticator, otherNodes);
         port = own(new SeatPort(loop, peers, workers, guard, node.cluster()::leaderAddress));
         port.listen(settings.listen());

@@ -83,7 +83,7 @@ public final class NoDeadCall implements SimulatedNode.Observer, SimulatedClient
     public void passEnded(Life life) {
         List<Worker> workers = life.node().workers();
         Cluster node = life.node().cluster();
-        if (!(workers.getFirst().view() instanceof View.Leading leading) || node.leadership() == 0) {
+        if (!(workers.getFirst().place().view() instanceof View.Leading leading) || node.leadership() == 0) {
             reigns.remove(life);
             return;
         }
