@@ -145,7 +145,7 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
 
     /** Whether this process counts as up in the memory group of the epoch that its tables are in. */
     public boolean up() {
-        return participant instanceof SeatedNode node && node.up();
+        return participant instanceof SeatedNode node && node.members.up();
     }
 
     public ClusterStatus status() {
@@ -213,28 +213,28 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
 
     @Override
     public long proposeDisk(byte[] command) {
-        return Objects.requireNonNull(leading().diskGroup()).propose(DiskTables.engineCommand(command));
+        return Objects.requireNonNull(leading().members.diskGroup()).propose(DiskTables.engineCommand(command));
     }
 
     @Override
     public long proposeMemory(byte[] entry) {
-        return Objects.requireNonNull(leading().memoryGroup()).propose(entry);
+        return Objects.requireNonNull(leading().members.memoryGroup()).propose(entry);
     }
 
     @Override
     public long committedMemoryIndex() {
-        Group group = participant instanceof SeatedNode node ? node.memoryGroup() : null;
+        Group group = participant instanceof SeatedNode node ? node.members.memoryGroup() : null;
         return group == null ? tables.applied() : group.raft.log().commitIndex();
     }
 
     @Override
     public LogFlow flow() {
-        return Objects.requireNonNull(leading().memoryGroup()).control();
+        return Objects.requireNonNull(leading().members.memoryGroup()).control();
     }
 
     /** The index of the last memory entry appended here, Raft's own included. */
     public long lastMemoryIndex() {
-        Group group = participant instanceof SeatedNode node ? node.memoryGroup() : null;
+        Group group = participant instanceof SeatedNode node ? node.members.memoryGroup() : null;
         return Math.max(tables.applied(), group == null ? 0 : group.raft.log().lastIndex());
     }
 

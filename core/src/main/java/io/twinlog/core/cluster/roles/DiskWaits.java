@@ -22,7 +22,7 @@ final class DiskWaits {
         bySeat.put(self, node.disk.testimony());
         peers = node.peers;
         // With a leader, another node's wait holds up nothing here.
-        if (node.diskLeader() == null) {
+        if (node.members.diskLeader() == null) {
             node.peers
                     .present()
                     .forEach(peer -> bySeat.put(peer.seat, peer.report().diskTestimony()));

@@ -18,7 +18,6 @@ import io.twinlog.core.cluster.memory.EpochTables;
 import io.twinlog.core.cluster.memory.MemoryFetch;
 import io.twinlog.core.cluster.memory.MemoryMember;
 import io.twinlog.core.cluster.messages.DiskPhase;
-import io.twinlog.core.cluster.messages.Epoch;
 import io.twinlog.core.cluster.messages.PeerMessage;
 import io.twinlog.core.cluster.messages.PeerMessage.Beacon;
 import io.twinlog.core.cluster.messages.PeerMessage.CheckpointPart;
@@ -39,15 +38,13 @@ import io.twinlog.core.cluster.messages.Testimony;
 import io.twinlog.core.port.Lane;
 import io.twinlog.core.port.NodeLog;
 import io.twinlog.raft.Configuration;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
 /**
- * A node that has a seat, or is to have one. Each pass runs its two members. The slow work of keeping the cluster whole
+ * A node that has a seat, or is to have one. Each pass runs its {@link Members}. The slow work of keeping the cluster whole
  * is done in a {@link #review}, when something has changed and otherwise at the pace of the beacons.
  */
 final class SeatedNode implements Participant {
@@ -55,6 +52,7 @@ final class SeatedNode implements Participant {
 
     final Peers peers;
     final DiskSide disk;
+    final Members members;
     final Orders orders;
     final LevelRaiser levelRaiser;
     final DeathWatch deathWatch;
@@ -67,7 +65,6 @@ final class SeatedNode implements Participant {
     private final Checkup checkup;
     private final HandOvers handOvers;
     private final Leadership leadership;
-    private @Nullable MemoryMember memory;
     private String diskTrouble = "";
     private List<String> loggedWait = List.of();
     private long reviewAt;
@@ -84,6 +81,7 @@ final class SeatedNode implements Participant {
         this.orders = new Orders(context);
         this.disk =
                 new DiskSide(context, peers, witness, new DiskTrust(context, peers, orders::declaredLost), diskMachine);
+        this.members = new Members(context, peers, disk, tables);
         this.deathWatch = new DeathWatch(context, peers);
         this.gossip = new Gossip(context, peers, witness, deathWatch, this::report);
         this.voters = new Voters(context, peers);
@@ -97,17 +95,6 @@ final class SeatedNode implements Participant {
 
     long leadership() {
         return leadership.number(disk.member());
-    }
-
-    @Nullable
-    Group diskGroup() {
-        DiskMember member = disk.member();
-        return member == null ? null : member.group;
-    }
-
-    @Nullable
-    Group memoryGroup() {
-        return memory == null ? null : memory.group;
     }
 
     /**
@@ -143,10 +130,10 @@ final class SeatedNode implements Participant {
 
     @Override
     public void onMessage(String from, PeerMessage message) {
-        MemoryFetch fetch = memory == null ? null : memory.fetch();
+        MemoryFetch fetch = members.fetch();
         switch (message) {
             case Consensus consensus -> {
-                Group group = consensus.epoch() == Group.DISK_EPOCH ? diskGroup() : memoryGroup();
+                Group group = consensus.epoch() == Group.DISK_EPOCH ? members.diskGroup() : members.memoryGroup();
                 if (group != null) {
                     group.receive(from, consensus);
                 }
@@ -154,7 +141,7 @@ final class SeatedNode implements Participant {
             case Beacon beacon -> {
                 gossip.onBeacon(from, beacon);
                 // The epoch's first election may be right behind the news of it.
-                followEpoch();
+                members.followEpoch();
             }
             case Pulled pulled when fetch != null -> fetch.onPulled(pulled);
             case Declined declined when fetch != null -> fetch.onDeclined(declined);
@@ -192,22 +179,24 @@ final class SeatedNode implements Participant {
             } else {
                 peer.closed();
             }
-            groups().forEach(group -> group.seatDisconnected(seat));
+            members.groups().forEach(group -> group.seatDisconnected(seat));
         }
-        if (memory != null && memory.fetch() != null) {
-            memory.fetch().abandon(address);
+        MemoryFetch fetch = members.fetch();
+        if (fetch != null) {
+            fetch.abandon(address);
         }
     }
 
     @Override
     public long poll() {
-        long checkupAt = checkup.poll(leadership() == 0 ? null : memoryGroup());
-        long next = runMembers();
+        long checkupAt = checkup.poll(leadership() == 0 ? null : members.memoryGroup());
+        long next = members.poll();
         if (context.reviewWanted() || context.now() >= reviewAt || gossip.hasNews(standing())) {
             review();
-            next = runMembers();
+            next = members.poll();
         }
         DiskMember member = disk.member();
+        MemoryMember memory = members.memory();
         if (member != null && memory != null && leadership.begin(member, memory, tables)) {
             return 0;
         }
@@ -216,15 +205,16 @@ final class SeatedNode implements Participant {
 
     @Override
     public boolean following() {
-        return memory != null && memory.following();
+        return members.following();
     }
 
     @Override
     public void rebuildMemory() {
-        if (memory != null && !memory.group.raft.needsCopy()) {
-            memory.group.raft.awaitCopy();
+        Group memory = members.memoryGroup();
+        if (memory != null && !memory.raft.needsCopy()) {
+            memory.raft.awaitCopy();
             tables.distrust();
-            memory.group.touch();
+            memory.touch();
             context.requestReview();
         }
     }
@@ -241,30 +231,26 @@ final class SeatedNode implements Participant {
 
     @Override
     public long term() {
-        return memory == null ? 0 : memory.group.raft.term();
+        Group memory = members.memoryGroup();
+        return memory == null ? 0 : memory.raft.term();
     }
 
     /** The leader's link is the cluster's narrowest, so it feeds a replica only if no follower can. */
     @Override
     public boolean willFeedReplicas() {
+        Group memory = members.memoryGroup();
         return memory != null
-                && memory.following()
-                && memory.group.caughtUp()
-                && (!memory.group.raft.isLeader()
+                && members.following()
+                && memory.caughtUp()
+                && (!memory.raft.isLeader()
                         || peers.present().stream()
                                 .noneMatch(peer ->
                                         peer.inOurEpoch() && peer.standing().memoryCaughtUp()));
     }
 
-    /** The disk leader is, or is about to be, the lock manager, once the memory log has a leader at all. */
     @Override
     public String lockManager() {
-        String memoryLeader = memory == null ? null : memory.group.leaderSeat();
-        if (memoryLeader == null) {
-            return "";
-        }
-        String diskLeader = diskLeader();
-        return diskLeader == null ? "" : diskLeader;
+        return members.lockManager();
     }
 
     /** Where clients should turn. During a hand-over that is the successor, so that they connect while it is elected. */
@@ -284,42 +270,16 @@ final class SeatedNode implements Participant {
         return diskTrouble;
     }
 
-    boolean up() {
-        return memory != null && memory.up();
-    }
-
-    boolean memoryLed() {
-        return memory != null && memory.group.raft.leader() != null;
-    }
-
-    /** Whether one node is known to lead both logs. */
-    boolean led() {
-        return memory != null && lockManager().equals(memory.group.leaderSeat());
-    }
-
-    @Nullable
-    String diskLeader() {
-        Group group = diskGroup();
-        if (group != null && group.isVoter()) {
-            return group.leaderSeat();
-        }
-        return peers.present().stream()
-                .filter(peer -> peer.standing().leadsDisk())
-                .map(peer -> peer.seat)
-                .findFirst()
-                .orElse(group == null ? null : group.leaderSeat());
-    }
-
     Standing standing() {
         Roster roster = context.roster();
         DiskMember member = disk.member();
-        Group diskGroup = diskGroup();
-        Group group = memoryGroup();
+        Group diskGroup = members.diskGroup();
+        Group group = members.memoryGroup();
         return new Standing(
                 roster.revision(),
                 tables.epoch(),
                 stopping,
-                up(),
+                members.up(),
                 group != null && tables.whole() && !group.raft.needsCopy(),
                 group != null && group.caughtUp(),
                 group != null && group.raft.isLeader(),
@@ -342,7 +302,7 @@ final class SeatedNode implements Participant {
                 standing(),
                 disk.report(),
                 tables.applied(),
-                memoryLed(),
+                members.memoryLed(),
                 context.levels.highest(),
                 context.levels.highestWithPullers(),
                 testimony(),
@@ -352,32 +312,9 @@ final class SeatedNode implements Participant {
     }
 
     private Testimony testimony() {
+        Group memory = members.memoryGroup();
         return deathWatch.testimony(
-                memory == null ? Configuration.UNKNOWN : memory.group.raft.log().configuration());
-    }
-
-    private long runMembers() {
-        long next = disk.poll();
-        followEpoch();
-        if (memory != null) {
-            next = Math.min(next, memory.poll());
-        }
-        // Applying one log may have proposed to the other.
-        Group diskGroup = diskGroup();
-        return diskGroup == null ? next : Math.min(next, diskGroup.deadline());
-    }
-
-    private void followEpoch() {
-        Epoch epoch = context.roster().epoch();
-        if (epoch.number() > tables.epoch()) {
-            if (memory == null) {
-                LOG.info("{} joins epoch {}", context.name(), epoch.number());
-            } else {
-                LOG.warn("The memory tables are reset for epoch {}, because {}", epoch.number(), epoch.cause());
-            }
-            memory = new MemoryMember(context, peers, tables, epoch);
-            tables.beginEpoch(epoch);
-        }
+                memory == null ? Configuration.UNKNOWN : memory.raft.log().configuration());
     }
 
     private void review() {
@@ -390,27 +327,28 @@ final class SeatedNode implements Participant {
         disk.review();
         levelRaiser.review();
         Standing own = standing();
-        evidence.noteMemoryLeader(memoryLed());
+        evidence.noteMemoryLeader(members.memoryLed());
         DiskMember member = disk.member();
         if (member != null) {
             reviewDisk(member, own);
         }
+        Group memory = members.memoryGroup();
         if (memory != null) {
-            reviewMemory(memory.group);
+            reviewMemory(memory);
         }
-        groups().forEach(Group::touch);
-        unledSince = led() ? Long.MAX_VALUE : Math.min(unledSince, context.now());
-        if (led() && disk.testimony().awaited().isEmpty()) {
+        members.groups().forEach(Group::touch);
+        unledSince = members.led() ? Long.MAX_VALUE : Math.min(unledSince, context.now());
+        if (members.led() && disk.testimony().awaited().isEmpty()) {
             orders.onServing();
         }
         // An ordinary failover needs no gossip, and is quicker without it.
         boolean stuck = context.now() - unledSince > context.pace.heartbeat();
         reviewAt = Math.min(orders.repeat(this::sendToDiskLeader), gossip.send(own, stuck));
-        if (own.leadsDisk() && memory != null && memory.group.raft.term() == 0) {
-            memory.group.raft.standFirst();
+        if (own.leadsDisk() && memory != null && memory.raft.term() == 0) {
+            memory.raft.standFirst();
         }
         if (stopping
-                || !led()
+                || !members.led()
                 || !disk.healthy()
                 || disk.inDoubt()
                 || context.roster().changing()
@@ -424,7 +362,7 @@ final class SeatedNode implements Participant {
     private void noteTroubles() {
         StatusView view = new StatusView(context, this, tables);
         diskTrouble = view.diskTrouble();
-        List<String> awaited = led() ? List.of() : view.awaitedSeats();
+        List<String> awaited = members.led() ? List.of() : view.awaitedSeats();
         if (!awaited.isEmpty() && !awaited.equals(loggedWait)) {
             LOG.warn("The cluster waits: {}", view.waitingFor());
         }
@@ -440,7 +378,7 @@ final class SeatedNode implements Participant {
             }
             steward.review(member, own);
         }
-        handOvers.reviewDiskLeadership(member, memoryGroup(), own);
+        handOvers.reviewDiskLeadership(member, members.memoryGroup(), own);
     }
 
     private void reviewMemory(Group group) {
@@ -448,7 +386,7 @@ final class SeatedNode implements Participant {
         group.raft.setReluctant(checkup.wasSick());
         if (group.raft.isLeader()) {
             voters.tendMemory(group);
-            handOvers.followDiskLeader(group, diskLeader());
+            handOvers.followDiskLeader(group, members.diskLeader());
         }
     }
 
@@ -458,7 +396,7 @@ final class SeatedNode implements Participant {
 
     /** Whether this node leads a group in which a running node has yet to get its vote. */
     private boolean anyoneJoining(Standing own) {
-        Group diskGroup = diskGroup();
+        Group diskGroup = members.diskGroup();
         return own.leadsDisk()
                 && diskGroup != null
                 && peers.present().stream()
@@ -473,7 +411,7 @@ final class SeatedNode implements Participant {
         }
         boolean leads = own.leadsDisk() || own.leadsMemory();
         // Our vote may be needed until the successor has both logs.
-        boolean succeeded = !leads && led();
+        boolean succeeded = !leads && members.led();
         boolean hopeless = !handOvers.anyoneFit() || context.now() >= stopBy;
         if (succeeded || hopeless) {
             handedOver = null;
@@ -482,7 +420,7 @@ final class SeatedNode implements Participant {
     }
 
     private void sendToDiskLeader(Order order) {
-        String leader = diskLeader();
+        String leader = members.diskLeader();
         if (context.name().equals(leader)) {
             carryOut(order, orders::onReply);
         } else if (leader != null) {
@@ -495,12 +433,5 @@ final class SeatedNode implements Participant {
         if (member != null && member.group.raft.isLeader()) {
             reply.accept(steward.carryOut(order, member, standing()));
         }
-    }
-
-    private List<Group> groups() {
-        List<Group> groups = new ArrayList<>(2);
-        Optional.ofNullable(diskGroup()).ifPresent(groups::add);
-        Optional.ofNullable(memoryGroup()).ifPresent(groups::add);
-        return groups;
     }
 }

@@ -43,21 +43,21 @@ final class StatusView {
 
     String waitingFor() {
         Standing own = node.standing();
-        Group disk = node.diskGroup();
+        Group disk = node.members.diskGroup();
         if (disk == null) {
             return node.disk.obstacle() + absentees() + new DiskWaits(context, node).describe();
         }
         if (!context.roster().allSeats().contains(context.name())) {
             return "this node has no seat in the cluster";
         }
-        if (node.diskLeader() == null) {
+        if (node.members.diskLeader() == null) {
             return "the disk log has no leader" + (diskTrouble().isEmpty() ? "" : ", and " + diskTrouble())
                     + absentees() + new DiskWaits(context, node).describe();
         }
-        if (!node.memoryLed()) {
+        if (!node.members.memoryLed()) {
             return whyNoMemoryLeader();
         }
-        if (!node.led()) {
+        if (!node.members.led()) {
             return "the lead of both logs is moving to one node";
         }
         if (!node.disk.obstacle().isEmpty()) {
@@ -114,7 +114,7 @@ final class StatusView {
                 .filter(seat ->
                         Objects.requireNonNull(reports.get(seat)).standing().memoryCaughtUp())
                 .toList();
-        boolean mayLoseOne = node.led()
+        boolean mayLoseOne = node.members.led()
                 && voting.stream()
                         .allMatch(lost -> roster.hasMajority(seat -> voting.contains(seat) && !seat.equals(lost)))
                 && !voting.isEmpty();
@@ -129,8 +129,8 @@ final class StatusView {
                 roster.epoch().cause(),
                 waitingFor,
                 awaitedSeats(),
-                logStatus(node.diskGroup(), disk == null ? 0 : disk.applied()),
-                logStatus(node.memoryGroup(), tables.applied()),
+                logStatus(node.members.diskGroup(), disk == null ? 0 : disk.applied()),
+                logStatus(node.members.memoryGroup(), tables.applied()),
                 seats,
                 Seat.names(roster.outgoing()),
                 mayLoseOne,
@@ -140,11 +140,11 @@ final class StatusView {
     }
 
     private LinkStatus links(List<String> voting) {
-        Group memory = node.memoryGroup();
+        Group memory = node.members.memoryGroup();
         return new LinkStatus(
                 memory == null || !memory.raft.isLeader() ? null : memory.flow().rotating() ? "rotating" : "direct",
                 context.racks.named(context.roster()),
-                node.led() && context.racks.mayLoseAny(context.roster(), voting));
+                node.members.led() && context.racks.mayLoseAny(context.roster(), voting));
     }
 
     List<String> awaitedSeats() {
@@ -157,19 +157,19 @@ final class StatusView {
     /** The absent seats, if the memory log has no leader and the others that are up make no majority. */
     private List<String> awaitedForMemory() {
         boolean waits = context.roster().epoch().number() != 0
-                && node.diskLeader() != null
-                && !node.memoryLed()
+                && node.members.diskLeader() != null
+                && !node.members.memoryLed()
                 && !context.roster().hasMajority(seatsUp()::contains)
                 && !node.peers.mayBeHealing();
         List<String> absent = absent(_ -> true);
         // Word of the disk leader can come before any beacon does.
-        return waits && !absent.contains(node.diskLeader()) ? absent : List.of();
+        return waits && !absent.contains(node.members.diskLeader()) ? absent : List.of();
     }
 
     private List<String> seatsUp() {
         List<String> up = new ArrayList<>();
         node.peers.present().stream().filter(Peer::up).forEach(peer -> up.add(peer.seat));
-        if (node.up()) {
+        if (node.members.up()) {
             up.add(context.name());
         }
         return up;
@@ -226,7 +226,7 @@ final class StatusView {
                 diskRole(seat, report),
                 lag(
                         seat,
-                        node.diskGroup(),
+                        node.members.diskGroup(),
                         report,
                         reports,
                         other -> other.disk().applied(),
@@ -234,7 +234,7 @@ final class StatusView {
                 memoryRole(report.standing()),
                 lag(
                         seat,
-                        node.memoryGroup(),
+                        node.members.memoryGroup(),
                         report,
                         reports,
                         other -> inEpoch(other.standing()) ? other.memoryApplied() : 0,
