@@ -21,7 +21,6 @@
       <broker-plugin class-name="io.twinlog.artemis.TwinlogPlugin">
         <property key="connect" value="${twinlog.connect}"/>
         <property key="ttlMs" value="2000"/>
-        <property key="timeoutMs" value="60000"/>
       </broker-plugin>
     </broker-plugins>
   </core>
