@@ -49,7 +49,10 @@ final List<Shape> shapes = List.of(
         new Shape("few-ranges", false, 100, 64, this::scanAndWrite),
         new Shape("audited", false, 1000, 64, this::transferOrAudit),
         new Shape("forty-rows", false, 100_000, 64, (db, shape) -> transferMany(db, shape, 20)),
-        new Shape("six-hundred-rows", false, 100_000, 4, (db, shape) -> transferMany(db, shape, 300)));
+        new Shape("six-hundred-rows", false, 100_000, 4, (db, shape) -> transferMany(db, shape, 300)),
+        new Shape("one-row", false, 100_000, 1000, this::rewriteFirstRow),
+        new Shape("two-thousand-open", false, 1_000_000, 2000, this::transfer),
+        new Shape("forty-thousand-open", false, 1_000_000, 40_000, this::transfer));
 
 void main(String[] words) throws InterruptedException {
     List<Twinlog> clients = Stream.generate(() -> Twinlog.connect(words[0])).limit(CLIENTS).toList();
@@ -126,6 +129,15 @@ void move(Twinlog db, Shape shape, long from, long to) {
         long right = amount(tx, shape, to);
         tx.put(shape.table(), key(from).and("amount", left - 1));
         return tx.put(shape.table(), key(to).and("amount", right + 1));
+    });
+}
+
+/** The other row is not read. It is there so that a lost update shows in the sum. */
+void rewriteFirstRow(Twinlog db, Shape shape) {
+    long other = Math.max(1, shape.anyRow());
+    db.transact(tx -> {
+        tx.put(shape.table(), key(0).and("amount", amount(tx, shape, 0) + 1));
+        return tx.add(shape.table(), key(other), "amount", -1);
     });
 }
 

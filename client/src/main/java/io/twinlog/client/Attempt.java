@@ -1,6 +1,7 @@
 package io.twinlog.client;
 
 import io.twinlog.client.core.Call;
+import io.twinlog.client.core.OpenTransactions;
 import io.twinlog.client.core.Statement;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.Command.Ending;
@@ -38,6 +39,7 @@ final class Attempt {
     private final Calls calls;
     private final Client client;
     private final Call.Terms asked;
+    private final OpenTransactions.Ticket ticket;
     private final long age;
     private final Mode mode;
     private List<Pieces.Seen> unchecked = new ArrayList<>();
@@ -56,7 +58,8 @@ final class Attempt {
     private @Nullable Result currentRead;
     private Mode next;
 
-    Attempt(Calls calls, Call.Terms terms, long age, Mode mode) {
+    Attempt(Calls calls, Call.Terms terms, OpenTransactions.Ticket ticket, long age, Mode mode) {
+        this.ticket = ticket;
         this.calls = calls;
         this.client = calls.client();
         this.terms = terms;
@@ -123,12 +126,13 @@ final class Attempt {
         }
         // A client's only open transaction starts with a current read, since its caller has probably just written. That
         // read makes the node catch up, so later ones can be stale.
-        boolean stale = hasAskedNode || (mode == Mode.STALE && client.openTransactions.get() > 1);
-        boolean first = !hasAskedNode && mode == Mode.STALE;
+        boolean stale = hasAskedNode || (mode == Mode.STALE && client.transactions.count() > 1);
         hasAskedNode = true;
         CompletableFuture<Result> answer = calls.promise();
         Command command = new Command.Read(read.statement().inline(), read.arguments(), stale);
-        calls.readForCheck(command, read.statement(), first, terms, (result, error) -> {
+        client.transactions.onTripBegun(ticket);
+        calls.readForCheck(command, read.statement(), terms, (result, error) -> {
+            client.transactions.onTripEnded(ticket);
             if (result != null) {
                 currentRead = stale ? null : result;
                 onRead(writes, read, result);
@@ -262,8 +266,14 @@ final class Attempt {
 
     private CompletableFuture<Result> runOneShot(Piece piece) {
         Statement statement = piece.statement();
-        return calls.call(
-                new Command.Run(statement.inline(), piece.arguments()), statement, statement.mayWrite(), terms);
+        CompletableFuture<Result> answer = calls.promise();
+        client.transactions.onTripBegun(ticket);
+        Command command = new Command.Run(statement.inline(), piece.arguments());
+        calls.submit(command, statement, statement.mayWrite(), terms, (result, error) -> {
+            client.transactions.onTripEnded(ticket);
+            var unused = error == null ? answer.complete(result) : answer.completeExceptionally(Promise.wrap(error));
+        });
+        return answer;
     }
 
     private CompletableFuture<Result> underLocks(Ending ending, Piece piece) {

@@ -1,11 +1,13 @@
 package io.twinlog.client;
 
 import io.twinlog.client.core.Call;
+import io.twinlog.client.core.OpenTransactions;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Reply;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -16,48 +18,78 @@ final class Attempts<T extends @Nullable Object> {
     /** Kept across attempts, so that a transaction which keeps losing becomes the oldest and wins. */
     private final long age;
 
+    private final OpenTransactions.Ticket ticket;
     private Attempt attempt;
     private int retries;
 
-    Attempts(Calls calls) {
+    private Attempts(Calls calls, Call.Terms terms, OpenTransactions.Ticket ticket) {
         this.calls = calls;
-        this.terms = calls.onAnyNode().terms();
+        this.terms = terms;
+        this.ticket = ticket;
         this.age = calls.client().steadyMicros();
-        this.attempt = new Attempt(calls, terms, age, Attempt.Mode.STALE);
+        this.attempt = new Attempt(calls, terms, ticket, age, Attempt.Mode.STALE);
     }
 
-    Committed<T> runHere(Function<Transaction, T> function) {
+    static <T extends @Nullable Object> Committed<T> runHere(Calls calls, Function<Transaction, T> function) {
         Promise.requireMayBlock(calls.driver());
-        calls.client().openTransactions.incrementAndGet();
+        CompletableFuture<Attempts<T>> turn = calls.promise();
+        whenItMayBegin(calls, turn, turn::complete);
+        Attempts<T> attempts = Promise.await(turn);
+        Throwable thrown = null;
         try {
             Optional<Committed<T>> committed;
             do {
-                committed = Promise.await(attempt(tx -> CompletableFuture.completedFuture(function.apply(tx))));
+                committed =
+                        Promise.await(attempts.attempt(tx -> CompletableFuture.completedFuture(function.apply(tx))));
             } while (committed.isEmpty());
             return committed.get();
+        } catch (RuntimeException e) {
+            thrown = e;
+            throw e;
         } finally {
-            calls.client().openTransactions.decrementAndGet();
+            attempts.end(thrown);
         }
     }
 
-    CompletableFuture<Committed<T>> runAsync(Function<Transaction, ? extends CompletionStage<T>> function) {
+    static <T extends @Nullable Object> CompletableFuture<Committed<T>> runAsync(
+            Calls calls, Function<Transaction, ? extends CompletionStage<T>> function) {
         CompletableFuture<Committed<T>> outcome = calls.promise();
-        calls.client().openTransactions.incrementAndGet();
-        attemptUntilSettled(function, outcome);
+        Attempts.<T>whenItMayBegin(calls, outcome, attempts -> attempts.attemptUntilSettled(function, outcome));
         return outcome;
+    }
+
+    /** @param refused is failed if its turn comes too late */
+    private static <T extends @Nullable Object> void whenItMayBegin(
+            Calls calls, CompletableFuture<?> refused, Consumer<Attempts<T>> begin) {
+        Call.Terms terms = calls.onAnyNode().terms();
+        calls.client().transactions.enter(new OpenTransactions.Ticket(terms) {
+            @Override
+            protected void begin() {
+                begin.accept(new Attempts<>(calls, terms, this));
+            }
+
+            @Override
+            protected void refuse(Reply.Failed why) {
+                refused.completeExceptionally(TwinlogException.of(why));
+            }
+        });
+    }
+
+    private void end(@Nullable Throwable error) {
+        boolean lost = error instanceof TwinlogException.Refused || error instanceof TwinlogException.UnknownOutcome;
+        calls.client().transactions.leave(ticket, !lost);
     }
 
     private void attemptUntilSettled(
             Function<Transaction, ? extends CompletionStage<T>> function, CompletableFuture<Committed<T>> outcome) {
         var unused = attempt(function).whenComplete((committed, error) -> {
-            if (error == null && committed.isEmpty()) {
-                attemptUntilSettled(function, outcome);
-                return;
-            }
-            calls.client().openTransactions.decrementAndGet();
             if (error != null) {
+                end(TwinlogException.unwrap(error));
                 outcome.completeExceptionally(TwinlogException.unwrap(error));
+            } else if (committed.isEmpty()) {
+                attemptUntilSettled(function, outcome);
             } else {
+                end(null);
                 outcome.complete(committed.get());
             }
         });
@@ -118,7 +150,7 @@ final class Attempts<T extends @Nullable Object> {
             // There is no pause after a failed check, because that does not show that the cluster is busy.
             long pause =
                     attempt.fallsBack() || retries++ == 0 ? 0 : calls.timing().backoff(retries - 2);
-            attempt = new Attempt(calls, terms, age, attempt.next());
+            attempt = new Attempt(calls, terms, ticket, age, attempt.next());
             if (calls.timing().now() + pause < terms.deadline() && !calls.core().isClosed()) {
                 return calls.after(pause).thenApply(due -> Optional.empty());
             }

@@ -80,12 +80,9 @@ record Calls(
     }
 
     /** For a read that a commit will check. */
-    void readForCheck(Command command, Statement statement, boolean first, Call.Terms terms, Callback callback) {
+    void readForCheck(Command command, Statement statement, Call.Terms terms, Callback callback) {
         Submission read = new Submission(command, statement, false, terms, callback);
         read.preferFollower();
-        if (first) {
-            read.beginTransaction();
-        }
         read.start();
     }
 

@@ -2,11 +2,11 @@ package io.twinlog.client;
 
 import io.twinlog.client.core.Catalog;
 import io.twinlog.client.core.ClientCore;
+import io.twinlog.client.core.OpenTransactions;
 import io.twinlog.client.core.Settings;
 import io.twinlog.client.core.Timing;
 import io.twinlog.client.port.Driver;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** What all the views of one client share. */
@@ -19,7 +19,7 @@ final class Client {
     final boolean retryRefusals;
     final AtomicLong lastTransactionId = new AtomicLong();
     final Backlog backlog = new Backlog();
-    final AtomicInteger openTransactions = new AtomicInteger();
+    final OpenTransactions transactions;
     final Pieces pieces = new Pieces();
     final HotRows hotRows = new HotRows();
 
@@ -31,6 +31,7 @@ final class Client {
         this.core = new ClientCore(driver, settings);
         this.timing = core.timing();
         this.catalog = core.catalog();
+        this.transactions = core.transactions();
         this.retryRefusals = settings.retryRefusals();
         this.startWallMicros = driver.wallMicros();
         this.startNanos = driver.nanoTime();

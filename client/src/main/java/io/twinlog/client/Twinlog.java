@@ -151,13 +151,13 @@ public final class Twinlog implements AutoCloseable {
      * should have no other effects. Its own exception is passed on, and nothing applied, if what it read was true.
      */
     public <T extends @Nullable Object> Committed<T> transact(Function<Transaction, T> function) {
-        return new Attempts<T>(calls).runHere(function);
+        return Attempts.runHere(calls, function);
     }
 
-    /** Like {@link #transact}. The function must not block: attempts after the first start on the event thread. */
+    /** Like {@link #transact}. The function must not block: it starts on the event thread if it runs again, or had to wait its turn. */
     public <T extends @Nullable Object> CompletableFuture<Committed<T>> transactAsync(
             Function<Transaction, ? extends CompletionStage<T>> function) {
-        return new Attempts<T>(calls).runAsync(function);
+        return Attempts.runAsync(calls, function);
     }
 
     /** Watches a whole table, from now on. */

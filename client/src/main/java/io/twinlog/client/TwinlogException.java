@@ -17,7 +17,6 @@ public class TwinlogException extends RuntimeException {
     private final String detail;
 
     private TwinlogException(Reply.Failed failed) {
-        super(failed.code().label() + ": " + failed.message());
         this.code = failed.code();
         this.epoch = failed.epoch();
         this.detail = failed.message();
@@ -68,6 +67,11 @@ public class TwinlogException extends RuntimeException {
     /** The error without the wrapper that a dependent {@link java.util.concurrent.CompletableFuture} puts on it. */
     public static Throwable unwrap(Throwable error) {
         return error instanceof CompletionException && error.getCause() != null ? error.getCause() : error;
+    }
+
+    @Override
+    public final String getMessage() {
+        return code.label() + ": " + detail;
     }
 
     public ErrorCode code() {

@@ -6,9 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twinlog.client.ScriptedCluster.Received;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Outcome;
+import io.twinlog.protocol.wire.Wire;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -25,6 +28,7 @@ class WindowTest extends ScriptedTest {
     private int answered;
     private int unknown;
     private int refusedByNode;
+    private int functionsRun;
 
     @BeforeEach
     void connect() {
@@ -120,5 +124,79 @@ class WindowTest extends ScriptedTest {
             cluster.pass(1);
             assertThat(free).isCompleted();
         }
+    }
+
+    @Test
+    void aRefusedKindOfCallIsRationedAndOtherKindsPassIt() {
+        Twinlog patient = db.withTimeout(Duration.ofMinutes(1));
+        Steps onDisk = new Steps();
+        onDisk.put("disk", KEY);
+        Prepared refused = onDisk.prepare();
+        List<CompletableFuture<Result>> backlog = Stream.generate(() -> patient.runAsync(refused, Arguments.none()))
+                .limit(5000)
+                .toList();
+        assertThat(answerAll(100, call -> call.fail(ErrorCode.OVERLOADED))).isLessThan(5100);
+        assertThat(answerAll(2000, call -> call.fail(ErrorCode.OVERLOADED))).isBetween(20, 200);
+
+        CompletableFuture<Result> other = write(db);
+        answerAll(2, call -> call.done(1));
+        assertThat(other).isCompleted();
+
+        answerAll(100, call -> call.done(1));
+        assertThat(backlog).allSatisfy(call -> assertThat(call).isCompleted());
+    }
+
+    /** Returns how many calls there were. */
+    private int answerAll(int millis, Consumer<Received> answer) {
+        int calls = 0;
+        for (int elapsed = 0; elapsed < millis; elapsed++) {
+            cluster.pass(1);
+            for (; !cluster.calls.isEmpty(); calls++) {
+                answer.accept(cluster.calls.remove());
+            }
+        }
+        cluster.pass(1);
+        return calls;
+    }
+
+    private List<CompletableFuture<Committed<Optional<Row>>>> read(Twinlog client, int transactions) {
+        return Stream.generate(() -> client.transactAsync(tx -> {
+                    functionsRun++;
+                    return tx.getAsync("memory", KEY);
+                }))
+                .limit(transactions)
+                .toList();
+    }
+
+    private Twinlog connectWithChecks() {
+        cluster.version = Wire.CHECKS_VERSION;
+        db.close();
+        return cluster.connect();
+    }
+
+    @Test
+    void transactionsThatGetNoTurnEndByTheirDeadlinesAndNeverRun() {
+        Twinlog client = connectWithChecks();
+        var patient = read(client, 1000);
+        var hasty = read(client.withTimeout(Duration.ofMillis(100)), 1000);
+        cluster.pass(100 + 30);
+
+        assertThat(hasty).allSatisfy(each -> assertThat(failure(each).outcome()).isEqualTo(Outcome.NOT_APPLIED));
+        assertThat(functionsRun).isLessThan(1000);
+        assertThat(patient).noneMatch(CompletableFuture::isDone);
+
+        client.close();
+        cluster.pass(1);
+        assertThat(patient).allSatisfy(each -> assertThat(failure(each)).isInstanceOf(TwinlogException.Closed.class));
+    }
+
+    @Test
+    void functionsThatWaitForSomethingElseKeepNoOtherFromBeginning() {
+        Twinlog client = connectWithChecks();
+        for (int number = 0; number < 20_000; number++) {
+            var unused = client.transactAsync(tx -> new CompletableFuture<>());
+        }
+        read(client, 1);
+        assertThat(functionsRun).isOne();
     }
 }

@@ -16,12 +16,16 @@ import io.twinlog.client.Steps;
 import io.twinlog.client.Twinlog;
 import io.twinlog.client.TwinlogException;
 import io.twinlog.protocol.ColumnType;
+import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Outcome;
 import io.twinlog.protocol.TableDefinition;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -53,6 +57,8 @@ final class Crowd implements AutoCloseable {
     private record Draw(long counter, long key, byte[] filler) {}
 
     private record Member(Twinlog db, AtomicLong answered, AtomicLong unknown) {}
+
+    final Map<ErrorCode, LongAdder> failures = new ConcurrentHashMap<>();
 
     private final List<Member> members;
     private final Kind kind;
@@ -120,8 +126,9 @@ final class Crowd implements AutoCloseable {
         run(db, draw, error -> {
             if (error == null) {
                 member.answered.incrementAndGet();
-            } else if (error.outcome() != Outcome.NOT_APPLIED) {
-                member.unknown.incrementAndGet();
+            } else {
+                failures.computeIfAbsent(error.code(), _ -> new LongAdder()).increment();
+                member.unknown.addAndGet(error.outcome() == Outcome.NOT_APPLIED ? 0 : 1);
             }
             if (error != null && left > 1) {
                 attempt(member, db, draw, left - 1, listener);
@@ -147,8 +154,10 @@ final class Crowd implements AutoCloseable {
                             tx.add(COUNTS, with("id", draw.counter), "commits", 1);
                             return old.isPresent();
                         }))
-                .whenComplete((_, error) ->
-                        done.accept(error == null ? null : (TwinlogException) TwinlogException.unwrap(error)));
+                .handle((_, error) -> {
+                    done.accept(error == null ? null : (TwinlogException) TwinlogException.unwrap(error));
+                    return error == null;
+                });
     }
 
     boolean isIdle() {

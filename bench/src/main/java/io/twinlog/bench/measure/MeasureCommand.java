@@ -152,10 +152,12 @@ public final class MeasureCommand implements Callable<Integer> {
         }
     }
 
+    /** The driver moves to the cores that are left, if any are. Otherwise a storm would slow the nodes by its own work. */
     private List<NodeSpec> pinned(List<NodeSpec> specs) {
         if (coresPerNode == 0) {
             return specs;
         }
+        Usage.keepOffCoresBelow(coresPerNode * specs.size());
         return IntStream.range(0, specs.size())
                 .mapToObj(node -> specs.get(node)
                         .withPrefix(

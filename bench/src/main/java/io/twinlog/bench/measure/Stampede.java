@@ -18,12 +18,15 @@ import io.twinlog.client.Twinlog;
 import io.twinlog.launcher.NodeSpec;
 import io.twinlog.launcher.Waiting;
 import io.twinlog.protocol.ColumnType;
+import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Outcome;
 import io.twinlog.protocol.TableDefinition;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
@@ -76,7 +79,7 @@ final class Stampede implements AutoCloseable {
     private final RowStep claim;
     private final Prepared longProgram;
     private final LongAdder admitted = new LongAdder();
-    private final LongAdder failures = new LongAdder();
+    private final Map<ErrorCode, LongAdder> failures = new ConcurrentHashMap<>();
     private final LongAdder unknown = new LongAdder();
     private final AtomicLong firstAnswerNanos = new AtomicLong();
     private volatile boolean runsLongPrograms;
@@ -186,7 +189,7 @@ final class Stampede implements AutoCloseable {
         db.run(admission, new Arguments().add(device).add(userOf(device)).add(filler), (result, error) -> {
             if (result == null) {
                 boolean isUnknown = Objects.requireNonNull(error).outcome() != Outcome.NOT_APPLIED;
-                failures.increment();
+                failures.computeIfAbsent(error.code(), _ -> new LongAdder()).increment();
                 unknown.add(isUnknown ? 1 : 0);
                 if (!db.isClosed()) {
                     admit(db, device, mayBeIn || isUnknown, next);
@@ -214,15 +217,15 @@ final class Stampede implements AutoCloseable {
 
     /** From the first answer to the last. */
     private double awaitRate() {
-        long[] last = {System.nanoTime(), 0, failures.sum()};
+        long[] last = {System.nanoTime(), 0};
         long end = trial.await("every device", () -> {
             long now = System.nanoTime();
             if (now - last[0] >= 1_000_000_000) {
-                trial.progress.accept("  devices: %,d admitted, %,d attempts failed"
-                        .formatted(admitted.sum() - last[1], failures.sum() - last[2]));
+                trial.progress.accept(
+                        "  devices: %,d admitted, failed attempts %s".formatted(admitted.sum() - last[1], failures));
+                failures.clear();
                 last[0] = now;
                 last[1] = admitted.sum();
-                last[2] = failures.sum();
             }
             return admitted.sum() == DEVICES;
         });

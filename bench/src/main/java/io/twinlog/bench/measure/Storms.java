@@ -25,6 +25,7 @@ final class Storms {
     private static final Duration HASTY = Duration.ofMillis(300);
     private static final Duration PATIENT = Duration.ofMinutes(1);
     private static final int OPEN_PER_CLIENT = 64;
+    private static final int WARM_UP_ROUNDS = 6;
     private static final int OVERLOAD = 5;
     private static final int OFFERERS = 6;
     private static final int STORM_ATTEMPTS = 3;
@@ -99,7 +100,11 @@ final class Storms {
     private static Figures beside(Trial trial, Crowd.Kind kind, Consumer<Storms> scenario) {
         try (Crowd crowd = new Crowd(trial::client, kind)) {
             Storms storms = new Storms(trial, crowd);
-            trial.progress.accept("warm-up %,.0f calls/s".formatted(storms.peak()));
+            trial.wave();
+            // On few cores, compiling takes long.
+            for (int round = 0; round < WARM_UP_ROUNDS; round++) {
+                trial.progress.accept("warm-up %,.0f calls/s".formatted(storms.peak()));
+            }
             return trial.during(MARGIN, () -> scenario.accept(storms));
         }
     }
@@ -130,6 +135,7 @@ final class Storms {
         long made = offer(OVERLOAD * peakBefore, start);
         long end = System.nanoTime();
         long[] after = crowd.answered();
+        trial.progress.accept("failed attempts " + crowd.failures);
         trial.noteMillis("drainedMs", end, awaitIdle());
         long asked = System.nanoTime();
         IntStream.range(0, Crowd.CLIENTS).forEach(client -> crowd.call(client, HASTY, 1, _ -> {}));

@@ -13,7 +13,7 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One command, from its submission to its one answer, through any number of sends. */
-public abstract class Call {
+public abstract class Call extends Flight {
     private static final long LONGEST_MARGIN = 100 * Timing.MS;
     private static final int CACHE_LINE_BYTES = 64;
     private static final int WARMED_BYTES = 512;
@@ -37,8 +37,6 @@ public abstract class Call {
         public static final BooleanSupplier ALWAYS = () -> true;
     }
 
-    final long deadline;
-    final long timeout;
     final long epoch;
     final @Nullable String node;
     final BooleanSupplier wanted;
@@ -63,12 +61,6 @@ public abstract class Call {
 
     boolean prefersFollower;
 
-    /** Whether it is the first read of a transaction, and has yet to be let in. */
-    boolean begins;
-
-    /** When it joined. A transaction's commit does so well after its timeout has begun. */
-    long joinedAt;
-
     int retries;
     long retryAt;
 
@@ -79,19 +71,12 @@ public abstract class Call {
 
     Tried tried = Tried.NONE;
 
-    // What the window noted when it was last sent.
-    long ordinal;
-    long sentAt;
-    long ranBefore;
-    boolean sentAlone;
-
     /** The statement is that of the command's program, if it has one. */
     protected Call(Command command, @Nullable Statement statement, boolean hasEffect, Terms terms) {
+        super(terms);
         this.command = command;
         this.statement = statement;
         this.hasEffect = hasEffect;
-        this.deadline = terms.deadline();
-        this.timeout = terms.timeout();
         this.epoch = terms.epoch();
         this.node = terms.node();
         this.wanted = terms.wanted();
@@ -106,10 +91,6 @@ public abstract class Call {
     /** The lock manager holds each answer for a round of the log, which adds up over several reads in a row. */
     public final void preferFollower() {
         prefersFollower = true;
-    }
-
-    public final void beginTransaction() {
-        begins = true;
     }
 
     /** Loads what its answer will need. See {@link io.twinlog.client.port.Warmable}. */
@@ -133,6 +114,10 @@ public abstract class Call {
     /** Whether it is a later part of an interactive transaction, which other calls may be waiting for. */
     final boolean holdsLocks() {
         return command instanceof Command.Part part && !part.first();
+    }
+
+    final String kind() {
+        return statement == null ? "" : statement.kind();
     }
 
     final boolean needsVersion3() {

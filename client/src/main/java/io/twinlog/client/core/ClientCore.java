@@ -36,6 +36,7 @@ public final class ClientCore {
     private final Session session;
     private final LocalCalls localCalls;
     private final Watches watches;
+    private final OpenTransactions transactions;
     private final Alarm ticker;
     private final Alarm retryAlarm;
     private final PriorityQueue<Call> backingOff = new PriorityQueue<>(Comparator.comparingLong(call -> call.retryAt));
@@ -60,6 +61,7 @@ public final class ClientCore {
         localCalls = new LocalCalls(timing, nodes, locator, catalog, this::nextSequence, session, this::onRefused);
         watches = new Watches(
                 timing, nodes, this::nextSequence, settings.holdings().changes());
+        transactions = new OpenTransactions(driver, timing);
         ticker = new Alarm(driver, timing, this::tick);
         retryAlarm = new Alarm(driver, timing, this::retryDue);
         driver.execute(this::tick);
@@ -71,6 +73,10 @@ public final class ClientCore {
 
     public Catalog catalog() {
         return catalog;
+    }
+
+    public OpenTransactions transactions() {
+        return transactions;
     }
 
     public Watches watches() {
@@ -155,6 +161,9 @@ public final class ClientCore {
         boolean passing = code == ErrorCode.OVERLOADED || code == ErrorCode.UNAVAILABLE;
         // A node finds a call out of time this early only if the client had a poor reading of its clock.
         passing |= code == ErrorCode.TIMED_OUT && call.runBy() - timing.recent() > call.margin() + Timing.MS;
+        if (code == ErrorCode.OVERLOADED && retryRefusals && call.place > 0) {
+            session.slowDown(call);
+        }
         // A failed part has ended its transaction, which must start again from the top.
         if (passing && retryRefusals && !closed && !(call.command instanceof Command.Part)) {
             call.retryAt = timing.now() + timing.backoff(call.retries++);
@@ -196,7 +205,6 @@ public final class ClientCore {
         }
         refuseIfRejected();
         session.tick(now);
-        localCalls.beginWhatFits();
         idle = !(busy || session.waiting() || localCalls.waiting() || locator.searching());
         long period =
                 locator.searchingEagerly(now) ? Timing.TICK_SEARCHING : idle ? Timing.TICK_IDLE : Timing.TICK_BUSY;
@@ -271,6 +279,7 @@ public final class ClientCore {
         boolean first = !closed;
         closed = true;
         watches.endAll(CLOSURE);
+        transactions.close();
         localCalls.abandon(call -> true, CLOSED);
         Session.take(backingOff, call -> true).forEach(call -> call.abandon(false, CLOSED));
         session.abandon(call -> true, CLOSED);
@@ -294,7 +303,6 @@ public final class ClientCore {
                 if (!localCalls.onDone(done) && !watches.onDone(done) && connection == locator.manager()) {
                     session.onDone(done, connection);
                 }
-                localCalls.beginWhatFits();
             } else if (reply instanceof Reply.Failed failed) {
                 sawEpoch(failed.epoch());
                 if (!localCalls.onFailed(failed) && !watches.onFailed(failed) && connection == locator.manager()) {
@@ -337,6 +345,7 @@ public final class ClientCore {
             } else if (reply instanceof Reply.Attached attached) {
                 sawEpoch(attached.session().epoch());
                 if (locator.onAttached(connection, attached)) {
+                    transactions.onFailover();
                     session.onAttached(connection, attached);
                 }
             } else if (reply instanceof Reply.Detached detached && connection.founded()) {

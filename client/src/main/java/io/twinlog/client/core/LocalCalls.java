@@ -3,10 +3,8 @@ package io.twinlog.client.core;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Reply;
-import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
-import java.util.Queue;
 import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -22,15 +20,6 @@ final class LocalCalls {
     private final Session session;
     private final BiConsumer<Call, Reply.Failed> onRefused;
     private final SentCalls inFlight = new SentCalls();
-
-    /**
-     * The first reads of transactions. Under overload they wait here, so that the cluster's work goes to those that have
-     * begun, and the rest are dropped for nothing.
-     */
-    private final Queue<Call> beginning = new ArrayDeque<>();
-
-    /** For the reads of transactions, several of which must fit in one timeout. */
-    private final Window window = new Window(16);
 
     LocalCalls(
             Timing timing,
@@ -50,30 +39,10 @@ final class LocalCalls {
     }
 
     boolean waiting() {
-        return !inFlight.isEmpty() || !beginning.isEmpty();
-    }
-
-    void beginWhatFits() {
-        for (Call call = beginning.peek(); call != null; call = beginning.peek()) {
-            long now = timing.recent();
-            long needed = 3 * (session.lastFlight() + 2 * window.lastFlight()) / 2;
-            if (call.deadline - now < Math.min(needed, call.timeout - call.timeout / 8)) {
-                beginning.remove().drop();
-            } else if (window.hasRoom(inFlight.size(), now) && !session.holdsBackOlderThan(call)) {
-                submit(beginning.remove());
-            } else {
-                return;
-            }
-        }
+        return !inFlight.isEmpty();
     }
 
     void submit(Call call) {
-        if (call.begins) {
-            call.begins = false;
-            beginning.add(call);
-            beginWhatFits();
-            return;
-        }
         long now = timing.recent();
         if (now >= call.runBy()) {
             call.drop();
@@ -94,7 +63,7 @@ final class LocalCalls {
             call.sequence = sequences.getAsLong();
             call.connection = connection;
             call.sentUnder = catalog.newest();
-            window.onSent(call, inFlight.size(), now);
+            call.sentAt = now;
             call.sendOn(connection, canMove(call) ? Math.min(call.runBy(), now + Timing.READ_PATIENCE) : call.runBy());
             inFlight.add(call);
             connection.localCalls++;
@@ -146,8 +115,6 @@ final class LocalCalls {
     boolean onDone(Reply.Done done) {
         Call sent = settle(done.sequence());
         if (sent != null) {
-            window.onProgress(timing.recent());
-            window.onRan(sent, timing.recent());
             sent.onDone(done, connectionOf(sent), catalog);
         }
         return sent != null;
@@ -158,7 +125,6 @@ final class LocalCalls {
         if (sent == null) {
             return false;
         }
-        window.onLost(sent, timing.recent());
         ErrorCode code = failed.code();
         if (sent.command instanceof Command.Admin) {
             sent.failed(failed);
@@ -181,7 +147,6 @@ final class LocalCalls {
     }
 
     void onSuspect(Connection connection) {
-        window.onInterruption();
         for (Call sent : take(each -> each.connection == connection && canMove(each))) {
             goElsewhere(sent, unavailable(connection.node.address + " is not answering"));
         }
@@ -204,7 +169,6 @@ final class LocalCalls {
     }
 
     void abandon(Predicate<Call> which, String why) {
-        Session.take(beginning, which).forEach(call -> call.abandon(false, why));
         for (Call sent : take(which)) {
             boolean hasLeft = connectionOf(sent).welcomed();
             String asked = connectionOf(sent).node.address + (hasLeft ? "" : ": " + Connection.NO_WELCOME);

@@ -32,7 +32,7 @@ final class Session {
     private final BiConsumer<Call, Reply.Failed> onRefused;
     private final UnsentCalls unsent = new UnsentCalls();
     private final SentCalls inFlight = new SentCalls();
-    private final Window window = new Window(4);
+    private final Window window = new Window(Window.MOST_CALLS);
 
     private long bytesInFlight;
     private Request.@Nullable FirstSent known;
@@ -59,22 +59,15 @@ final class Session {
         return !inFlight.isEmpty() || !unsent.isEmpty();
     }
 
-    /** Whether a call that was made before this one waits for room in the window. */
-    boolean holdsBackOlderThan(Call call) {
-        Call first = unsent.first();
-        return first != null
-                && locator.manager() != null
-                && first.deadline - first.timeout <= call.deadline - call.timeout;
-    }
-
-    long lastFlight() {
-        return window.lastFlight();
-    }
-
     void submit(Call call) {
         call.joinedAt = call.place == 0 ? timing.recent() : call.joinedAt;
         unsent.add(call);
         sendWhatFits();
+    }
+
+    /** The node had no room for this call. */
+    void slowDown(Call refused) {
+        unsent.ration(refused);
     }
 
     void sendWhatFits() {
@@ -115,7 +108,7 @@ final class Session {
         return calls < Window.MOST_CALLS
                 && bytesInFlight < WINDOW_BYTES
                 && manager.hasRoom()
-                && (window.hasRoom(calls, now) || call.holdsLocks());
+                && (window.hasRoom(calls) || window.isStuck(now) || call.holdsLocks());
     }
 
     private void send(Call call, Connection manager, long now) {
@@ -127,6 +120,7 @@ final class Session {
         if (!call.isRenewal()) {
             window.onSent(call, inFlight.size(), now);
         }
+        unsent.onSent(call);
         inFlight.add(call);
         bytesInFlight += call.bytes;
     }
@@ -159,6 +153,7 @@ final class Session {
         if (manager != null && manager.suspect(now)) {
             window.onInterruption();
         }
+        unsent.tick();
         sendWhatFits();
         confirmIfDue(now);
     }
@@ -204,9 +199,9 @@ final class Session {
 
     private void noteRan(@Nullable Call call) {
         long now = timing.recent();
-        window.onProgress(now);
+        window.onRan(call, now);
         if (call != null) {
-            window.onRan(call, now);
+            unsent.onRan(call);
         }
     }
 
@@ -277,8 +272,8 @@ final class Session {
         return taken;
     }
 
-    static List<Call> take(Collection<Call> calls, Predicate<Call> which) {
-        List<Call> taken = new ArrayList<>();
+    static <T> List<T> take(Collection<T> calls, Predicate<T> which) {
+        List<T> taken = new ArrayList<>();
         calls.removeIf(call -> which.test(call) && taken.add(call));
         return taken;
     }

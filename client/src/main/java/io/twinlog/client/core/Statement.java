@@ -5,6 +5,8 @@ import io.twinlog.protocol.program.Expression;
 import io.twinlog.protocol.program.Program;
 import io.twinlog.protocol.program.Step;
 import io.twinlog.protocol.wire.ProgramEncoder;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** A program that is within the limits, with the facts about it that each call needs. */
 public final class Statement {
@@ -15,6 +17,9 @@ public final class Statement {
     private final boolean mayWrite;
     private final boolean reused;
     private final boolean needsVersion3;
+
+    /** Made on first use. Threads may race to do it, and get equal strings. */
+    private @Nullable String kind;
 
     /** Throws a {@link io.twinlog.protocol.Failure} past a limit. A reused one is prepared on each connection. */
     public Statement(Program program, boolean reused) {
@@ -36,6 +41,18 @@ public final class Statement {
     /** Whether a node of an older protocol would take it for malformed. */
     boolean needsVersion3() {
         return needsVersion3;
+    }
+
+    /** The names of its tables. Programs that have the same are likely to wait for the same things. */
+    String kind() {
+        if (kind == null) {
+            kind = program.allSteps().stream()
+                    .filter(Step.OnTable.class::isInstance)
+                    .map(step -> ((Step.OnTable) step).table())
+                    .distinct()
+                    .collect(Collectors.joining(" "));
+        }
+        return kind;
     }
 
     public Program program() {

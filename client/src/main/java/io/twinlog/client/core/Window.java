@@ -1,5 +1,7 @@
 package io.twinlog.client.core;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * How many calls may queue at the lock manager. A call that waits there until its time is nearly up is shed at some cost,
  * or commits and is answered too late, while one that waits in the client can be dropped for nothing. So the window is
@@ -13,8 +15,9 @@ final class Window {
     static final int MOST_CALLS = 16_384;
     private static final int LEAST_CALLS = 4;
 
-    /** When nothing has run for this long, the calls that fill the window are stuck, and others may not be. */
-    private static final long STUCK = 250 * Timing.MS;
+    // How long it waits for an answer: twice what the last one took, within these bounds.
+    private static final long LEAST_PATIENCE = 250 * Timing.MS;
+    private static final long MOST_PATIENCE = 3000 * Timing.MS;
 
     /** A longer queue would only fill the node's memory, whatever the timeout. */
     private static final long LONGEST_TARGET = 250 * Timing.MS;
@@ -22,69 +25,68 @@ final class Window {
     /** Until a new lock manager has shown how fast it is. */
     private static final int FIRST_CALLS = 32;
 
-    /** Its first answers may take this much longer, although nothing is stuck. */
-    private static final long COLD_START = 500 * Timing.MS;
-
-    private final int timeoutsPerTarget;
-    private int size = MOST_CALLS;
+    private int size;
 
     private long sent;
     /** The ordinal of the latest call that is known to have had its turn. */
     private long taken;
 
     private long ran;
-    private long lastRanAt;
+
+    /** If nothing has run by then, the calls that fill the window are stuck, and others may not be. */
+    private long stuckAt;
 
     /** From sending to answer, when there is no queue. */
     private long leastFlight = Timing.NEVER;
 
     private long lastFlight;
 
-    /** @param timeoutsPerTarget an answer should take a timeout divided by this */
-    Window(int timeoutsPerTarget) {
-        this.timeoutsPerTarget = timeoutsPerTarget;
+    Window(int firstSize) {
+        this.size = firstSize;
     }
 
-    boolean hasRoom(int inFlight, long now) {
-        return Math.min(inFlight, sent - taken) < size || now - lastRanAt >= STUCK;
+    boolean hasRoom(int inFlight) {
+        return Math.min(inFlight, sent - taken) < size;
     }
 
-    long lastFlight() {
-        return lastFlight;
+    boolean isStuck(long now) {
+        return now >= stuckAt;
+    }
+
+    /** Makes room for one more window of calls beside those that are stuck. */
+    void passStuck(long now) {
+        taken = sent;
+        stuckAt = now + LEAST_PATIENCE;
     }
 
     /** Another lock manager has attached the client, and may be cold. */
     void restart(long now) {
         onInterruption();
         size = FIRST_CALLS;
-        lastRanAt = now + COLD_START;
+        stuckAt = now + MOST_PATIENCE;
     }
 
     /** Whether the call would probably be answered too late. One that has hardly waited is always worth trying. */
-    boolean isHopeless(Call call, long now) {
+    boolean isHopeless(Flight call, long now) {
         long needed = Math.max(lastFlight + lastFlight / 4, Math.min(2 * lastFlight, call.timeout / 2));
         return call.deadline - now < needed && now - call.joinedAt > call.timeout / 8;
     }
 
-    void onSent(Call call, int inFlight, long now) {
-        lastRanAt = inFlight == 0 ? Math.max(now, lastRanAt) : lastRanAt;
+    void onSent(Flight call, int inFlight, long now) {
+        stuckAt = inFlight == 0 ? Math.max(now + LEAST_PATIENCE, stuckAt) : stuckAt;
         call.ordinal = ++sent;
         call.sentAt = now;
         call.ranBefore = ran;
         call.sentAlone = inFlight < LEAST_CALLS;
     }
 
-    /** The lock manager has run a call of this client, perhaps one that has been given up. */
-    void onProgress(long now) {
+    /** @param call null if it had been given up */
+    void onRan(@Nullable Flight call, long now) {
         ran++;
-
-        lastRanAt = now;
-    }
-
-    void onRan(Call call, long now) {
-        if (call.ordinal > taken) {
+        long flight = call == null ? lastFlight : Math.max(1, now - call.sentAt);
+        stuckAt = now + Math.max(LEAST_PATIENCE, Math.min(2 * flight, MOST_PATIENCE));
+        if (call != null && call.ordinal > taken) {
             taken = call.ordinal;
-            long flight = Math.max(1, now - call.sentAt);
             // What is slow even with the least window is slow for some other reason than this client's queue.
             leastFlight = call.sentAlone && size == LEAST_CALLS ? flight : Math.min(leastFlight, flight);
             resize(call, flight);
@@ -92,7 +94,7 @@ final class Window {
     }
 
     /** The call was refused, or its time ran out. */
-    void onLost(Call call, long now) {
+    void onLost(Flight call, long now) {
         long flight = now - call.sentAt;
         if (call.ordinal > taken && isSlow(call, flight)) {
             resize(call, flight);
@@ -105,17 +107,15 @@ final class Window {
         lastFlight = 0;
     }
 
-    private long target(Call call) {
-        return Math.max(
-                Math.min(call.timeout / timeoutsPerTarget, LONGEST_TARGET),
-                leastFlight == Timing.NEVER ? 0 : 2 * leastFlight);
+    private long target(Flight call) {
+        return Math.max(Math.min(call.timeout / 4, LONGEST_TARGET), leastFlight == Timing.NEVER ? 0 : 2 * leastFlight);
     }
 
-    private boolean isSlow(Call call, long flight) {
+    private boolean isSlow(Flight call, long flight) {
         return 5 * flight > 8 * target(call);
     }
 
-    private void resize(Call call, long flight) {
+    private void resize(Flight call, long flight) {
         lastFlight = flight;
         double ranMeanwhile = (double) (ran - call.ranBefore);
         if (isSlow(call, flight)) {

@@ -1,0 +1,183 @@
+package io.twinlog.client.core;
+
+import io.twinlog.client.port.Driver;
+import io.twinlog.protocol.Reply;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * Lets interactive transactions begin, as many at a time as can end in time. The rest wait here before their functions have
+ * run, so that under overload they fail at almost no cost to the client or the cluster. Safe on any thread.
+ */
+public final class OpenTransactions {
+    private static final int FIRST_SIZE = 256;
+
+    /** Callers may retry at once, so refusals could otherwise keep the event thread from the transactions that have begun. */
+    private static final int REFUSALS_PER_PASS = 256;
+
+    /** One transaction, through all its attempts. */
+    public abstract static class Ticket extends Flight {
+        private long tripNanos;
+
+        protected Ticket(Call.Terms terms) {
+            super(terms);
+            joinedAt = deadline - timeout;
+        }
+
+        /** Called at once, or on the event thread if it had to wait. It must {@link #leave} when it has ended. */
+        protected abstract void begin();
+
+        protected abstract void refuse(Reply.Failed why);
+    }
+
+    private final Driver driver;
+    private final Timing timing;
+    private final Alarm alarm;
+    private final Window window = new Window(FIRST_SIZE);
+    private final Queue<Ticket> waiting = new ArrayDeque<>();
+
+    /** Those that are yet to be refused. Only the event thread uses it. */
+    private final Queue<Ticket> late = new ArrayDeque<>();
+
+    private final AtomicInteger trips = new AtomicInteger();
+    private final AtomicInteger count = new AtomicInteger();
+    private long earliestDeadline = Timing.NEVER;
+    private boolean willAdvance;
+    private boolean closed;
+
+    OpenTransactions(Driver driver, Timing timing) {
+        this.driver = driver;
+        this.timing = timing;
+        this.alarm = new Alarm(driver, timing, this::tend);
+    }
+
+    /** Those that have begun and not ended. */
+    public int count() {
+        return count.get();
+    }
+
+    /** Only round trips that take no locks show how busy the cluster is, so only they fill the window. */
+    public void onTripBegun(Ticket ticket) {
+        ticket.tripNanos -= timing.now();
+        trips.incrementAndGet();
+    }
+
+    /** On the event thread. */
+    public void onTripEnded(Ticket ticket) {
+        ticket.tripNanos += timing.now();
+        trips.decrementAndGet();
+    }
+
+    public void enter(Ticket ticket) {
+        synchronized (this) {
+            if (!waiting.isEmpty() || !begins(ticket, 0, ticket.joinedAt)) {
+                if (waiting.isEmpty()) {
+                    advanceSoon();
+                }
+                waiting.add(ticket);
+                earliestDeadline = Math.min(earliestDeadline, ticket.deadline);
+                return;
+            }
+        }
+        ticket.begin();
+    }
+
+    private boolean begins(Ticket ticket, int alsoBegun, long now) {
+        int inFlight = trips.get() + alsoBegun;
+        boolean room = closed || window.hasRoom(inFlight);
+        if (room) {
+            window.onSent(ticket, inFlight, now);
+            count.incrementAndGet();
+        }
+        return room;
+    }
+
+    /** @param answered false if it was refused, or its time ran out */
+    public void leave(Ticket ticket, boolean answered) {
+        long now = timing.now();
+        ticket.sentAt = now - ticket.tripNanos;
+        count.decrementAndGet();
+        synchronized (this) {
+            if (answered) {
+                window.onRan(ticket.tripNanos == 0 ? null : ticket, now);
+            } else {
+                window.onLost(ticket, now);
+            }
+            if (!waiting.isEmpty()) {
+                advanceSoon();
+            }
+        }
+    }
+
+    private void advanceSoon() {
+        if (!willAdvance) {
+            willAdvance = true;
+            driver.execute(this::advance);
+        }
+    }
+
+    private void advance() {
+        long now = timing.now();
+        List<Ticket> begun = new ArrayList<>();
+        synchronized (this) {
+            willAdvance = false;
+            if (window.isStuck(now)) {
+                window.passStuck(now);
+            }
+            for (Ticket first = waiting.peek(); first != null; first = waiting.peek()) {
+                if (!closed && window.isHopeless(first, now)) {
+                    late.add(waiting.remove());
+                } else if (begins(first, begun.size(), now)) {
+                    begun.add(waiting.remove());
+                } else {
+                    alarm.ringBy(now + Timing.TICK_BUSY);
+                    break;
+                }
+            }
+        }
+        begun.forEach(Ticket::begin);
+        if (!late.isEmpty()) {
+            alarm.ringBy(now);
+        }
+    }
+
+    private void tend() {
+        expire(timing.now());
+        refuse(REFUSALS_PER_PASS);
+        advance();
+    }
+
+    /** One with a short timeout may wait behind one that is still worth beginning. */
+    private synchronized void expire(long now) {
+        if (now >= earliestDeadline) {
+            earliestDeadline = Timing.NEVER;
+            waiting.removeIf(ticket -> {
+                earliestDeadline = Math.min(earliestDeadline, ticket.deadline > now ? ticket.deadline : Timing.NEVER);
+                return ticket.deadline <= now && late.add(ticket);
+            });
+            earliestDeadline = Math.max(earliestDeadline, now + Timing.TICK_BUSY);
+        }
+    }
+
+    private void refuse(int most) {
+        for (int left = most; left > 0 && !late.isEmpty(); left--) {
+            late.remove().refuse(Call.tooLate(0));
+        }
+    }
+
+    synchronized void onFailover() {
+        window.onInterruption();
+    }
+
+    /** All that wait may begin, and so find that the client is closed. */
+    void close() {
+        synchronized (this) {
+            closed = true;
+        }
+        refuse(Integer.MAX_VALUE);
+        advance();
+    }
+}
