@@ -103,13 +103,14 @@ final class DiskCommits implements DiskLog {
     }
 
     /** Tells the workers what room the stages after the publish have. */
-    void noteRoom() {
+    private void noteRoom() {
         trouble = context.logs().diskTrouble();
         DiskState disk = context.disk();
         outcomeBytes =
                 disk.outcomeBytes() + (long) OUTCOME_BYTES * disk.outcomes().size();
         context.diskLine()
                 .setOpen(disk.outboxBytes() <= context.settings().pendingBytes() / 2
+                        && disk.unwrittenBytes() <= context.settings().pendingBytes() / 2
                         && disk.outbox().size() <= MAX_UNSETTLED
                         && !context.diskRows().isBacklogged());
     }
@@ -154,6 +155,8 @@ final class DiskCommits implements DiskLog {
 
     /** Publishes every committed disk entry that the memory log lacks, those of earlier registrations too. */
     void publish() {
+        // This comes first, or the room that a publish frees would let the next call in before the outbox is counted.
+        noteRoom();
         context.disk().outbox().tailMap(publishedThrough, false).forEach((index, commit) -> {
             publishedThrough = index;
             long position = sequencer.publish(index, commit);

@@ -113,7 +113,6 @@ public final class LockManager {
     public long poll(long nowNanos) {
         context.memory().setFeatureLevel(context.logs().featureLevel());
         diskCommits.publish();
-        diskCommits.noteRoom();
         long wait = Math.min(sessions.poll(nowNanos), leases.poll(nowNanos));
         indexes.poll(nowNanos);
         wait = Math.min(wait, expirer.poll(nowNanos));

@@ -28,7 +28,11 @@ public sealed interface DiskCommand {
             CallId call,
             byte[] result,
             @Nullable SchemaChange schemaChange,
-            byte[] writes) implements DiskCommand {}
+            byte[] writes) implements DiskCommand {
+        int bytes() {
+            return result.length + writes.length;
+        }
+    }
 
     /**
      * Housekeeping.

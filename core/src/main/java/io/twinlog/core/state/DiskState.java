@@ -32,7 +32,7 @@ public final class DiskState implements DiskMachine {
     /** @param position zero until it is settled */
     public record Committed(long diskIndex, long epoch, long position, byte[] result) {}
 
-    private record Settling(long entryIndex, long settledThrough) {}
+    private record Settling(long entryIndex, long settledThrough, long settledBytes) {}
 
     private final NavigableMap<Long, DiskCommand.Commit> outbox = new TreeMap<>();
     private final Map<CallId, Committed> outcomes = new LinkedHashMap<>();
@@ -50,6 +50,9 @@ public final class DiskState implements DiskMachine {
     private long memoryTableDroppedAt;
     private long outcomeBytes;
     private long outboxBytes;
+    // The sizes of all the commits that have left the outbox, and of those that the table store then took.
+    private long settledBytes;
+    private long writtenBytes;
     private StoredSchema schema = new StoredSchema();
 
     public boolean isLoaded() {
@@ -122,6 +125,11 @@ public final class DiskState implements DiskMachine {
         return outboxBytes;
     }
 
+    /** The size of the commits that have left the outbox, and still wait on the heap for the table store. */
+    public long unwrittenBytes() {
+        return settledBytes - writtenBytes;
+    }
+
     public long outcomeBytes() {
         return outcomeBytes;
     }
@@ -134,7 +142,8 @@ public final class DiskState implements DiskMachine {
         outcomes.clear();
         unwritten.clear();
         applied = epoch = registration = registeredAt = 0;
-        settledThrough = writtenThrough = abandonedThrough = memoryTableDroppedAt = outcomeBytes = outboxBytes = 0;
+        settledThrough = writtenThrough = abandonedThrough = memoryTableDroppedAt = 0;
+        outcomeBytes = outboxBytes = settledBytes = writtenBytes = 0;
         schema = new StoredSchema();
     }
 
@@ -207,13 +216,15 @@ public final class DiskState implements DiskMachine {
     @Override
     public void written(long index) {
         while (!unwritten.isEmpty() && unwritten.getFirst().entryIndex <= index) {
-            writtenThrough = unwritten.removeFirst().settledThrough;
+            Settling written = unwritten.removeFirst();
+            writtenThrough = written.settledThrough;
+            writtenBytes = written.settledBytes;
         }
     }
 
     private void enqueue(long index, DiskCommand.Commit commit) {
         outbox.put(index, commit);
-        outboxBytes += commit.writes().length;
+        outboxBytes += commit.bytes();
     }
 
     private void settleOldest(long position, WriteBatch effects) {
@@ -221,7 +232,8 @@ public final class DiskState implements DiskMachine {
         DiskCommand.Commit commit =
                 requestVersions.stamp(oldest.getValue(), schema.get(), new Version(epoch, position));
         settledThrough = oldest.getKey();
-        outboxBytes -= commit.writes().length;
+        outboxBytes -= commit.bytes();
+        settledBytes += commit.bytes();
         effects.delete(outboxKey(settledThrough));
         for (Writes writes = new Writes(new ByteSource(commit.writes())); writes.next(); ) {
             if (writes.onDisk()) {
@@ -284,7 +296,7 @@ public final class DiskState implements DiskMachine {
     }
 
     private void writeHead(WriteBatch effects) {
-        unwritten.add(new Settling(applied, settledThrough));
+        unwritten.add(new Settling(applied, settledThrough, settledBytes));
         ByteSink head = new ByteSink().writeByte(FORMAT).writeVarLong(epoch);
         head.writeVarLong(registration).writeVarLong(registeredAt);
         head.writeVarLong(settledThrough).writeVarLong(abandonedThrough).writeVarLong(memoryTableDroppedAt);
