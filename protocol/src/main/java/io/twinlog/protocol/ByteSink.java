@@ -155,4 +155,11 @@ public final class ByteSink {
     public byte[] toByteArray() {
         return Arrays.copyOf(array, size);
     }
+
+    /** What was written, followed by the tail. A large tail is copied once, where writing it first would copy it twice. */
+    public byte[] toByteArrayWith(byte[] tail) {
+        byte[] joined = Arrays.copyOf(array, Math.addExact(size, tail.length));
+        System.arraycopy(tail, 0, joined, size, tail.length);
+        return joined;
+    }
 }

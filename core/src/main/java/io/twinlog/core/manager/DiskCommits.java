@@ -1,5 +1,7 @@
 package io.twinlog.core.manager;
 
+import io.twinlog.core.callers.Line;
+import io.twinlog.core.locks.LockOwner;
 import io.twinlog.core.locks.LockTable;
 import io.twinlog.core.state.CallId;
 import io.twinlog.core.state.DiskCommand;
@@ -36,17 +38,26 @@ final class DiskCommits implements DiskLog {
     /** What a node keeps for an outcome beside its result. */
     private static final int OUTCOME_BYTES = 128;
 
+    /** It lacks the writes and the result, since the log has its own copy of them. */
     private static final class Pending {
-        final Commit commit;
+        final CallId call;
+        final LockOwner locks;
+        final long growthBytes;
+        final Line.Pass pass;
         final long submittedNanos;
         Consumer<Reply> caller;
 
         Pending(Commit commit, long nowNanos) {
-            this.commit = commit;
+            this.call = commit.call();
+            this.locks = commit.locks();
+            this.growthBytes = commit.growthBytes();
+            this.pass = commit.pass();
             this.submittedNanos = nowNanos;
             this.caller = commit.caller();
         }
     }
+
+    private record Proposal(Pending pending, byte[] command) {}
 
     private final EngineContext context;
     private final long registration;
@@ -58,7 +69,7 @@ final class DiskCommits implements DiskLog {
     private final Long2LongHashMap highestSequences = new Long2LongHashMap(0);
 
     private final Map<CallId, Pending> unanswered = new HashMap<>();
-    private final Deque<Pending> toPropose = new ArrayDeque<>();
+    private final Deque<Proposal> toPropose = new ArrayDeque<>();
     private final Long2ObjectHashMap<Pending> byIndex = new Long2ObjectHashMap<>();
     private long publishedThrough;
     private volatile long outcomeBytes;
@@ -120,10 +131,13 @@ final class DiskCommits implements DiskLog {
         Pending pending = new Pending(commit, context.clock().nowNanos());
         unanswered.put(commit.call(), pending);
         noteSequence(commit.call());
+        var command = new DiskCommand.Commit(
+                registration, commit.call(), commit.result(), commit.schemaChange(), commit.writes());
+        Proposal proposal = new Proposal(pending, command.encode());
         if (sequencer.isAllCommitted()) {
-            toPropose.add(pending);
+            toPropose.add(proposal);
         } else {
-            sequencer.afterCommit(() -> toPropose.add(pending));
+            sequencer.afterCommit(() -> toPropose.add(proposal));
         }
     }
 
@@ -141,11 +155,8 @@ final class DiskCommits implements DiskLog {
             settler.settlePublished();
         }
         while (!toPropose.isEmpty()) {
-            Pending pending = toPropose.removeFirst();
-            Commit commit = pending.commit;
-            var command = new DiskCommand.Commit(
-                    registration, commit.call(), commit.result(), commit.schemaChange(), commit.writes());
-            byIndex.put(context.logs().proposeDisk(command.encode()), pending);
+            Proposal proposal = toPropose.removeFirst();
+            byIndex.put(context.logs().proposeDisk(proposal.command), proposal.pending);
         }
     }
 
@@ -162,10 +173,11 @@ final class DiskCommits implements DiskLog {
             long position = sequencer.publish(index, commit);
             Pending pending = byIndex.remove(index.longValue());
             if (pending != null) {
-                locks.release(pending.commit.locks());
-                room.reserve(-pending.commit.growthBytes());
-                pending.commit.pass().leave();
-                sequencer.afterCommit(() -> answer(pending, position));
+                locks.release(pending.locks);
+                room.reserve(-pending.growthBytes);
+                pending.pass.leave();
+                byte[] result = commit.result();
+                sequencer.afterCommit(() -> answer(pending, position, result));
             }
             sequencer.proposeIfLarge();
         });
@@ -173,15 +185,15 @@ final class DiskCommits implements DiskLog {
 
     /** At the end of the registration. */
     void stop() {
-        unanswered.values().forEach(pending -> pending.commit.pass().leave());
+        unanswered.values().forEach(pending -> pending.pass.leave());
         context.diskLine().setOpen(true);
     }
 
-    private void answer(Pending pending, long position) {
-        CallId id = pending.commit.call();
+    private void answer(Pending pending, long position, byte[] result) {
+        CallId id = pending.call;
         unanswered.remove(id, pending);
         context.counters().countDiskCommit(context.clock().nowNanos() - pending.submittedNanos);
         pending.caller.accept(
-                new Reply.Done(id.sequence(), context.memory().epoch(), position, pending.commit.result()));
+                new Reply.Done(id.sequence(), context.memory().epoch(), position, result));
     }
 }

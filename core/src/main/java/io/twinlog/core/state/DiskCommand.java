@@ -45,14 +45,14 @@ public sealed interface DiskCommand {
             implements DiskCommand {}
 
     default byte[] encode() {
-        int bytes = this instanceof Commit commit ? commit.writes().length + commit.result().length : 0;
+        int bytes = this instanceof Commit commit ? commit.result().length : 0;
         ByteSink out = new ByteSink(bytes + 64).writeByte(FORMAT).writeVarLong(registration());
         switch (this) {
             case Register _ -> out.writeByte(REGISTER);
             case Commit commit -> {
                 commit.call().write(out.writeByte(COMMIT));
                 SchemaChange.write(commit.schemaChange(), out.writeBytes(commit.result()));
-                out.writeBytes(commit.writes());
+                return out.writeVarLong(commit.writes().length).toByteArrayWith(commit.writes());
             }
             case Settle settle ->
                 out.writeByte(SETTLE)

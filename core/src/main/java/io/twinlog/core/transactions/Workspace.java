@@ -146,6 +146,10 @@ public class Workspace {
             return null;
         } catch (Failure failure) {
             return failure;
+        } finally {
+            // Otherwise every worker would keep a megabyte after one large row.
+            newRow.clear();
+            foundRow.clear();
         }
     }
 

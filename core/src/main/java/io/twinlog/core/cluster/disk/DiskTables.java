@@ -69,10 +69,7 @@ public final class DiskTables {
     }
 
     public static byte[] engineCommand(byte[] command) {
-        return new ByteSink(1 + command.length)
-                .writeByte(ENGINE_COMMAND)
-                .writeRaw(command)
-                .array();
+        return new ByteSink(1).writeByte(ENGINE_COMMAND).toByteArrayWith(command);
     }
 
     public static byte[] amendment(Roster next) {

@@ -122,9 +122,12 @@ public final class RaftCodec {
     }
 
     public static byte[] encode(Entry entry) {
-        ByteSink out = new ByteSink(entry.sizeInBytes());
+        ByteSink out = new ByteSink();
         writeHeader(entry, out);
-        return out.writeOptionalBytes(entry.payload()).toByteArray();
+        byte[] payload = entry.payload();
+        return payload == null
+                ? out.writeOptionalBytes(null).toByteArray()
+                : out.writeVarLong(payload.length + 1L).toByteArrayWith(payload);
     }
 
     private static void writeHeader(Entry entry, ByteSink out) {
