@@ -66,6 +66,24 @@ In 0.4.0 the crowd took a node of `1g` past its setting in a build on 32 cores. 
 
 The smaller buffers alone left the node at 1,022 MiB. A limit on each compilation was not tried, because it leaves the largest and hottest methods slow. So the share is now 368 MiB, and memory tables lose 76.
 
+### Two large disk commits at once
+
+`HeavyCrowdTest` ran a node out of heap in a build on 32 cores. Its largest disk commit is 29 MiB: it deletes 15 rows of a megabyte, and both its writes and its result hold the old rows.
+Three heap dumps showed two such commits at once, in about 190 MiB of copies. The line for the disk log was meant to pass them one at a time. But a publish freed its room just before the outbox was counted,
+the count left out results, and it ended before the table store had taken the commit.
+
+Each row is runs of 20 s on machines of eight cores, with the JVM told of 32.
+
+| change | nodes that ran out of heap |
+| --- | --- |
+| None | 4 of 9 |
+| The line stays shut until the table store has the last large commit | 3 of 12 |
+| Also: the lock manager drops its own copy once the entry is made, the encoders copy once and not twice, and workers let go of their last large row | 0 of 13 |
+| The same, with a heap of 300 MiB; of 270 | 0 of 3; 0 of 2 |
+
+The guess was that the first change would be enough. One commit alone still needed most of the heap while it was being copied. The last three changes were not measured apart.
+The test now gives its node 32 MiB less heap than a real one has.
+
 ## Lending
 
 With 1,251 MiB for tables, fixed shares would have left the window, the history and the cache 69 MiB together, for ever. They now borrow

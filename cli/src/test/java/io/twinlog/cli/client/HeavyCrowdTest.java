@@ -12,16 +12,21 @@ import io.twinlog.launcher.NodeSpec;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 class HeavyCrowdTest {
     private static final Duration LOAD = Duration.ofSeconds(20);
 
-    /** The node has the heap that it is shipped with, and exits if that runs out. */
+    /** The node has a large machine's threads, and 32 MiB less heap than it is shipped with. It exits if that runs out. */
+    private static final List<String> JVM_FLAGS =
+            List.of("-XX:ActiveProcessorCount=32", "-Xms320m", "-Xmx320m", "-Xmn64m");
+
     @Test
-    void noMixOfLargeRequestsEndsANodeOrStopsASmallClient(@TempDir Path folder) throws InterruptedException {
-        try (LocalCluster cluster = LocalCluster.up(folder, NodeSpec.onLoopback(1));
+    void noMixOfLargeRequestsEndsANodeOrStopsASmallClient(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) throws InterruptedException {
+        try (LocalCluster cluster = LocalCluster.up(folder, List.of(NodeSpec.onLoopback(1).getFirst().withJvmFlags(JVM_FLAGS)));
                 Twinlog bystander = Twinlog.options(cluster.seatAddresses())
                         .timeout(Duration.ofMinutes(1))
                         .connect()) {
