@@ -25,8 +25,10 @@ class HeavyCrowdTest {
             List.of("-XX:ActiveProcessorCount=32", "-Xms320m", "-Xmx320m", "-Xmn64m");
 
     @Test
-    void noMixOfLargeRequestsEndsANodeOrStopsASmallClient(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) throws InterruptedException {
-        try (LocalCluster cluster = LocalCluster.up(folder, List.of(NodeSpec.onLoopback(1).getFirst().withJvmFlags(JVM_FLAGS)));
+    void noMixOfLargeRequestsEndsANodeOrStopsASmallClient(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder)
+            throws InterruptedException {
+        try (LocalCluster cluster = LocalCluster.up(
+                        folder, List.of(NodeSpec.onLoopback(1).getFirst().withJvmFlags(JVM_FLAGS)));
                 Twinlog bystander = Twinlog.options(cluster.seatAddresses())
                         .timeout(Duration.ofMinutes(1))
                         .connect()) {

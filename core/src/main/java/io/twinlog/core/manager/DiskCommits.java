@@ -193,7 +193,6 @@ final class DiskCommits implements DiskLog {
         CallId id = pending.call;
         unanswered.remove(id, pending);
         context.counters().countDiskCommit(context.clock().nowNanos() - pending.submittedNanos);
-        pending.caller.accept(
-                new Reply.Done(id.sequence(), context.memory().epoch(), position, result));
+        pending.caller.accept(new Reply.Done(id.sequence(), context.memory().epoch(), position, result));
     }
 }

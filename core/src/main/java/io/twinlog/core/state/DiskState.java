@@ -275,7 +275,9 @@ public final class DiskState implements DiskMachine {
         ByteSink value = new ByteSink().writeVarLong(outcome.diskIndex).writeVarLong(outcome.epoch);
         effects.put(
                 outcomeKey(call),
-                value.writeVarLong(outcome.position).writeVarLong(outcome.result.length).toByteArrayWith(outcome.result));
+                value.writeVarLong(outcome.position)
+                        .writeVarLong(outcome.result.length)
+                        .toByteArrayWith(outcome.result));
     }
 
     private void remember(CallId call, Committed outcome) {
