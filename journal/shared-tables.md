@@ -8,7 +8,7 @@ also ran the wave at a third of the speed of hashed ones.
 fast as in 0.2.0, and **the hashed wave 11 to 16% slower**, which misses the aim of no loss. About half of that is the new
 row checksum. On three nodes, whole transactions on ordered tables ran at 0.70 to 0.85 of the hashed rate.
 
-Every figure here is from a 32-core Zen 5 VM that other work kept busy, so take them as ratios within one table.
+Every figure here is from a 32-core Zen 5 VM that other work kept busy, so take them as ratios within one table. The benchmark was a second copy of the wave, and has been removed. It runs in a checkout of 50774584:
 
     home=$(scripts/build-if-changed)
     "$(scripts/find-jdk)/bin/java" "@$home/conf/common.jvm" -cp "$home/lib/*" \

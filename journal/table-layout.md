@@ -18,6 +18,7 @@ large table that is only read by key or by first column.
 `io.twinlog.bench.tables.TableBenchmark` runs the wave's reads and writes on one thread, in batches of 64,
 over 2 million clients, 2 million connections and 1 million subscriptions. Keys are drawn uniformly and
 connection IDs are random, which is the worst case for the caches. The time to make keys is included.
+The benchmark has been removed, and runs in a checkout of 50774584.
 
     home=$(scripts/build-if-changed)
     "$(scripts/find-jdk)/bin/java" "@$home/conf/common.jvm" -cp "$home/lib/*" \

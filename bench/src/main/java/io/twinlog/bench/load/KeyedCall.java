@@ -32,10 +32,6 @@ public abstract class KeyedCall extends Call {
         return new Version(epoch, position);
     }
 
-    public final boolean wrote() {
-        return wrote;
-    }
-
     /** Judges the answer. Every call on the key that comes before it in the serial order has been judged. */
     protected abstract void judge();
 }

@@ -77,8 +77,4 @@ public record Budget(
                 "http_results",
                 new Use(http.results)));
     }
-
-    public long usedBytes() {
-        return use().values().stream().mapToLong(Use::usedBytes).sum();
-    }
 }

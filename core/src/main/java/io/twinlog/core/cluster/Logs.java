@@ -32,9 +32,6 @@ public interface Logs {
     /** When and how much to propose to the memory log. Only under {@link #leadership}. */
     LogFlow flow();
 
-    /** The last entry of the memory log that is known to be committed and is here, whether or not it has been applied. */
-    long committedMemoryIndex();
-
     /** An applied entry of the memory log, if the window still has it. */
     byte @Nullable [] memoryEntry(long index);
 

@@ -117,11 +117,6 @@ public final class MemoryTable {
         return remove(new RowKey(key, keyOffset, keyLength), old);
     }
 
-    /** False only if no row starts with these columns. It costs less than a scan. */
-    public boolean mayHaveGroup(RowKey firstColumns) {
-        return sole.probeGroup(this, firstColumns, false) != ABSENT;
-    }
-
     /**
      * Visits the rows with {@code from <= key < to} that follow {@code after} in the table's order.
      *

@@ -110,10 +110,6 @@ public final class Frame implements Operation {
         compiledBytes += 2 * programBytes;
     }
 
-    public boolean isLoaded() {
-        return plan != null || problem != null;
-    }
-
     /** After each call, since one run can leave tens of MiB here. */
     public void unload() {
         plan = null;

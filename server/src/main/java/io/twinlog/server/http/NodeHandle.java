@@ -20,9 +20,6 @@ public interface NodeHandle {
 
     String name();
 
-    /** The address at which clients and other nodes reach this one. */
-    String address();
-
     /** Null if the node does not use TLS. */
     @Nullable
     SslContext httpTls();

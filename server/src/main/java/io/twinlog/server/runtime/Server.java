@@ -212,11 +212,6 @@ public final class Server implements NodeHandle, AutoCloseable {
     }
 
     @Override
-    public String address() {
-        return settings.cluster().self().address();
-    }
-
-    @Override
     public @Nullable SslContext httpTls() {
         return settings.tls() == null ? null : settings.tls().forHttp();
     }

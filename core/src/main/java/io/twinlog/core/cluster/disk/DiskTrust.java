@@ -80,10 +80,6 @@ public final class DiskTrust {
         return doubt == null || doubt.mayTakePart();
     }
 
-    List<String> awaited() {
-        return awaited;
-    }
-
     DiskTestimony testimony(long flushedTerm) {
         return new DiskTestimony(flushedTerm, trust, doubt == null ? 0 : doubt.fence(), awaited, declaredLost.get());
     }

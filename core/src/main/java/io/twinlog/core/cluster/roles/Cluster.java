@@ -222,12 +222,6 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
     }
 
     @Override
-    public long committedMemoryIndex() {
-        Group group = participant instanceof SeatedNode node ? node.members.memoryGroup() : null;
-        return group == null ? tables.applied() : group.raft.log().commitIndex();
-    }
-
-    @Override
     public LogFlow flow() {
         return Objects.requireNonNull(leading().members.memoryGroup()).control();
     }
