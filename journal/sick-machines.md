@@ -94,3 +94,8 @@ Large probes and trials need feature level 3.
 
 For ten minutes, a machine that was sick is not chosen in place of another sick one, is the last choice for other hand-overs, and stands last in elections.
 It can still win one, since the cluster may need its log. A node that restarts forgets who was sick.
+
+## Large writes passed for a stalled disk
+
+In two of 12 runs of `CrowdTest` with `2g`, on machines whose three nodes shared one disk, the lead moved because a flush took over a second. The crowd's commits are up to 32 MiB, and the tables write each of them again.
+The limit took no account of size. A flush is now late only a second after a disk of 8 MB/s would have taken all recent writes, and at most five seconds after it began. Small writes are judged as before.

@@ -27,6 +27,11 @@ final class DiskLog implements LogStorage {
     private static final int ARCHIVE_ROWS = 10_000;
     private static final int SLOW_FOR_STALLS = 10;
 
+    /** A healthy disk takes at least 8 MB of log a second, beside the tables' own writing of the same rows. */
+    private static final long MOST_NANOS_PER_BYTE = 125;
+
+    private static final int MOST_EXCUSED_STALLS = 4;
+
     private final Context context;
     private final Store store;
     private final Tally tally;
@@ -40,7 +45,10 @@ final class DiskLog implements LogStorage {
     private LogMark start;
     private long storedLastIndex;
     private long flushCount;
-    private long writeBegunAt = Long.MAX_VALUE;
+    /** When a slow but healthy disk would have taken all that has been written. */
+    private long busyUntil = Long.MIN_VALUE;
+
+    private long writeDueAt = Long.MAX_VALUE;
     private @Nullable Runnable heldAcknowledgement;
     private long slowAt = Peer.NEVER;
     private boolean failed;
@@ -79,20 +87,20 @@ final class DiskLog implements LogStorage {
     }
 
     boolean stalled() {
-        return failed || waitedForWriteNanos() > stallNanos;
+        return failed || overdueNanos() > stallNanos;
     }
 
     /** Whether even a slow disk would be better than this one. */
     boolean stuck() {
-        return failed || waitedForWriteNanos() > SLOW_FOR_STALLS * stallNanos;
+        return failed || overdueNanos() > SLOW_FOR_STALLS * stallNanos;
     }
 
     void noteFailure() {
         failed = true;
     }
 
-    private long waitedForWriteNanos() {
-        return Math.max(0, context.now() - writeBegunAt);
+    private long overdueNanos() {
+        return Math.max(0, context.now() - writeDueAt);
     }
 
     /** Whether no recent write has come near a stall. */
@@ -101,7 +109,7 @@ final class DiskLog implements LogStorage {
     }
 
     private boolean slow() {
-        return waitedForWriteNanos() > stallNanos / 2;
+        return overdueNanos() > stallNanos / 2;
     }
 
     @Override
@@ -121,7 +129,10 @@ final class DiskLog implements LogStorage {
             entries.forEach(entry -> batch.put(LogKeys.entry(entry.index()), RaftCodec.encode(entry)));
             storedLastIndex = entries.getLast().index();
         }
-        writeBegunAt = context.now();
+        long now = context.now();
+        busyUntil = Math.min(
+                Math.max(busyUntil, now) + batch.bytes() * MOST_NANOS_PER_BYTE, now + MOST_EXCUSED_STALLS * stallNanos);
+        writeDueAt = busyUntil;
         store.write(batch, true, () -> {
             if (!closed) {
                 tally.raise(++flushCount);
@@ -138,7 +149,7 @@ final class DiskLog implements LogStorage {
             if (slow()) {
                 slowAt = context.now();
             }
-            writeBegunAt = Long.MAX_VALUE;
+            writeDueAt = Long.MAX_VALUE;
             durable.run();
             answered.run();
         }

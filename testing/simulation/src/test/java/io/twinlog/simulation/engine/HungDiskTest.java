@@ -10,9 +10,11 @@ import io.twinlog.client.Result;
 import io.twinlog.client.Twinlog;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.LeaseId;
+import io.twinlog.simulation.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class HungDiskTest extends EngineScenario {
@@ -120,6 +122,21 @@ class HungDiskTest extends EngineScenario {
                 .hasSizeBetween(1, 16);
         assertThat(commits.getFirst()).isNotDone();
         assertFails(commits.getLast(), ErrorCode.TIMED_OUT, "disk log");
+    }
+
+    @Test
+    void theSlowFlushOfALargeCommitMovesNoLeadButAHungOneDoes() {
+        SimulatedNode first = manager();
+        first.logDisk().hang(1_800 * MILLISECOND, false);
+        run(steps -> IntStream.range(0, 12)
+                .forEach(number -> steps.put(DISK, id(numbered(number)).and("data", new byte[1 << 20]))));
+        cluster.runFor(3 * SECOND);
+        assertThat(manager()).isSameAs(first);
+
+        first.logDisk().hang(FOR_EVER, false);
+        run(steps -> steps.put(DISK, id("large").and("data", new byte[1 << 20])));
+        cluster.runFor(2 * SECOND);
+        assertThat(manager()).isNotSameAs(first);
     }
 
     @Test
