@@ -66,6 +66,15 @@ In 0.4.0 the crowd took a node of `1g` past its setting in a build on 32 cores. 
 
 The smaller buffers alone left the node at 1,022 MiB. A limit on each compilation was not tried, because it leaves the largest and hottest methods slow. So the share is now 368 MiB, and memory tables lose 76.
 
+That misses the aim of 1,250 MiB of tables in `2g`, so I tried to win the 76 back. They need a share of about 300. These are the shares that 24 runs of the crowd really took, on four seeds, half at `1g` and half at `2g`:
+
+| compiler threads | median, MiB | most, MiB |
+| --- | --- | --- |
+| Seven, as shipped | 271 | 321 |
+| Four | 258 | 330 |
+
+Fewer compilers help the median and not the worst run. Less room for the holes between rows would give only 10 MiB, since compaction cannot keep them under a 32nd. A node that passes its limit can be killed, so the share stays.
+
 ### Two large disk commits at once
 
 `HeavyCrowdTest` ran a node out of heap in a build on 32 cores. Its largest disk commit is 29 MiB: it deletes 15 rows of a megabyte, and both its writes and its result hold the old rows.

@@ -59,6 +59,12 @@ In those no answer was wrong and no call failed. The others come from the entry 
 | A million rows go within a second of expiring, with the wave's p99 within 10 ms | Missed | 2.8 s and 16.7 ms | [One run on a disturbed machine](expiry-and-keys.md) |
 | Keyed requests and counts are timed | Measured | A keyed put takes 5 to 7 ms; a count of 10,000 rows 2 to 16 ms | [One run](expiry-and-keys.md) |
 
+## An earlier target that is now missed
+
+| target | verdict | figure | how |
+| --- | --- | --- | --- |
+| Memory tables can have 1,250 MiB of `2g` | Missed | 1,175 MiB. Release 0.3.0 allowed 1,251, but a busy node could then pass its setting | [24 runs of the crowd](counted-budget.md#the-share-was-too-small) |
+
 ## The final runs
 
 The rows are in the order in which they ran. Each is `scripts/ladder` and then `failover --rate 350000`. The host wait is the time that all cores waited for the host's, over both.

@@ -113,6 +113,7 @@ class HardInputsTest {
         bystander.takeTurn();
 
         NodeStatus status = venue.status(0);
+        // The aim was 1,250 MiB. journal/counted-budget.md says why the process cannot spare that.
         assertThat(large).isGreaterThanOrEqualTo(1_175L << 20);
         assertThat(status.memory().tableLimitBytes()).isEqualTo(small);
         assertThat(status.memory().tableBytes()).isBetween(small - (16 << 20), small + (1 << 20));
