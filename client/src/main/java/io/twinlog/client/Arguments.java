@@ -71,7 +71,7 @@ public final class Arguments {
         return add(Value.of(value));
     }
 
-    /** For a step that takes its lease from an argument. */
+    /** Adds a lease, for a step that takes its lease from an argument. */
     public Arguments add(Lease lease) {
         return add(lease.value);
     }

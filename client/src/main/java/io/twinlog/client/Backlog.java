@@ -26,7 +26,7 @@ final class Backlog {
         return added - removed <= MOST_BYTES;
     }
 
-    /** On the event thread. */
+    /** Call this on the event thread. */
     void remove(long bytes) {
         counts.setRelease(REMOVED, counts.getPlain(REMOVED) + bytes);
     }

@@ -79,7 +79,7 @@ record Calls(
         new Submission(command, statement, hasEffect, terms, callback).start();
     }
 
-    /** For a read that a commit will check. */
+    /** Makes a read that a commit will check. */
     void readForCheck(Command command, Statement statement, Call.Terms terms, Callback callback) {
         Submission read = new Submission(command, statement, false, terms, callback);
         read.preferFollower();
@@ -99,7 +99,7 @@ record Calls(
         return future;
     }
 
-    /** For a command that carries no program. */
+    /** Sends a command that carries no program. */
     CompletableFuture<Result> call(Command command) {
         try {
             check(command);

@@ -18,7 +18,7 @@ public final class Lease implements AutoCloseable {
         HELD,
         /** No renewal has been confirmed for nearly a TTL, so the cluster may end it. It can become held again. */
         IN_DOUBT,
-        /** For good: it expired, was closed, or went with its epoch. */
+        /** The lease has ended for good. It expired, was closed, or went with its epoch. */
         ENDED
     }
 

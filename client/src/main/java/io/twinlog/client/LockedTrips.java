@@ -82,7 +82,7 @@ final class LockedTrips {
         return failure.epoch() == 0 && failure.code() != ErrorCode.CONFLICT && !(first && neverSent);
     }
 
-    /** It has time of its own, since the transaction's has usually run out. */
+    /** The release has a timeout of its own, since the transaction's has usually run out. */
     private void release() {
         Statement nothing = Piece.EMPTY.statement();
         calls.submit(

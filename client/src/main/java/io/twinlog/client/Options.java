@@ -83,7 +83,7 @@ public final class Options {
         return connect(driver, Holdings.ofOneClient());
     }
 
-    /** For a node's own clients. */
+    /** Connects one of a node's own clients. */
     public Twinlog connect(Driver driver, Holdings holdings) {
         Client client = new Client(driver, new Settings(addresses, readFrom, token, retryRefusals, holdings));
         return new Twinlog(new Calls(client, timeout.toNanos(), 0, null, Call.Terms.ALWAYS));

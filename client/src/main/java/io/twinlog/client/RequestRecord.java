@@ -34,7 +34,7 @@ final class RequestRecord {
     private static final String EXISTS = "the request's key has been used";
 
     private final Twinlog db;
-    /** For what must be noted even if the caller has gone. */
+    /** This view writes what must be noted even if the caller has gone. */
     private final Twinlog regardless;
 
     private final String key;

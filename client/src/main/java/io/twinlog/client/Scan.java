@@ -58,17 +58,17 @@ public record Scan(
         return new Scan(table, name, prefix, from, to, after, limit, origin);
     }
 
-    /** Only rows with these values. */
+    /** Keeps only the rows whose leading columns have these values. */
     public Scan prefix(Columns columns) {
         return new Scan(table, index, columns, from, to, after, limit, origin);
     }
 
-    /** Only rows at or above these values. */
+    /** Keeps only the rows at or above these values. */
     public Scan from(Columns columns) {
         return new Scan(table, index, prefix, columns, to, after, limit, origin);
     }
 
-    /** Only rows below these values. */
+    /** Keeps only the rows below these values. */
     public Scan to(Columns columns) {
         return new Scan(table, index, prefix, from, columns, after, limit, origin);
     }

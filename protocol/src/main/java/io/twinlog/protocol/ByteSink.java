@@ -64,7 +64,7 @@ public final class ByteSink {
         clear(KEPT_BYTES);
     }
 
-    /** The same, for a sink that should keep an array only up to this size. */
+    /** Empties the sink, and keeps its array only up to this size. */
     public void clear(int keptBytes) {
         size = 0;
         if (array.length > keptBytes) {

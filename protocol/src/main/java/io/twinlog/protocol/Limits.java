@@ -49,7 +49,7 @@ public final class Limits {
     public static final int PREPARED_PROGRAMS_PER_CONNECTION = 1024;
     public static final int PREPARED_STEPS_PER_CONNECTION = 100_000;
 
-    /** As they were sent. A program that many connections prepare counts once. */
+    /** Programs count with the size in which they were sent. One that many connections prepare counts once. */
     public static final int PREPARED_BYTES_PER_NODE = 16 << 20;
 
     public static final int WATCHES_PER_CONNECTION = 1024;

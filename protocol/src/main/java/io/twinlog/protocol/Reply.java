@@ -27,7 +27,7 @@ public sealed interface Reply {
     /** Sent before any reply that needs it. Replies on their way may still name a table that it lacks. */
     record SchemaChanged(Schema schema) implements Reply {}
 
-    /** The same, as an edit of the last schema that this connection was sent. */
+    /** Tells of a new schema as an edit of the last one that this connection was sent. */
     record SchemaEdited(SchemaEdit edit) implements Reply {}
 
     /** The node had no room for this prepared program. Calls that name it are refused, and should send it whole. */

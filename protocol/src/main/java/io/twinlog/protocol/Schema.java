@@ -45,7 +45,7 @@ public record Schema(long revision, int nextId, List<Table> tables) {
                 .orElseThrow(() -> ErrorCode.NO_SUCH_TABLE.failure("there is no table " + Failure.quote(name)));
     }
 
-    /** As clients get it. Every credential may see the schema, whatever tables it may read. */
+    /** The schema as clients get it. Every credential may see it, whatever tables that credential may read. */
     public Schema withoutRowData() {
         return new Schema(
                 revision, nextId, tables.stream().map(Schema::withoutRowData).toList());

@@ -21,7 +21,7 @@ public record StoredRow(byte[] key, byte[] value) {
         return at;
     }
 
-    /** The same, or -1 if the value ends before that column. */
+    /** Returns where the column starts, or -1 if the value ends before it. */
     public static int columnStartIfAny(byte[] array, int offset, int length, int column) {
         int at = columnStart(array, offset, 0);
         for (int i = 0; i < column && at < offset + length; i++) {

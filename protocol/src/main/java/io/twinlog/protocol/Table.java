@@ -129,7 +129,7 @@ public final class Table {
                 && (count == columns.size() || isAdded(slotOf(columns.get(count).name())));
     }
 
-    /** With the columns that it has now. */
+    /** The table's definition with the columns that it has now. */
     public TableDefinition definition() {
         return definition;
     }

@@ -26,10 +26,10 @@ final class Election {
     private final Tuning tuning;
     private final Set<Member> preVotes = new HashSet<>();
     private final Set<Member> votes = new HashSet<>();
-    /** Until then a leader is presumed alive, and pre-votes are refused. */
+    /** Until this time a leader is presumed alive, and pre-votes are refused. */
     private long loyalUntil = NEVER_HEARD;
 
-    /** No log behind this gets our vote, even if ours is. */
+    /** A candidate whose log is behind this position gets no vote, even if our own log is behind it too. */
     private Position floor = Position.START;
 
     private boolean reluctant;

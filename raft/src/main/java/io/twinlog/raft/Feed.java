@@ -49,7 +49,7 @@ final class Feed {
         /** The followers that it goes through; none once the leader has sent it itself. */
         List<Feed> relays = List.of();
 
-        /** Kept while they may have to be sent again. */
+        /** The entries are kept for as long as they may have to be sent again. */
         List<Entry> entries = List.of();
 
         InFlight(Position previous, List<Entry> sent, long sentAt) {
@@ -312,7 +312,7 @@ final class Feed {
         return heartbeatsWaited * tuning.heartbeatNanos() <= grace + oldest.bytes * NANOS_PER_BYTE;
     }
 
-    /** One that is about to be sent more entries gets it with those. */
+    /** A follower that is about to be sent more entries learns of the commit from those. */
     boolean lacksCommit() {
         return !copying && !(isBehind() && hasRoom()) && sentCommit < Math.min(log.commitIndex(), sentIndex);
     }

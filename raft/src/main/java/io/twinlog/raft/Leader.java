@@ -122,7 +122,7 @@ final class Leader {
         }
     }
 
-    /** Only a member of another history can. It finds that out from our entries. */
+    /** Only a member of another history can claim that. It finds out from our entries. */
     private boolean claimsMoreThanWeHold(Message.Reply reply) {
         return switch (reply) {
             case Accepted accepted -> accepted.matched() > log.lastIndex();

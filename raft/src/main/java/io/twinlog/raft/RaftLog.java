@@ -20,7 +20,7 @@ public final class RaftLog {
      * hold them. The base may be further on: a crash can keep an applied entry and lose the term that committed it.
      */
     private long provenIndex;
-    /** By the index of the entry that brought each one. The first is in force at the base. */
+    /** Each configuration, by the index of the entry that brought it. The first is in force at the base. */
     private final TreeMap<Long, Configuration> configurations = new TreeMap<>();
 
     public RaftLog(Position base, Configuration atBase, List<Entry> entries) {

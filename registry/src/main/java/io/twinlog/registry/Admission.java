@@ -32,7 +32,7 @@ public final class Admission {
         return result.row(claim).map(Owner::of);
     }
 
-    /** For the results of your own steps. */
+    /** The result of the admission's transaction, with those of your own steps. */
     public Result result() {
         return result;
     }

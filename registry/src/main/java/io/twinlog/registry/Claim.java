@@ -15,10 +15,10 @@ public final class Claim {
     /** The position that the broker had seen when it sent an admission. When a row is put back, that of its admission. */
     static final Expression SEEN = Terms.arg(4);
 
-    /** Only in an admission's later tries: a position that the log had not passed when it began. */
+    /** A position that the log had not passed when the admission began. Only its later tries have one. */
     static final Expression BEGAN_BY = Terms.arg(5);
 
-    /** Only when a row is put back: the version of its admission. */
+    /** The version of the connection's admission. It is given only when a row is put back. */
     static final Expression ADMITTED_AT = Terms.arg(5);
 
     private Claim() {}

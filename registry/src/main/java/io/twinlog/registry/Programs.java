@@ -99,7 +99,7 @@ final class Programs {
     final Restoration recheck;
 
     final Prepared release;
-    /** It is run for its version, which is later than the present owner's. */
+    /** This program is run only for its version, which is later than the present owner's. */
     final Prepared look;
 
     private final String broker;

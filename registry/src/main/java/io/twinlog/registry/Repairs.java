@@ -24,7 +24,7 @@ final class Repairs {
         this.threads = threads;
     }
 
-    /** From any thread. */
+    /** Any thread may call this. */
     void add(Registration registration) {
         waiting.add(registration);
         if (!woken.getAndSet(true)) {

@@ -29,7 +29,7 @@ public record OpenFileBudget(int limit) {
         return this;
     }
 
-    /** For the files of each of the two stores. */
+    /** The number of files that each of the two stores may open. */
     public int storeFiles() {
         return Math.min(AMPLE_STORE_FILES, limit / 8);
     }
@@ -42,7 +42,7 @@ public record OpenFileBudget(int limit) {
         return Math.min(MOST_HTTP, 2 * tenthOfConnections());
     }
 
-    /** From the clients that serve HTTP callers, or the application around the node, to other nodes. */
+    /** The sockets to other nodes of the clients that serve HTTP callers, or the application around the node. */
     public int ownClientSockets() {
         return tenthOfConnections();
     }

@@ -46,7 +46,7 @@ public abstract class Call extends Flight {
 
     private final @Nullable Statement statement;
     Command command;
-    /** Set while a lock manager may have it. */
+    /** It is set while a lock manager may have the call. */
     Request.@Nullable FirstSent firstSent;
 
     /** The schema that the client knew when it sent the call. */
@@ -56,7 +56,9 @@ public abstract class Call extends Flight {
     boolean resent;
 
     Reply.@Nullable Failed lastRefusal;
-    /** In the queue for the lock manager, lowest first. Zero until it has joined. */
+    /**
+     * Its place in the queue for the lock manager, where the lowest goes first. It is zero until the call has joined.
+     */
     long place;
 
     boolean prefersFollower;
@@ -142,7 +144,7 @@ public abstract class Call extends Flight {
         return Math.min(timeout / 10, LONGEST_MARGIN);
     }
 
-    /** It must not begin to run from this moment on. */
+    /** The call must not begin to run from this moment on. */
     final long runBy() {
         return deadline - margin();
     }

@@ -64,12 +64,12 @@ public final class Catalog {
         return newest;
     }
 
-    /** For rows whose columns are named as they are at each moment. */
+    /** Names the columns of rows as the newest schema does at each moment. */
     public Names newestNames() {
         return newestNames;
     }
 
-    /** For rows that were made under this schema. */
+    /** Names the columns of rows that were made under this schema. */
     public Names namesOf(Schema schema) {
         return new Names(schema, schema);
     }

@@ -21,7 +21,7 @@ public final class ClientCore {
 
     /** Hears of what affects more than one call. */
     public interface Observer {
-        /** Not called for the first epoch that the client sees. */
+        /** Reports each change of epoch, but not the first epoch that the client sees. */
         void onNewEpoch(long epoch);
 
         default void onClientClosed() {}

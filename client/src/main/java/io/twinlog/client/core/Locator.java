@@ -104,7 +104,7 @@ final class Locator {
         }
     }
 
-    /** Whether it is a detour that there is no longer any use for. */
+    /** Whether the connection is a detour that is no longer needed. */
     boolean isNeedless(Connection connection, long now) {
         return connection.node.isDetour && connection != manager && isSettled(now);
     }

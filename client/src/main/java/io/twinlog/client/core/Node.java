@@ -16,7 +16,7 @@ final class Node {
     /** Why the last connection ended, until another is welcomed. */
     @Nullable
     String problem;
-    /** Set with the problem if the node turned this client away. */
+    /** It is set together with the problem, if the node turned this client away. */
     Reply.@Nullable Rejected rejection;
 
     long reconnectAt;

@@ -15,7 +15,7 @@ final class SentCalls {
     private static final int FIRST_SLOTS = 16;
     private static final int WARMED_TOGETHER = 16;
 
-    /** All have numbers below {@link #start}, and the lowest comes first. */
+    /** These calls all have numbers below {@link #start}, and the lowest comes first. */
     private final Map<Long, Call> passed = new LinkedHashMap<>();
 
     private @Nullable Call[] ring = new Call[FIRST_SLOTS];
@@ -35,7 +35,7 @@ final class SentCalls {
         return size() == 0;
     }
 
-    /** Its sequence number must be higher than any before it. */
+    /** The call's sequence number must be higher than any before it. */
     void add(Call call) {
         while (inRing > 0 && call.sequence - start >= ring.length) {
             if (inRing > ring.length / 4) {
@@ -118,7 +118,7 @@ final class SentCalls {
         return found;
     }
 
-    /** Those that match, in order. They stay here. */
+    /** Lists the calls that match, in order, without removing them. */
     List<Call> matching(Predicate<Call> which) {
         List<Call> found = below(Long.MAX_VALUE, Integer.MAX_VALUE);
         found.removeIf(which.negate());

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One watch, and how far it has got. It lives on across the nodes that serve it in turn. */
 public final class Subscription {
-    /** Called on the event thread, in order. It must not throw. */
+    /** The listener is called on the event thread, in order. It must not throw. */
     public interface Listener {
         void onStarted(Version after);
 

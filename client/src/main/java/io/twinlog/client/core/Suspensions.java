@@ -28,7 +28,7 @@ final class Suspensions {
         return look().totalNanos();
     }
 
-    /** On the driver's steady clock. */
+    /** The time is on the driver's steady clock. */
     long lastNoticedAt() {
         return look().lastNoticedAt();
     }

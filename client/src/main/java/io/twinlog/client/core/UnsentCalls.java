@@ -37,7 +37,7 @@ final class UnsentCalls {
         }
     }
 
-    /** Those that go first or have been here before. Only they need sorting, which is slow for a long backlog. */
+    /** The calls that go first or have been here before. Only they are sorted, since sorting a long backlog is slow. */
     private final Queue<Call> ahead = new PriorityQueue<>(Comparator.comparingLong(call -> call.place));
 
     private final Queue<Call> fresh = new ArrayDeque<>();

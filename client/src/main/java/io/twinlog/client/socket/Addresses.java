@@ -51,7 +51,7 @@ public final class Addresses {
                 .toList();
     }
 
-    /** To be told of each attempt to connect that was refused or got no answer. */
+    /** Call this for each attempt to connect that was refused or got no answer. */
     public static void noteFailure(InetSocketAddress tried) {
         if (FAILED_VERSIONS.size() >= HostNames.MAX_NAMES) {
             FAILED_VERSIONS.clear();

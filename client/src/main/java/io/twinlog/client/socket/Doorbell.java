@@ -6,12 +6,12 @@ import java.util.concurrent.locks.LockSupport;
 
 /** Wakes an event thread, at the cost of a system call only if it is asleep. */
 final class Doorbell {
-    /** From the most to the least alert. */
+    /** The thread's states, from the most alert to the least. */
     enum State {
         AWAKE,
         /** Awake, with a task that must not wait for a nap. */
         URGED,
-        /** In a select that will soon end by itself. */
+        /** The thread is in a select that will soon end by itself. */
         NAPPING,
         SELECTING,
         PARKED

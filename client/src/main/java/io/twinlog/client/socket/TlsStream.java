@@ -18,7 +18,7 @@ final class TlsStream implements Stream {
     private final SocketChannel channel;
     private final SSLEngine engine;
     private final int recordBytes;
-    /** Both are kept ready for filling. */
+    /** This buffer and the next are kept ready for filling. */
     private final ByteBuffer received;
 
     private final ByteBuffer unsent;

@@ -61,7 +61,7 @@ public record Budget(
         }
     }
 
-    /** By the name of each pool. */
+    /** Reports the use of each pool, by its name. */
     public Map<String, Use> use() {
         return new TreeMap<>(Map.of(
                 "requests",

@@ -95,7 +95,10 @@ public final class Line {
 
         private Caller() {}
 
-        /** Before its next call come its own, and as much again of each other caller's. */
+        /**
+         * Estimates the wait of this caller's next call. Its own calls come first, and as much again of each other
+         * caller's.
+         */
         private long forecastNanos() {
             double ahead = Math.min((double) Line.this.waitingWeight, (double) waitingWeight * waitingCallers);
             return (long) ((double) passageNanos * ahead / (double) capacity);

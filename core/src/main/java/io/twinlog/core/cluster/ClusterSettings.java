@@ -124,7 +124,7 @@ public record ClusterSettings(
         }
     }
 
-    /** For the node in the named seat. */
+    /** The default settings of the node in the named seat. */
     public static ClusterSettings defaults(String name, List<Seat> seats) {
         Seat self = seats.stream()
                 .filter(seat -> seat.name().equals(name))

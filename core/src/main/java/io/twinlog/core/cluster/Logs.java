@@ -64,7 +64,7 @@ public interface Logs {
     /** The address of the node that is, or is about to be, the lock manager; empty if none is known. */
     String leaderAddress();
 
-    /** Those of all seats, this node's too. */
+    /** The addresses of all seats, including this node's. */
     List<String> seatAddresses();
 
     /** All seats, those that are leaving too, each at the address by which this node knows it. */
@@ -79,7 +79,7 @@ public interface Logs {
     /** Gives up this disk's vote, sets its files aside and rejoins as a stranger. Not from within a call of a machine. */
     void rebuildDisk(String reason);
 
-    /** In one line for users, why there is no lock manager, naming any silent seats and the command that helps. */
+    /** Says in one line why there is no lock manager, and names any silent seats and the command that helps. */
     String whyUnavailable();
 
     /** Names the disks that keep the disk log from committing, because they are full or hang; empty if none do. */

@@ -15,7 +15,9 @@ public final class Batch {
     public interface Holder {
         void onCommitted();
 
-        /** Comes before either, once the entries so far hold all that the batch wrote or read. */
+        /**
+         * Runs once the entries so far hold all that the batch wrote or read, and before it commits or is abandoned.
+         */
         default void onGathered() {}
 
         /** The registration has ended. The batch may still commit under the next, which will answer for it. */
@@ -50,7 +52,7 @@ public final class Batch {
         undo.truncate(0);
     }
 
-    /** Once its records are in an entry or undone: lets go of the memory that a large transaction has left. */
+    /** Frees the memory that a large transaction has left. Its records must be in an entry by now, or undone. */
     public void shrink() {
         records.clear(KEPT_BYTES);
         undo.clear(KEPT_BYTES);

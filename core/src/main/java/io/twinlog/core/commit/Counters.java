@@ -32,7 +32,7 @@ public final class Counters {
             Latencies.Totals memoryLatency,
             Latencies.Totals diskLatency) {}
 
-    /** From any thread. */
+    /** Any thread may call this. */
     public void countReads(int count) {
         reads.add(count);
     }
@@ -50,12 +50,12 @@ public final class Counters {
         diskLatency.count(waitedNanos, 1);
     }
 
-    /** From any thread. */
+    /** Any thread may call this. */
     public void countWound() {
         wounds.increment();
     }
 
-    /** From any thread. */
+    /** Any thread may call this. */
     public void countFailure(ErrorCode code) {
         failures.get(code.ordinal()).increment();
     }

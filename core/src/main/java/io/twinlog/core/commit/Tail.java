@@ -38,7 +38,7 @@ public final class Tail {
     /** How much more the workers may hand over. */
     private volatile long roomBytes;
 
-    /** By worker, the batches that wait for the groups of others. Only the loop uses them. */
+    /** Each worker's batches that wait for the groups of others. Only the loop uses them. */
     private final List<Deque<Batch>> incomplete;
 
     private long incompleteBytes;
@@ -60,7 +60,7 @@ public final class Tail {
         return before;
     }
 
-    /** On a worker, before it leaves the gate. */
+    /** A worker hands its batch to the loop before it leaves the gate. */
     public void hand(Batch batch) {
         long weight = weight(batch);
         handed.add(batch);
@@ -98,12 +98,12 @@ public final class Tail {
         return first != NOBODY && first != worker;
     }
 
-    /** On the loop, at the gate, after it has taken a position of its own. */
+    /** The loop calls this with the gate shut, after it has taken a position of its own. */
     public void moveTo(long newPosition) {
         position.set(POSITION, newPosition);
     }
 
-    /** On the loop, at the gate: the last position taken. */
+    /** The last position that was taken. Call this on the loop, with the gate shut. */
     public long position() {
         return position.get(POSITION);
     }

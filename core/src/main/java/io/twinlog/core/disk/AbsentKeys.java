@@ -94,7 +94,7 @@ final class AbsentKeys {
 
     private final Int2ObjectHashMap<Table> tables = new Int2ObjectHashMap<>();
     private final Deque<Table> byAge = new ArrayDeque<>();
-    /** Those whose credit has reached a page. */
+    /** The tables that have earned enough credit for a page to be read. */
     private final Deque<Table> due = new ArrayDeque<>();
 
     private @Nullable Request request;
@@ -107,7 +107,7 @@ final class AbsentKeys {
         this.mostWords = Math.max(1, mostBytes / Long.BYTES);
     }
 
-    /** From inside the gate. True only if the table has no such row. */
+    /** Returns true only if the table has no such row. The caller must be inside the gate. */
     boolean rulesOut(int tableId, RowKey key) {
         KeyFilter filter = complete.get(tableId);
         return filter != null
@@ -141,7 +141,7 @@ final class AbsentKeys {
         }
     }
 
-    /** At the gate, for each write that is published. */
+    /** Takes note of a published write. The gate must be shut. */
     void follow(Writes write) {
         Table table = tables.get(write.tableId());
         KeyFilter filter = table == null ? null : table.filter;
@@ -157,7 +157,7 @@ final class AbsentKeys {
         }
     }
 
-    /** At the gate, when writes may have been missed. */
+    /** Forgets everything, because writes may have been missed. The gate must be shut. */
     void clear() {
         byAge.forEach(this::drop);
         byAge.clear();

@@ -79,7 +79,7 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
         this.maxRecentBytes = maxRecentBytes;
     }
 
-    /** For one more thread. */
+    /** Makes a reader for one more thread. */
     public Reader newReader() {
         return new Reader();
     }
@@ -93,7 +93,7 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
         return cache.keysFrom(cursor);
     }
 
-    /** Those of another node's cached rows and prefixes that this cache lacks. */
+    /** Picks out the rows and prefixes that another node has cached and this one has not. */
     public List<Wanted> uncached(CachedKeys page) {
         return page.keys().stream()
                 .filter(key -> !cache.holds(page.cacheTable(), key))

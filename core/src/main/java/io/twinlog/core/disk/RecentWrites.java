@@ -60,7 +60,7 @@ final class RecentWrites {
         return maxBytes;
     }
 
-    /** It holds from the next write on. */
+    /** The new limit holds from the next write on. */
     void setMaxBytes(long bytes) {
         maxBytes = bytes;
     }

@@ -97,7 +97,7 @@ final class RowCache {
         }
     }
 
-    /** Follows a write, if it holds the row. */
+    /** Applies a write to the cached row, if there is one. */
     void update(Writes write) {
         Table table = tables.get(write.tableId());
         if (table != null) {
@@ -211,7 +211,7 @@ final class RowCache {
         }
     }
 
-    /** With the table's own cost for a row. */
+    /** The bytes that a row takes, including the table's own overhead. */
     private static long weight(RowKey key, int valueLength) {
         return key.length() + valueLength + 32L;
     }

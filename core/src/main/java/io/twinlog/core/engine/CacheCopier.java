@@ -44,7 +44,7 @@ final class CacheCopier {
         this.fetcher = fetcher;
     }
 
-    /** On an heir. Returns the nanoseconds until it has more to do. */
+    /** Runs only on an heir. Returns the nanoseconds until it has more to do. */
     long poll(long nowNanos) {
         String leader = logs.leaderAddress();
         if (leader.isEmpty() || logs.featureLevel() < FeatureLevel.RELEASE_0_4) {

@@ -107,7 +107,7 @@ public final class Engine implements MemoryMachine, Desk, AutoCloseable {
         return workers.getLast();
     }
 
-    /** After the hello. */
+    /** Runs once a connection's hello has been accepted. */
     public void onWelcomed(ClientConnection connection, int protocolVersion) {
         links.add(new Link(connection, protocolVersion));
     }
@@ -178,7 +178,7 @@ public final class Engine implements MemoryMachine, Desk, AutoCloseable {
         return false;
     }
 
-    /** Comes before the logs' turn, so that a node whose copy has proved too large for it never reports whole tables. */
+    /** Runs before the logs' turn, so that a node whose copy has proved too large for it never reports whole tables. */
     public void beginPass() {
         shares.poll(clock.nowNanos());
         letWorkersIn();
@@ -210,12 +210,14 @@ public final class Engine implements MemoryMachine, Desk, AutoCloseable {
         return wait;
     }
 
-    /** In each pass of a node that may be the next lock manager. Returns the nanoseconds until it has more to do. */
+    /**
+     * Runs in each pass of a node that may be the next lock manager. Returns the nanoseconds until it has more to do.
+     */
     public long keepCacheWarm() {
         return cacheCopier.poll(clock.nowNanos());
     }
 
-    /** Comes before the gate opens, so that one shutting serves the transactions and the cache. */
+    /** Runs before the gate opens, so that shutting it once serves both the transactions and the cache. */
     private long tendDiskRows(long nowNanos) {
         long written = logs.replicaSource() != null ? memory().committed().publishedDiskIndex() : disk.writtenThrough();
         return diskRows.poll(nowNanos, written);

@@ -37,7 +37,10 @@ final class FollowerReads implements StoreReader.Relief {
         int rowsInFlight;
         long restsUntilNanos = Long.MIN_VALUE;
 
-        /** Follows the speed of its disk, so that its answers come well within {@link #PATIENCE_NANOS}. */
+        /**
+         * The window follows the speed of the follower's disk, so that its answers come well within {@link
+         * #PATIENCE_NANOS}.
+         */
         int window = LEAST_ROWS_IN_FLIGHT;
 
         Follower(String address) {

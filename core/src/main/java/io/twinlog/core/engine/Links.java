@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class Links {
 
     private final Map<ClientConnection, Link> links = new LinkedHashMap<>();
-    /** Those that have asked to attach here. With the request while it waits for this node's registration. */
+    /** The links that have asked to attach here. Each has its request while that waits for this node's registration. */
     private final Map<Link, Optional<Request.Attach>> attaching = new LinkedHashMap<>();
 
     private boolean waitingAttach;
@@ -30,7 +30,7 @@ final class Links {
         links.put(link.connection(), link);
     }
 
-    /** For a session that has been welcomed. */
+    /** The connection must have been welcomed. */
     Link of(ClientConnection connection) {
         return Objects.requireNonNull(links.get(connection));
     }

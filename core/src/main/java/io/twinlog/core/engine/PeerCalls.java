@@ -19,7 +19,10 @@ final class PeerCalls {
     private static final long FORGET_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     enum Question {
-        /** To the lock manager: one more than a position that is committed and covers all that is acknowledged, or 0. */
+        /**
+         * Asks the lock manager for a committed position that covers all that is acknowledged. The answer is that plus
+         * one, or zero if it has none.
+         */
         CONFIRMED_POSITION(Lane.CONTROL),
         /** From a read replica or the lock manager: rows of the table store. A limit on their bytes may follow. */
         DISK_ROWS(Lane.BULK),

@@ -99,7 +99,7 @@ final class WatchStarts {
                 .forEach(this::end);
     }
 
-    /** They were waiting under other rules. */
+    /** Refuses the watches that are waiting, since they began to wait under other rules. */
     void refuseAll() {
         List.copyOf(waiting.values())
                 .forEach(start -> refuse(start, ErrorCode.UNAVAILABLE.failure("this node's role has just changed")));

@@ -18,7 +18,7 @@ final class Comparison {
     private final Map<Integer, String> names;
     private final List<VerifyReport.TableResult> tables = new ArrayList<>();
 
-    /** By node, the tables in which a majority of the seats agrees against it. */
+    /** For each node, the tables in which a majority of the seats agrees against it. */
     private final Map<String, List<TableRef>> outvoted = new HashMap<>();
 
     /** @param names those of tables and indexes, by id */

@@ -24,7 +24,7 @@ final class Inquiry {
     private final Logs logs;
     private final long giveUpAt;
 
-    /** By address. */
+    /** The answers so far, by the address of the node that gave each. */
     private final Map<String, Long> answers = new HashMap<>();
 
     private long askAt;

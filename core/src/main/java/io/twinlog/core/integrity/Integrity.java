@@ -91,7 +91,7 @@ public final class Integrity {
         wake();
     }
 
-    /** To be called while the memory tables are whole, and stand exactly at the mark. */
+    /** Call this while the memory tables are whole and stand exactly at the mark. */
     public void onMark(byte[] encoded) {
         MemoryState state = memory.get();
         switch (Mark.decode(encoded)) {

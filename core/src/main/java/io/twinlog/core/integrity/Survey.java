@@ -98,7 +98,7 @@ final class Survey {
         }
     }
 
-    /** Whether its findings are whole, and of the tables that the node still has. */
+    /** Whether the survey's findings are whole, and are of the tables that the node still has. */
     boolean stands() {
         return stage == Note.Stage.FINISHED;
     }

@@ -10,7 +10,7 @@ import java.util.List;
  * @param tables every table and index that has rows on some node, or is a memory table
  */
 public record VerifyReport(Outcome outcome, List<NodeResult> nodes, List<TableResult> tables) {
-    /** From best to worst. */
+    /** The outcomes are in order from best to worst. */
     public enum Outcome {
         SAME,
         NOT_COMPARED,

@@ -38,7 +38,7 @@ final class DiskCommits implements DiskLog {
     /** What a node keeps for an outcome beside its result. */
     private static final int OUTCOME_BYTES = 128;
 
-    /** It lacks the writes and the result, since the log has its own copy of them. */
+    /** A commit that is on its way. The writes and the result are left out, since the log has its own copy of them. */
     private static final class Pending {
         final CallId call;
         final LockOwner locks;
@@ -65,7 +65,7 @@ final class DiskCommits implements DiskLog {
     private final LockTable locks;
     private final Room room;
 
-    /** By client, a number that none of its disk commits is above. */
+    /** For each client, a number that none of its disk commits is above. */
     private final Long2LongHashMap highestSequences = new Long2LongHashMap(0);
 
     private final Map<CallId, Pending> unanswered = new HashMap<>();
@@ -183,7 +183,7 @@ final class DiskCommits implements DiskLog {
         });
     }
 
-    /** At the end of the registration. */
+    /** Frees the disk log's line at the end of the registration. */
     void stop() {
         unanswered.values().forEach(pending -> pending.pass.leave());
         context.diskLine().setOpen(true);

@@ -12,7 +12,7 @@ import java.util.function.Consumer;
 final class HeldAnswers {
     private record Answer(Consumer<Reply> caller, Reply reply) {}
 
-    /** Those of the workers, who keep the answers themselves. */
+    /** The workers' batches. The workers keep those answers themselves. */
     final List<Batch> batches = new ArrayList<>();
 
     private final List<Answer> answers = new ArrayList<>();
@@ -45,7 +45,7 @@ final class HeldAnswers {
         return count;
     }
 
-    /** Of the loop's own answers. */
+    /** The size of the loop's own answers. */
     long resultBytes() {
         return resultBytes;
     }

@@ -181,7 +181,7 @@ public final class LeaseCalls {
         return closing.isEmpty() ? Long.MAX_VALUE : nextRetryNanos - nowNanos;
     }
 
-    /** At the end of the registration. */
+    /** Runs at the end of the registration. */
     void stop() {
         closing.forEach(it -> end(it.call));
     }

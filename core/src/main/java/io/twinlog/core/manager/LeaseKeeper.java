@@ -45,9 +45,9 @@ final class LeaseKeeper {
 
     private final LeaseSweeper sweeper;
     private final Silences silences;
-    /** Of every open lease, by its number. */
+    /** The deadline of every open lease, by the lease's number. */
     private final Map<Long, Deadline> deadlines = new HashMap<>();
-    /** The same, but for those of the leases that are being closed. */
+    /** The deadlines in order of time, without those of leases that are being closed. */
     private final NavigableSet<Deadline> upcoming =
             new TreeSet<>(Comparator.comparingLong(Deadline::atNanos).thenComparingLong(Deadline::number));
 
@@ -55,7 +55,7 @@ final class LeaseKeeper {
     private final long startNanos;
     private long lastTickNanos;
 
-    /** Until when the renewals that waited through the last stall may still be on their way. */
+    /** Renewals that waited through the last stall may still be on their way until this time. */
     private long recoveredNanos = Long.MIN_VALUE;
 
     LeaseKeeper(EngineContext context, Sequencer sequencer, OwnCalls ownCalls) {

@@ -129,7 +129,7 @@ public final class LockManager {
         return wait;
     }
 
-    /** Follows {@link #poll}, and does not need the gate. */
+    /** Proposes what is due. It comes after {@link #poll}, and does not need the gate. */
     public void propose(long nowNanos) {
         sequencer.poll(nowNanos);
     }

@@ -160,7 +160,7 @@ public final class SessionKeeper {
         MemoryEntry.closeSession(sequencer.entry(), client.id);
     }
 
-    /** At the end of the registration, when nothing else is worth tidying. */
+    /** Drops every binding at the end of the registration, when nothing else is worth tidying. */
     void dropAll() {
         for (Client client : clients.values()) {
             if (client.link != null) {

@@ -60,7 +60,7 @@ final class Settler {
         }
     }
 
-    /** Those of the committed publishes that no entry of the disk log settles yet. */
+    /** Takes the positions of the committed publishes that no entry of the disk log settles yet. */
     private List<Long> takePositions() {
         NavigableMap<Long, Long> unsettled = context.memory()
                 .outcomes()

@@ -20,10 +20,10 @@ final class Silences {
 
     private final Notes notes;
 
-    /** Those not yet heard from, each with its silence under earlier lock managers. */
+    /** The leases or sessions that have not been heard from, each with its silence under earlier lock managers. */
     private final Map<Long, Long> inheritedNanos = new LinkedHashMap<>();
 
-    /** Those whose note is to be written if they are still silent, and otherwise erased. */
+    /** Each of these gets its note written if it is still silent, and erased otherwise. */
     private final Deque<Long> due = new ArrayDeque<>();
 
     private long nextNoteNanos = FIRST_NOTE_NANOS;

@@ -22,7 +22,7 @@ final class Block {
     /** A part of an index. Its {@link SizeClass} says which. */
     static final int INDEX = 6;
 
-    /** No block of its own, but a place within a row's: see {@link InlineEntry}. */
+    /** This kind has no block of its own, but lies within a row's. See {@link InlineEntry}. */
     static final int INLINE_ENTRY = 7;
 
     static final int HEADER_BYTES = Long.BYTES;

@@ -48,7 +48,7 @@ final class Compactor {
         unfinished = true;
     }
 
-    /** From any thread. */
+    /** Any thread may call this. */
     boolean hasWork() {
         return unfinished || heap.isWasteful();
     }

@@ -40,7 +40,7 @@ final class EntryKeys {
         return bounds[index + 1] > bounds[index];
     }
 
-    /** It is good until the next call. */
+    /** The key is valid until the next call. */
     RowKey get(int index) {
         return current.set(bytes.array(), bounds[index], bounds[index + 1] - bounds[index], 0);
     }

@@ -69,12 +69,12 @@ final class HashIndex {
         return latches.tryTakeExclusive(bucket) ? bucket : 0;
     }
 
-    /** After an insert that left the hash's bucket with this size. Returns true if maintenance must split it. */
+    /** Runs after an insert that left the hash's bucket with this size. Returns true if maintenance must split it. */
     boolean grew(int hash, int bucketSize, Allocator allocator, HeldLatches latches) {
         return bucketSize >= LARGE_BUCKET && !splitWhileFull(hash, allocator, latches);
     }
 
-    /** After a delete that emptied the hash's bucket. */
+    /** Runs after a delete that emptied the hash's bucket. */
     void shrank(int hash, int leastDepth, Allocator allocator, HeldLatches latches) {
         boolean merged = true;
         while (merged && depthOf(hash) > leastDepth && isWorthMerging(hash)) {

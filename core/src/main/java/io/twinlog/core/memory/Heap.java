@@ -152,7 +152,7 @@ final class Heap {
         return handedOutBytes;
     }
 
-    /** From any thread. */
+    /** Any thread may call this. */
     long reservedBytes() {
         return reservedBytes;
     }
@@ -177,7 +177,7 @@ final class Heap {
         return reservedBytes - handedOutBytes - (freshLimit - fresh);
     }
 
-    /** From any thread. */
+    /** Any thread may call this. */
     boolean isWasteful() {
         return wasteful;
     }

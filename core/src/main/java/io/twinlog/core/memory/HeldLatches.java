@@ -97,7 +97,7 @@ final class HeldLatches {
         }
     }
 
-    /** From the thread that splits a leaf, before it ends its change of the leaf that this access held. */
+    /** The thread that splits a leaf calls this, before it ends its change of the leaf that this access held. */
     synchronized void inherit(long latch) {
         inherited.addLong(latch);
         hasInherited = true;

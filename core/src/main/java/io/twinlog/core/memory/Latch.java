@@ -50,7 +50,10 @@ final class Latch {
         return ((word ^ seen) & (VERSION | CHANGING)) == 0;
     }
 
-    /** Only for a thread that no other can race: the exclusive holder, or for an inner node the table's reshaper. */
+    /**
+     * Only a thread that no other can race may call this: the exclusive holder, or for an inner node the table's
+     * reshaper.
+     */
     static void beginChange(long latch) {
         Memory.putLong(latch, Memory.getLong(latch) | CHANGING);
         VarHandle.storeStoreFence();

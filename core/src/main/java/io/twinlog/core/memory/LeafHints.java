@@ -21,7 +21,7 @@ final class LeafHints {
     private static final int KEY = LOWER + 1;
 
     private final TableSet set;
-    /** By a hash of the key: where its hint starts, counted over all the bytes that the ring was ever given. */
+    /** Where each key's hint starts, by a hash of the key. Offsets count all the bytes that the ring was ever given. */
     private long[] starts = {};
 
     /** A hint that starts near the end runs on into spare bytes. */

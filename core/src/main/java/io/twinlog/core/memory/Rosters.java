@@ -78,7 +78,7 @@ final class Rosters {
         return lease;
     }
 
-    /** After a row was written at this address. */
+    /** Runs after a row was written at this address. */
     void enrol(long row, long leaseBefore) {
         long lease = leaseOf(row);
         if (lease != 0 && lease != leaseBefore) {

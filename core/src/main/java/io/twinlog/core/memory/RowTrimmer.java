@@ -32,7 +32,7 @@ final class RowTrimmer {
         }
     }
 
-    /** From any thread. */
+    /** Any thread may call this. */
     boolean hasWork() {
         return !tables.isEmpty();
     }

@@ -20,7 +20,7 @@ final class TableSet {
     final Allocator ownersAllocator = new Allocator(this, Heap.NO_CHUNK);
     /** Rises when the sole owner moves or frees blocks behind their latches. Addresses kept from before are void. */
     long generation;
-    /** Set by a writer that has left a split to maintenance. */
+    /** A writer sets this when it leaves a split to maintenance. */
     volatile boolean hasOverdueSplits;
 
     /** The table that the blocks of {@link Rosters} belong to, or -1 if values carry no leases. */
@@ -28,11 +28,11 @@ final class TableSet {
 
     final Queue<Long> leasesToForget = new ConcurrentLinkedQueue<>();
 
-    /** By lease, for those that were unlisted when they ended. */
+    /** The walk of each lease that had no roster when it ended. */
     private final Long2ObjectHashMap<HeapWalk> walks = new Long2ObjectHashMap<>();
 
     private final AtomicLong reportedBytes = new AtomicLong();
-    /** By holder's bit. */
+    /** Each holder's latches, at the number of its bit. */
     private final @Nullable HeldLatches[] holders = new HeldLatches[Latch.MAX_HOLDERS];
     /** The sole owner's, and then one for each holder's bit that was ever used. Each outlives its access. */
     private volatile Allocator[] allocators = {ownersAllocator};
@@ -165,7 +165,7 @@ final class TableSet {
         return rows;
     }
 
-    /** For the sole owner, before it looks at any roster. */
+    /** The sole owner calls this before it looks at any roster. */
     private void completeRosters() {
         for (Allocator allocator : allocators) {
             ownersAllocator.rosters.addWaitingOf(allocator.rosters);
@@ -208,7 +208,7 @@ final class TableSet {
         return closed ? 0 : reportedBytes.get() + ownersAllocator.tallies.unreportedBytes();
     }
 
-    /** For a latching access, between batches. */
+    /** A latching access calls this between batches. */
     void reportBytes(Tallies tallies, boolean always) {
         long bytes = tallies.unreportedBytes();
         if (bytes != 0 && (always || Math.abs(bytes) >= usedBytes() / UNREPORTED_DIVISOR)) {

@@ -58,7 +58,7 @@ public final class Node implements AutoCloseable {
         return cluster;
     }
 
-    /** They take the clients' sessions. */
+    /** The workers, which take the clients' sessions. */
     public List<Worker> workers() {
         return workers;
     }

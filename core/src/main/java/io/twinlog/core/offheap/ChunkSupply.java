@@ -103,7 +103,7 @@ public final class ChunkSupply {
         }
     }
 
-    /** Those that are lent, in stock or waiting to be released. */
+    /** Counts the chunks that are lent, in stock or waiting to be released. */
     synchronized int mappedChunks() {
         return taken.cardinality();
     }

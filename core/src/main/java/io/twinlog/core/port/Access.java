@@ -5,7 +5,7 @@ import io.twinlog.protocol.program.Program;
 
 /** What one session may do. Each check throws a {@link io.twinlog.protocol.Failure} for what is not allowed. */
 public interface Access {
-    /** For a node that asks for no credentials. */
+    /** Allows everything, for a node that asks for no credentials. */
     Access OPEN = new Access() {
         @Override
         public String principal() {
@@ -35,7 +35,7 @@ public interface Access {
 
     void check(Program program);
 
-    /** For a command that has no program. */
+    /** Checks a command that has no program. */
     void check(Command command);
 
     /** The session has ended. */

@@ -9,9 +9,9 @@ package io.twinlog.core.port;
  */
 public record LifelineEnd(boolean direct, Close first, Close second) {
     public enum Close {
-        /** With a FIN. */
+        /** The connection ended with a FIN. */
         ORDERLY,
-        /** With a reset, or any other error. */
+        /** The connection ended with a reset, or any other error. */
         ABRUPT,
         /** It was still open a second after the other had ended. */
         NONE

@@ -26,7 +26,7 @@ public final class NodeLog extends SubstituteLogger {
         return ScopedValue.where(MUTED, true).call(work::get);
     }
 
-    /** The same task for another thread, which logs only if this one does. */
+    /** Wraps a task for another thread, which then logs only if this thread does. */
     public static Runnable asHere(Runnable task) {
         return MUTED.isBound() ? () -> ScopedValue.where(MUTED, true).run(task) : task;
     }

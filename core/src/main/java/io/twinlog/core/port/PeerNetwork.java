@@ -28,7 +28,7 @@ public interface PeerNetwork {
 
         void onMessage(byte[] message);
 
-        /** The same, for a message at the start of an array that is used again after this call. */
+        /** Takes a message from the start of an array that is used again after this call. */
         default void onMessage(byte[] buffer, int length) {
             onMessage(Arrays.copyOf(buffer, length));
         }

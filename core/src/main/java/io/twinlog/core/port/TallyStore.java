@@ -13,7 +13,7 @@ public interface TallyStore {
     /** Replaces the bytes whole, even if the process is killed meanwhile. */
     void write(byte[] content);
 
-    /** One that lasts as long as the object does. */
+    /** Makes a store that lasts as long as the object does. */
     static TallyStore inMemory() {
         return new TallyStore() {
             private byte[] kept = new byte[0];

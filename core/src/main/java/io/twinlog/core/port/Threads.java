@@ -7,7 +7,7 @@ package io.twinlog.core.port;
 public interface Threads {
     int MOST_WORKERS = 16;
 
-    /** From 1 to {@link #MOST_WORKERS}. */
+    /** The number of workers, from 1 to {@link #MOST_WORKERS}. */
     int workers();
 
     void onLoop(Runnable task);

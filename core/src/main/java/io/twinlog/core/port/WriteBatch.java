@@ -11,7 +11,7 @@ public final class WriteBatch {
 
     public record Delete(byte[] key) implements Change {}
 
-    /** From inclusive, to exclusive. */
+    /** The range includes {@code from} and excludes {@code to}. */
     public record DeleteRange(byte[] from, byte[] to) implements Change {}
 
     private final List<Change> changes = new ArrayList<>();

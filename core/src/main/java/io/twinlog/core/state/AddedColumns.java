@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Gives a row that is older than some of its table's columns their defaults. */
 public final class AddedColumns {
-    /** By column outside the key. */
+    /** The default of each column outside the key. */
     private final byte[][] defaults;
 
     private AddedColumns(Table table) {

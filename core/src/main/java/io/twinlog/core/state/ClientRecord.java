@@ -28,7 +28,7 @@ public final class ClientRecord {
     private long confirmedBelow;
     private long[] unconfirmed = {};
     private long confirmedSinceCompaction;
-    /** From sequence number to offset, for the log up to {@link #indexedBytes}. */
+    /** The offset of each sequence number in the log, up to {@link #indexedBytes}. */
     private @Nullable Map<Long, Integer> index;
 
     private int indexedBytes;
@@ -60,7 +60,7 @@ public final class ClientRecord {
         return sequence < confirmedBelow && (unconfirmed.length == 0 || Arrays.binarySearch(unconfirmed, sequence) < 0);
     }
 
-    /** For a sequence number that is not confirmed. */
+    /** The sequence number must not have been confirmed. */
     public @Nullable Committed outcome(long sequence) {
         if (sequence > highestSequence) {
             return null;

@@ -108,7 +108,7 @@ public final class DiskState implements DiskMachine {
         return earlier.tables().stream().map(TableRef::of).anyMatch(table -> !table.onDisk() && !kept.contains(table));
     }
 
-    /** As of {@link #settledThrough}. */
+    /** The schema as of {@link #settledThrough}. */
     public Schema schema() {
         return schema.get();
     }

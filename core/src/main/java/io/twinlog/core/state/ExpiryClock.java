@@ -103,7 +103,7 @@ public final class ExpiryClock {
         running = new Running(clock, leads.isEmpty() ? byWall : Collections.max(leads));
     }
 
-    /** On the lock manager, from any thread. */
+    /** Any thread of the lock manager may ask. */
     public long nowMillis() {
         Running now = Objects.requireNonNull(running);
         return now.leadMillis() + TimeUnit.NANOSECONDS.toMillis(now.steady().nowNanos());

@@ -15,7 +15,7 @@ public final class IndexedColumns implements IndexColumns {
     private final int[] slots;
     private final int keyColumns;
     private final boolean leavesOutNulls;
-    /** For each of the slots. */
+    /** The default of each slot. */
     private final byte[][] defaults;
 
     public IndexedColumns(Table table, Index index) {

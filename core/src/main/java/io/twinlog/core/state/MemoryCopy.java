@@ -70,7 +70,7 @@ public final class MemoryCopy {
         return next;
     }
 
-    /** To be called when exactly what was read is committed. */
+    /** Call this when exactly what was read is committed. */
     public byte[] content() {
         ByteSink out = new ByteSink(rows.size() + 64).writeBoolean(first);
         if (first) {

@@ -99,12 +99,12 @@ public final class MemoryState {
         return new Cut(position, publishedDiskIndex, schema);
     }
 
-    /** At the tail. */
+    /** The position at the tail of the log. */
     public long position() {
         return position;
     }
 
-    /** At the tail. */
+    /** The position at the tail of the log. */
     public Schema schema() {
         return schema;
     }

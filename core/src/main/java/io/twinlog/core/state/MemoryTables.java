@@ -28,10 +28,10 @@ import org.jspecify.annotations.Nullable;
 public final class MemoryTables {
     private final MemoryStore store;
     private final Gate gate;
-    /** By id. Looked up a dozen times in every transaction. */
+    /** The tables lie in an array by their id, because every transaction looks them up a dozen times. */
     private @Nullable MemoryTable[] tables = new MemoryTable[Schema.FIRST_TABLE_ID];
 
-    /** By the id of an index. */
+    /** Each index, by its id. */
     private final Int2ObjectHashMap<Indexed> indexes = new Int2ObjectHashMap<>();
 
     private record Indexed(MemoryTable rows, IndexedColumns columns) {}

@@ -27,7 +27,9 @@ public final class Outcomes {
     private long unconfirmedBytes;
     private long spareBytes;
 
-    /** The same as of the last whole entry. Workers read it, so it is written far less often. */
+    /**
+     * The size as of the last whole entry. Workers read this field, so it is written far less often than the exact one.
+     */
     private volatile long publishedBytes;
 
     public @Nullable ClientRecord session(long clientId) {
@@ -42,7 +44,7 @@ public final class Outcomes {
         return List.copyOf(sessions.keySet());
     }
 
-    /** From any thread. */
+    /** Any thread may call this. */
     public long unconfirmedBytes() {
         return publishedBytes;
     }
@@ -51,7 +53,10 @@ public final class Outcomes {
         publishedBytes = unconfirmedBytes;
     }
 
-    /** From disk index to position, for at least every committed publish that the disk log has not settled. */
+    /**
+     * The position of each publish, by its disk index. It has at least every committed publish that the disk log has
+     * not settled.
+     */
     public NavigableMap<Long, Long> publishedPositions() {
         return Collections.unmodifiableNavigableMap(publishedPositions);
     }

@@ -26,7 +26,7 @@ final class StoredSchema {
         inOneRow = !schema.tables().isEmpty();
     }
 
-    /** Their rows follow that of the schema, in the order of their ids. */
+    /** The tables' rows must come after the schema's own, in the order of their ids. */
     void loadTable(ByteSource row) {
         List<Table> tables = new ArrayList<>(schema.tables());
         tables.add(Table.read(row));

@@ -35,7 +35,7 @@ final class Compiler {
     private final Schema schema;
     private final KeyedHash memoryHasher;
     private final KeyedHash diskHasher;
-    /** By step number, the table of each row step so far; null for other steps. */
+    /** The table of each step so far, by the step's number. It is null unless that is a row step. */
     private final List<@Nullable Table> rowTables = new ArrayList<>();
 
     private final List<KeyHints.Hint> hints = new ArrayList<>();

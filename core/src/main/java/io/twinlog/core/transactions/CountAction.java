@@ -30,7 +30,7 @@ record CountAction(ScanAction scan, int limit) implements Action {
     private final class Counter implements RowVisitor {
         private int count;
         private long bytes;
-        /** Set once the page is full. */
+        /** It is set once the page is full. */
         private byte @Nullable [] last;
 
         @Override

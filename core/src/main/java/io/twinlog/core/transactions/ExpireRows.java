@@ -35,7 +35,7 @@ public final class ExpireRows implements Operation {
         return new ByteSink().writeByte(0).writeLong(millis).toByteArray();
     }
 
-    /** After the last run: whether it left some that are due. */
+    /** Whether the last run left some rows that are due. */
     public boolean hasMore() {
         return more;
     }

@@ -110,7 +110,7 @@ public final class Frame implements Operation {
         compiledBytes += 2 * programBytes;
     }
 
-    /** After each call, since one run can leave tens of MiB here. */
+    /** Runs after each call, since one run can leave tens of MiB here. */
     public void unload() {
         plan = null;
         problem = null;
@@ -155,12 +155,12 @@ public final class Frame implements Operation {
         }
     }
 
-    /** Only during a run. */
+    /** The state exists only during a run. */
     MemoryState state() {
         return Objects.requireNonNull(runningIn).state;
     }
 
-    /** Only during a run. */
+    /** The state exists only during a run. */
     ByteSink results() {
         return Objects.requireNonNull(results);
     }
@@ -225,7 +225,7 @@ public final class Frame implements Operation {
         return Arrays.equals(array, given, Values.end(array, given), array, actual, memory.size());
     }
 
-    /** For a step whose rows cannot be referred to. */
+    /** Notes that a step found rows, when later steps cannot refer to those. */
     void foundSome(int step) {
         rowValues[step] = NULL;
     }

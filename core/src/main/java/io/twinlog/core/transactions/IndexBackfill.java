@@ -27,7 +27,7 @@ public final class IndexBackfill implements Operation {
         this.after = after;
     }
 
-    /** After the last run: where the next page starts, or null if there is none. */
+    /** Where the page after the last run's starts, or null if there is none. */
     public byte @Nullable [] next() {
         return next;
     }

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * is locked like any row.
  */
 final class Indexes {
-    /** No lease and no columns. */
+    /** An index entry's value has no lease and no columns. */
     static final byte[] ENTRY_VALUE = {0};
 
     private record Kept(Index index, TableRef entries, IndexedColumns columns) {}

@@ -17,7 +17,7 @@ import java.util.Set;
  * @param dependent those further keys
  */
 record KeyHints(Hint[] early, Hint[] sources, Hint[] dependent) {
-    /** For a key that no step reads. */
+    /** Stands for the step of a key that no step reads. */
     static final int NO_STEP = -1;
 
     /**

@@ -50,7 +50,7 @@ final class KeyList {
                 currentBytes.writeRaw(bytes.array(), bounds[index], length).array(), 0, length, RowKey.UNHASHED);
     }
 
-    /** To be called before each key is used, in order. Now and then it brings the next rows into the cache together. */
+    /** Call this before each key is used, in order. Now and then it brings the next rows into the cache together. */
     void prefetchFrom(int index, TableRef table, Workspace workspace) {
         int count = Math.min(PREFETCHED, size - index);
         if (index % PREFETCHED != 0 || count < 2 || table.onDisk()) {

@@ -75,7 +75,7 @@ public final class LockingWorkspace extends WritingWorkspace {
                 + needs.stream().mapToLong(need -> need.span().lockBytes()).sum();
     }
 
-    /** Those of the last run. See {@link LockTable#acquire}. */
+    /** Takes the locks that the last run needs. See {@link LockTable#acquire}. */
     public @Nullable LockOwner takeLocks(LockTable locks, LockOwner owner, long nowNanos, long deadlineNanos) {
         try {
             return locks.acquire(owner, needs, nowNanos, deadlineNanos);

@@ -84,7 +84,7 @@ public final class Programs {
         program.plan = null;
     }
 
-    /** At the gate, whenever the schema at the tail changes, so that no plan keeps an old one alive. */
+    /** Runs with the gate shut whenever the schema at the tail changes, so that no plan keeps an old schema alive. */
     public synchronized void onSchemaChanged() {
 
         compiled.keySet().forEach(program -> program.plan = null);

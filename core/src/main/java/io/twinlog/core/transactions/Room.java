@@ -35,7 +35,7 @@ public final class Room {
         this.outcomeBytes = outcomeBytes;
     }
 
-    /** It writes only a change, since workers read this for every commit. */
+    /** The field is written only if it changes, since workers read it for every commit. */
     public void limitTables(long bytes) {
         if (tableBytes != bytes) {
             tableBytes = bytes;

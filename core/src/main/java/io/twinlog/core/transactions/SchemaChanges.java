@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 public final class SchemaChanges {
     private SchemaChanges() {}
 
-    /** For a command that reads or changes the schema. */
+    /** Makes the operation for a command that reads or changes the schema. */
     public static Operation of(Command command) {
         return switch (command) {
             case Command.CreateTable create -> createTable(create.definition());

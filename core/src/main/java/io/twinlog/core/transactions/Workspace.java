@@ -304,7 +304,7 @@ public class Workspace {
                 new ByteSink(old.length));
     }
 
-    /** The same, for a row that no watcher sees, so that any stand-in serves as its old value. */
+    /** Writes a row that no watcher sees, so any stand-in serves as its old value. */
     final void overwrite(TableRef table, byte[] key, byte @Nullable [] value) {
         overwrite(table, key, value, UNREAD);
     }
@@ -325,7 +325,7 @@ public class Workspace {
         return Lease.open(this, new Version(epoch, number), false).principal();
     }
 
-    /** For an operation that is about to change the schema. */
+    /** An operation calls this when it is about to change the schema. */
     LockingWorkspace withLocks() {
         throw readOnly();
     }

@@ -19,7 +19,7 @@ final class Watch {
     private long sentThrough;
     /** Every change up to this position has been taken. */
     long position;
-    /** While it is catching up, the next record of the history. */
+    /** The next record of the history, while the watch is catching up. */
     long nextRecord;
 
     Watch(ClientConnection connection, long sequence, Table table, byte[] prefix, Version after) {

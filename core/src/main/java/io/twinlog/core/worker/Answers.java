@@ -182,7 +182,7 @@ final class Answers implements Batch.Holder {
         return resultEnds[answer] - resultAt(answer);
     }
 
-    /** Once for each run of answers to one session. */
+    /** Charges each session once for a run of its answers. */
     private void chargeResults(int sign) {
         for (int from = 0, last = 0; last < count; last++) {
             Session session = Objects.requireNonNull(sessions[last]);

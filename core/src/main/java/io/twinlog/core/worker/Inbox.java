@@ -142,7 +142,7 @@ final class Inbox {
         return overdraft;
     }
 
-    /** For a session that will not ask for room again soon. */
+    /** Call this when the session will not ask for room again soon. */
     void leaveLine() {
         if (overdraft == null) {
             line.leave();

@@ -46,7 +46,7 @@ final class Intake {
     /** Calls that were taken and must be taken again, before any new one. */
     private final ArrayDeque<Call> returned = new ArrayDeque<>(2);
 
-    /** The same, for those that others wait behind. They go first. */
+    /** The calls to take again that others wait behind. They go first. */
     private final ArrayDeque<Call> awaited = new ArrayDeque<>(0);
 
     private @Nullable Binding binding;
@@ -55,7 +55,7 @@ final class Intake {
     private long confirmedBelow;
     private long[] unconfirmed = NONE;
 
-    /** No later than the moment from which the next calls' timeouts count, if the client has said. */
+    /** The next calls' timeouts count from this moment or a later one, if the client has named it. */
     private long sentAtNanos = Long.MAX_VALUE;
 
     private boolean stalled;
@@ -166,7 +166,7 @@ final class Intake {
             }
             if (call != null && !isShed(call, nowNanos)) {
                 if (isNew && !call.mayHaveRun && session.link().hasLookUps()) {
-                    // It would overtake the calls that were sent again before it.
+                    // This call would overtake those that were sent again before it.
                     putBack(call);
                     stall();
                 } else if (!first && (call.large || !runsHere(call))) {
@@ -421,7 +421,7 @@ final class Intake {
         share.charge(work);
     }
 
-    /** After the calls of its turn have run. */
+    /** Runs after the calls of the session's turn have run. */
     void endTurn() {
 
         if (!stalled && (!awaited.isEmpty() || !returned.isEmpty() || session.inbox.unread() != null)) {
@@ -429,7 +429,7 @@ final class Intake {
         }
     }
 
-    /** While it has no room for replies, it must hold up nobody else. */
+    /** A session that has no room for replies must hold up nobody else. */
     void standAside() {
         awaited.forEach(Call::standAside);
         preparing = Call.leave(preparing);

@@ -128,7 +128,7 @@ final class LockingRuns {
         return true;
     }
 
-    /** One that was expected to write a disk table and has not may have no locks, and so may still meet one here. */
+    /** A call that was expected to write a disk table and did not may hold no locks, so it may still meet one here. */
     private boolean commitInMemory(Call call, LockingWorkspace run, ByteSink result, Answers answers) {
         Transaction transaction = call.transaction;
         LockOwner owner = transaction == null ? null : transaction.owner;

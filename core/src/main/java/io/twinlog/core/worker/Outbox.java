@@ -71,7 +71,7 @@ final class Outbox {
         return !lacks(schema) || place.budget.answers().freeBytes() > 0 || place.schemaFeed.has(schemaRevision, schema);
     }
 
-    /** Comes before any reply that may name one of its tables. */
+    /** Call this before any reply that may name one of the schema's tables. */
     void sendIfNewer(Schema schema) {
         if (lacks(schema) && !closed) {
             writer.framesFor(this);
@@ -82,7 +82,10 @@ final class Outbox {
         }
     }
 
-    /** Comes just before an answer, which takes nothing from the pool if it has a pass. The pass is given up once that has left. */
+    /**
+     * Call this just before an answer. With a pass the answer takes nothing from the pool, and gives the pass up once
+     * it has left.
+     */
     void holdBeside(Line.@Nullable Pass pass, int bytes) {
         if (pass != null) {
             largeAnswer = pass;
@@ -103,7 +106,7 @@ final class Outbox {
         chargedBytes = owed;
     }
 
-    /** For a session that needs no schema. */
+    /** Call this for a session that needs no schema. */
     void sendNoSchema() {
         schemaRevision = Long.MAX_VALUE;
     }

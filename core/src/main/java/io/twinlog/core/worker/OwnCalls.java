@@ -64,7 +64,7 @@ public final class OwnCalls {
         }
     }
 
-    /** At the gate. No more of its calls run, and none is answered. */
+    /** No more of its calls run after this, and none is answered. The gate must be shut. */
     public void close() {
         binding.end();
         unanswered.clear();

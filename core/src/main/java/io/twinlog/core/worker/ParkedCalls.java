@@ -38,7 +38,7 @@ final class ParkedCalls {
     private final class Ticket {
         final Call call;
 
-        /** In the words of an error. */
+        /** What the call waits for, as an error message would say it. */
         final String waitsFor;
 
         Line.@Nullable Pass pass;
@@ -140,7 +140,7 @@ final class ParkedCalls {
         }
     }
 
-    /** At the end of each pass. */
+    /** Runs at the end of each pass. */
     void ask() {
         List<Ticket> tickets = unasked;
         MemoryState memory = unaskedIn;
@@ -197,7 +197,7 @@ final class ParkedCalls {
             return true;
         }
         Ticket ticket = new Ticket(call, "its turn to run");
-        // One that may have run would be refused with an unknown outcome, so it waits for as long as it can.
+        // A call that may have run would be refused with an unknown outcome, so it waits for as long as it can.
         call.runPass = ticket.join(call.session.largeRuns, 1, call.mayHaveRun ? Long.MAX_VALUE : call.deadlineNanos);
         return awaitTurn(ticket, call.runPass);
     }
@@ -284,7 +284,7 @@ final class ParkedCalls {
         call.session.intake.wake(call);
     }
 
-    /** They were waiting under other rules, so each is run again from the start. */
+    /** Runs each parked call again from the start, since it began to wait under other rules. */
     void wakeAll() {
         blocked.clear();
         List.copyOf(parked.values()).forEach(this::wake);

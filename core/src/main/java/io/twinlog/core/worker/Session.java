@@ -83,7 +83,7 @@ public final class Session {
         intake = new Intake(this);
     }
 
-    /** For the store's own calls, which need no hello. */
+    /** Makes a session for the store's own calls, which need no hello. */
     Session(Worker worker, Outlet outlet) {
         this(worker, outlet, Authenticator.OPEN);
         link = new LoopLink(this, Access.OPEN);

@@ -79,7 +79,7 @@ final class Transaction {
         }
     }
 
-    /** For an interactive transaction. */
+    /** Whether an interactive transaction has run out of time. */
     boolean isOver(long nowNanos) {
         return nowNanos >= lifetimeEndNanos
                 || (call == null && nowNanos >= idleEndNanos)

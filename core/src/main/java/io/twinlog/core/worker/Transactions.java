@@ -23,7 +23,7 @@ final class Transactions {
 
     private final Map<Transaction.Id, Transaction> open = new LinkedHashMap<>();
 
-    /** Those that wait for their clients. */
+    /** The transactions that wait for their clients. */
     final Set<Transaction> idle = new HashSet<>();
 
     /** Finds or begins the transaction of a part that is about to run, or throws. */
@@ -54,7 +54,7 @@ final class Transactions {
         return new Transaction.Id(part.session, Objects.requireNonNull(part.binding), part.encoded.transactionId());
     }
 
-    /** Any failure ends a transaction, that of a part which never ran too. */
+    /** Any failure ends a transaction, even the refusal of a part that never ran. */
     void onRefused(Call part) {
         Transaction transaction = part.transaction == null ? open.get(idOf(part)) : null;
         if (transaction != null) {

@@ -62,7 +62,7 @@ public final class Workplace {
         return pong;
     }
 
-    /** In each pass. It writes only what has changed, since workers read all of this. */
+    /** Runs in each pass. It writes only what has changed, since workers read all of this. */
     public void note(boolean isFollowing, long epoch, long diskPosition) {
         if (following != isFollowing) {
             following = isFollowing;

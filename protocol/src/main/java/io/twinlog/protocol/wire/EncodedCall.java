@@ -117,12 +117,12 @@ public final class EncodedCall {
         return ending != null && !firstPart;
     }
 
-    /** For a part. */
+    /** Only a part of an interactive transaction has one. */
     public long transactionId() {
         return transactionId;
     }
 
-    /** For a part. */
+    /** Only a part of an interactive transaction has one. */
     public long age() {
         return age;
     }

@@ -34,7 +34,7 @@ public final class FrameWriter {
         return this;
     }
 
-    /** The same as a {@link Reply.Done}, without making one. */
+    /** Writes a {@link Reply.Done} without making the object. */
     public void addDone(long sequence, long epoch, long position, byte[] result, int offset, int length) {
         ReplyCodec.writeDone(sequence, epoch, position, frameWithRoom()).writeBytes(result, offset, length);
     }

@@ -71,7 +71,7 @@ public final class ReplyCodec {
         }
     }
 
-    /** All of a {@link Reply.Done} but its result. */
+    /** Writes all of a {@link Reply.Done} but its result. */
     static ByteSink writeDone(long sequence, long epoch, long position, ByteSink out) {
         return out.writeByte(DONE).writeVarLong(sequence).writeVarLong(epoch).writeVarLong(position);
     }

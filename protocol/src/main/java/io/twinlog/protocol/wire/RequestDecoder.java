@@ -16,7 +16,7 @@ import io.twinlog.protocol.Version;
 public final class RequestDecoder {
     private RequestDecoder() {}
 
-    /** For the offset of each message in its frame. */
+    /** Checks the offset at which a message starts in its frame. */
     public static void checkStart(int offset) {
         if (offset >= Wire.BATCH_BYTES) {
             throw new MalformedException("a message starts more than " + Wire.BATCH_BYTES + " bytes into a frame");

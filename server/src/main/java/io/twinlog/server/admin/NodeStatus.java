@@ -99,7 +99,7 @@ public record NodeStatus(
             .mapToObj(bucket -> 1L << bucket)
             .toList();
 
-    /** Only on the node's loop. */
+    /** Call this only on the node's loop. */
     public static NodeStatus of(Node node, SecurityStatus security) {
         ClusterStatus cluster = node.cluster().status();
         EngineStatus engine = node.engine().status();

@@ -175,7 +175,10 @@ public final class TwinlogServer implements AutoCloseable {
         return connect(options -> options);
     }
 
-    /** The same with other options, such as a token. It trusts whom the node trusts, whatever the options say of TLS. */
+    /**
+     * Connects with other options, such as a token. The client trusts whom the node trusts, whatever the options say of
+     * TLS.
+     */
     public synchronized Twinlog connect(UnaryOperator<Options> changes) {
         Server server = running();
         Twinlog client = changes.apply(server.clients().options())

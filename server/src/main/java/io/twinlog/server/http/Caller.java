@@ -46,7 +46,7 @@ final class Caller {
         return deadline.applyTo(untimedClient());
     }
 
-    /** For a request that may name its own timeout. */
+    /** The client for a request that may name its own timeout. */
     Twinlog untimedClient() {
         if (gateway == null) {
             gateway = gateways.enter(token);

@@ -55,7 +55,7 @@ final class ConnectionPlaces {
         }
     }
 
-    /** On a thread that accepts. */
+    /** Call this on a thread that accepts connections. */
     synchronized boolean admit(Channel channel) {
         int limit = limit();
         if (places.size() >= limit) {
@@ -101,7 +101,10 @@ final class ConnectionPlaces {
             this.channel = channel;
         }
 
-        /** One that its thread has yet to set up is closed when that is done. One that sends a request first stays. */
+        /**
+         * A connection that its thread has yet to set up is closed when that is done. One that sends a request first
+         * stays.
+         */
         void displace() {
             leaving = true;
             if (watched) {

@@ -31,7 +31,7 @@ import java.util.concurrent.locks.LockSupport;
 /** A node's HTTP port. It has threads of its own, so that parsing JSON never delays the binary protocol. */
 public final class HttpServer implements AutoCloseable {
     private static final int MOST_CLIENTS = 1024;
-    /** About 4 MiB of definitions. */
+    /** So many columns are about 4 MiB of definitions. */
     private static final int DROPPED_COLUMNS = 32_768;
 
     private static final int IDLE_SECONDS = 120;
@@ -81,7 +81,7 @@ public final class HttpServer implements AutoCloseable {
         listening = ListenAddress.bind(server, address);
     }
 
-    /** Also makes the node answer operators' requests on its seat's port. */
+    /** Starts the server, and also makes the node answer operators' requests on its seat's port. */
     public static HttpServer start(InetSocketAddress address, NodeHandle node) throws IOException {
         HttpServer server = new HttpServer(address, node);
         Throwable failure = server.listening.cause();

@@ -60,7 +60,7 @@ final class HttpThread {
         }
     }
 
-    /** From any thread. */
+    /** Any thread may call this. */
     Future<?> closeClients() {
         return thread.submit(gateways::closeAll);
     }

@@ -15,7 +15,7 @@ public interface NodeHandle {
     /** The future completes on the loop, so hand any further work to another thread. */
     <T> CompletableFuture<T> onLoop(Function<Node, T> function);
 
-    /** It too completes on the loop. */
+    /** The future completes on the loop. */
     CompletableFuture<NodeStatus> status();
 
     String name();
@@ -27,7 +27,7 @@ public interface NodeHandle {
     /** {@link Authenticator#OPEN} if the node asks for no credentials. */
     Authenticator authenticator();
 
-    /** Its budget, its counters and its epoch. */
+    /** The node's budget, counters and epoch. */
     Workplace workplace();
 
     OwnClients clients();

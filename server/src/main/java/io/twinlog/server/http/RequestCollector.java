@@ -163,7 +163,7 @@ final class RequestCollector extends SimpleChannelInboundHandler<HttpObject> {
             return;
         }
         Throwable cause = part.decoderResult().cause();
-        // Not the cause's message, which may quote a header and so a credential.
+        // The cause's message is left out, because it may quote a header and so a credential.
         Failure why = cause instanceof TooLongFrameException
                 ? ErrorCode.TOO_LARGE.failure("the URL or the headers are too long")
                 : ErrorCode.BAD_REQUEST.failure("this is not valid HTTP/1.1");

@@ -78,7 +78,7 @@ final class RequestDecoder extends HttpRequestDecoder {
         paused = true;
     }
 
-    /** Not from within a read. */
+    /** Do not call this from within a read. */
     void resume() {
         paused = false;
         ChannelHandlerContext own = context;

@@ -160,7 +160,7 @@ public final class Input {
         }
     }
 
-    /** The same for a string. */
+    /** Runs a check on a string. */
     public <T> T checkText(Function<String, T> check) {
         String text = text();
         return check(_ -> check.apply(text));

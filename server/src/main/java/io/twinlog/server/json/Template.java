@@ -21,7 +21,7 @@ final class Template {
     private record Hole(int start, int end, int argument, Literal.Kind kind, boolean takesNull) {}
 
     private final byte[] text;
-    /** In the order of the text. */
+    /** The holes are in the order of the text. */
     private final Hole[] holes;
 
     private final TransactionRequest.Terms terms;

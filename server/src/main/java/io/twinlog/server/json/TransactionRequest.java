@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 record TransactionRequest(Terms terms, Prepared program, Arguments arguments, Map<Integer, Scan.Origin> continued) {
     private static final List<String> FIELDS = List.of("steps", "epoch", "timeoutMs", "read");
 
-    /** For a program that is sent whole. */
+    /** Makes a request whose program is sent whole. */
     static TransactionRequest once(Terms terms, ProgramReader.Parsed parsed) {
         return of(terms, Prepared.once(parsed.program()), parsed);
     }

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class Stage implements Clock, AutoCloseable {
     private static final List<Seat> SEATS = Seat.parseList("a=a:1,b=b:1,c=c:1");
     static final EngineSettings BUDGETS = EngineSettings.withBudgets(16 << 20, 2 << 20, 2 << 20);
-    /** So small that a restarted node needs a copy. */
+    /** The window is so small that a restarted node needs a copy. */
     private static final long WINDOW_BYTES = 512;
 
     private static final int MAX_PASSES = 10_000;

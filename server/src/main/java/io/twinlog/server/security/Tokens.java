@@ -19,7 +19,7 @@ public final class Tokens {
         return "twl_" + Base64.getUrlEncoder().withoutPadding().encodeToString(secret);
     }
 
-    /** As {@code sha256:} and hexadecimal digits. */
+    /** Returns {@code sha256:} and the hash in hexadecimal digits. */
     public static String hash(String token) {
         try {
             byte[] digest = MessageDigest.getInstance("SHA-256").digest(token.getBytes(StandardCharsets.UTF_8));

@@ -59,7 +59,7 @@ final class CheckpointWriter {
             table.open(growing.toString());
             table.verifyChecksum();
         } catch (RocksDBException e) {
-            // Not a DamageException: this node's own files are sound.
+            // This is no DamageException, because this node's own files are sound.
             throw new IOException("the copy of the tables is damaged at its source: " + e.getMessage(), e);
         }
     }

@@ -24,7 +24,7 @@ public final class AcceptLimit extends ChannelInboundHandlerAdapter {
         if (admits.test(channel)) {
             context.fireChannelRead(channel);
         } else {
-            // It has no thread yet, which an ordinary close needs.
+            // The channel has no thread yet, which an ordinary close needs.
             channel.unsafe().closeForcibly();
         }
     }

@@ -38,7 +38,7 @@ final class ClientChannel extends ChannelInboundHandlerAdapter implements Outlet
         this.post = post;
     }
 
-    /** Once it is in the pipeline. */
+    /** Call this once the handler is in the pipeline. */
     void moveToWorker(Authenticator authenticator, ReadSizes sizes) {
         channel.config().setAutoRead(false);
         Sockets.limitUnsent(channel);
@@ -56,7 +56,7 @@ final class ClientChannel extends ChannelInboundHandlerAdapter implements Outlet
         Session opened = post.worker().open(this, authenticator);
         session = opened;
         sizes.follow(opened::readLimit);
-        // As a task, since a write may close the channel in the middle of the worker's pass.
+        // This runs as a task, since a write may close the channel in the middle of the worker's pass.
         channel.closeFuture().addListener(_ -> post.execute(opened::onClosed));
         channel.config().setAutoRead(true);
         List<ByteBuf> before = List.copyOf(early);

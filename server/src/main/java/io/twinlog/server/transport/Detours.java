@@ -45,7 +45,7 @@ final class Detours implements AutoCloseable {
         this.lockManager = lockManager;
     }
 
-    /** For the bytes that follow {@link Wire#DETOUR_MAGIC}. */
+    /** Makes the reader for the bytes that follow {@link Wire#DETOUR_MAGIC}. */
     FrameReader newReader(Channel client, Authenticator authenticator, ReadSizes sizes) {
         return new Detour(client, authenticator, sizes);
     }
@@ -132,7 +132,7 @@ final class Detours implements AutoCloseable {
             };
         }
 
-        /** On any thread. */
+        /** Any thread may call this. */
         private void reject(ErrorCode code, String message) {
             byte[] frame = new FrameWriter()
                     .add(new Reply.Rejected(code, message))

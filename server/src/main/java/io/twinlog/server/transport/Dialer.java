@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Makes connections to other nodes. */
 final class Dialer implements AutoCloseable {
-    /** Under the second that TCP waits before it tries again, so that a healed cut is found sooner. */
+    /** This is under the second that TCP waits before it tries again, so a healed cut is found sooner. */
     private static final int CONNECT_MILLIS = 500;
 
     enum Result {

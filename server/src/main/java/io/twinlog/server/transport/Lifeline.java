@@ -41,7 +41,7 @@ final class Lifeline {
         this.second = new Strand(new LifelineHello(process, false));
     }
 
-    /** From any thread. */
+    /** Any thread may call this. */
     void open(String address, Dialer dialer) {
         first.dial(address, dialer);
         second.dial(address, dialer);
@@ -52,7 +52,7 @@ final class Lifeline {
         });
     }
 
-    /** From any thread. */
+    /** Any thread may call this. */
     void close() {
         after(0, this::end);
     }

@@ -30,7 +30,7 @@ final class OutgoingPeer extends SimpleChannelInboundHandler<ByteBuf> {
     /** A first TLS handshake, between two JVMs that have just started, is slow. */
     private static final long TLS_HELLO_MILLIS = 3000;
 
-    /** Called on the connection's thread. */
+    /** These are called on the connection's thread. */
     interface Events {
         void onOpen(OutgoingPeer connection);
 
@@ -126,7 +126,7 @@ final class OutgoingPeer extends SimpleChannelInboundHandler<ByteBuf> {
     @Override
     public void channelWritabilityChanged(ChannelHandlerContext context) {
         if (!waiting.isEmpty()) {
-            // As a task, since this event comes in the middle of a write.
+            // This runs as a task, since the event comes in the middle of a write.
             channel.eventLoop().execute(this::feedChannel);
         }
     }

@@ -19,9 +19,12 @@ record PeerHello(int lowestVersion, int highestVersion, Lane lane, long link, Pa
     static final int VERSION = 1;
     static final int MAX_BYTES = 1 << 10;
 
-    /** In place of a version: the {@link PeerAdmission} refuses the caller. */
+    /** This is sent in place of a version when the {@link PeerAdmission} refuses the caller. */
     static final int TURNED_AWAY = 0x80;
-    /** In place of a version, to a caller that only asks: it is welcome, but this node could not start again. */
+    /**
+     * This is sent in place of a version to a caller that only asks. The caller is welcome, but this node could not
+     * start again.
+     */
     static final int COULD_NOT_RESTART = 0x81;
 
     /** @param onlyAsks the caller wants the answer and nothing more */

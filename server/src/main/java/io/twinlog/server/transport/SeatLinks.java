@@ -30,7 +30,7 @@ public final class SeatLinks implements AutoCloseable {
         this.budget = budget;
     }
 
-    /** On the client's thread, which then serves the socket too. */
+    /** Call this on the client's thread, which then serves the socket too. */
     public Link connect(String address, int magic, EventLoop thread, Link.Listener listener) {
         SeatLink link = new SeatLink(magic, thread, listener);
         if (sockets.tryAcquire()) {
@@ -65,7 +65,7 @@ public final class SeatLinks implements AutoCloseable {
             return new Reader(opened);
         }
 
-        /** On any thread. */
+        /** Any thread may call this. */
         void onDialled(Dialer.Result result) {
             if (channel == null) {
                 sockets.release();

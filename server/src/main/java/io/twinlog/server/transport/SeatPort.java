@@ -50,7 +50,7 @@ public final class SeatPort implements AutoCloseable {
     private final SequencedSet<Channel> unknown = new LinkedHashSet<>();
     /** Connections that have not yet said who they are. Past this the oldest goes, so strangers lock nobody out. */
     private final int mostUnknown = OpenFileBudget.ofThisProcess().strangers();
-    /** Also counts those that have no thread yet, or are being closed. */
+    /** This also counts the connections that have no thread yet, or are being closed. */
     private final Semaphore unknownPlaces = new Semaphore(2 * mostUnknown);
 
     private @Nullable Channel listener;

@@ -20,7 +20,7 @@ final class Spread {
 
     private final int most;
 
-    /** By thread, the loop first: how many of its last reports were crowded. */
+    /** How many of each thread's last reports were crowded. The loop comes first. */
     private final int[] crowdedReports;
 
     private int threads;

@@ -76,7 +76,7 @@ final class Doubt {
         awaited = !stuck ? List.of() : unheard.isEmpty() ? hearing.stalledAhead() : unheard;
     }
 
-    /** To be called for each new member, before it does anything. */
+    /** Call this for each new member, before it does anything. */
     void restrain(Raft raft) {
         raft.setVotingFloor(floor);
         raft.abstainThrough(spentTerm);

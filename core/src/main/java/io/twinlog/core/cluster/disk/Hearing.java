@@ -43,9 +43,9 @@ final class Hearing {
     private final Log own;
     private final Predicate<Peer> knowsOurBoot;
     private final List<String> declaredLost;
-    /** Those that have read their disks, and answered since every process that we hear was started. */
+    /** The peers that have read their disks, and have answered since every process that we hear was started. */
     private final List<Peer> answering;
-    /** Those of them that hold a log of our cluster. */
+    /** The answering peers that hold a log of our cluster. */
     private final List<Peer> witnesses;
 
     Hearing(Context context, Peers peers, BootCheck boot, RaftLog log, Trust trust, List<String> declaredHere) {
@@ -107,7 +107,7 @@ final class Hearing {
                 .toList();
     }
 
-    /** Those whose logs are ahead of ours, but whose disks cannot flush an election. */
+    /** Names the peers whose logs are ahead of ours, but whose disks cannot flush an election. */
     List<String> stalledAhead() {
         return witnesses.stream()
                 .filter(peer -> stalled(peer) && peer.report().disk().last().compareTo(own.last()) > 0)

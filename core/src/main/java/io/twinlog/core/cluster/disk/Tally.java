@@ -45,7 +45,7 @@ final class Tally {
         return flushCount < in.readLong() ? Verdict.OLD : Verdict.CURRENT;
     }
 
-    /** For a disk that is known to be current, or is new. */
+    /** Starts the count of a disk that is new, or is known to be current. */
     void vouchFor(Identity disk, long flushCount) {
         vouched = disk;
         write(disk, flushCount);

@@ -155,7 +155,7 @@ public final class Context {
         }
     }
 
-    /** All that this process has sent to other nodes. */
+    /** The bytes that this process has sent to other nodes in all. */
     public long sentBytes() {
         return sentBytes;
     }

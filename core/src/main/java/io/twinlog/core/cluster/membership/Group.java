@@ -94,7 +94,7 @@ public final class Group implements Host {
         return index;
     }
 
-    /** To be called after anything else has changed the member, or its storage has answered. */
+    /** Call this after anything else has changed the member, or its storage has answered. */
     public void touch() {
         flushDue = true;
     }
@@ -216,7 +216,7 @@ public final class Group implements Host {
                 : chosen;
     }
 
-    /** While this member leads. */
+    /** The flow controller, which exists only while this member leads. */
     public FlowControl control() {
         if (control == null || controlledTerm != raft.term()) {
             control = new FlowControl(context);

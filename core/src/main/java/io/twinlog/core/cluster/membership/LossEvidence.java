@@ -32,7 +32,7 @@ public final class LossEvidence {
         this.memoryLedAt = context.now();
     }
 
-    /** To be told regularly, on every node, since any may come to lead the disk log. */
+    /** Call this regularly on every node, since any may come to lead the disk log. */
     public void noteMemoryLeader(boolean knownHere) {
         if (knownHere
                 || peers.present().stream()

@@ -14,7 +14,10 @@ public record Pace(long silence) {
         return 7 * heartbeat();
     }
 
-    /** The same while there is no lock manager or a node is joining; also the pause before asking another source. */
+    /**
+     * The time between beacons while there is no lock manager or a node is joining. It is also the pause before another
+     * source is asked.
+     */
     public long urgent() {
         return silence / 16;
     }

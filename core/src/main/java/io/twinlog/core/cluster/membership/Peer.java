@@ -121,7 +121,7 @@ public final class Peer {
         return takenByCluster == clusterId && foreign() && !heard();
     }
 
-    /** Only a hint that its process is gone, since firewalls refuse connections too. */
+    /** A refused connection only hints that the peer's process is gone, since firewalls refuse connections too. */
     public boolean refusing() {
         return context.now() - refusedAt < context.pace.patience();
     }
@@ -174,7 +174,7 @@ public final class Peer {
         return heard() && context.now() - answeredAfter < context.pace.patience();
     }
 
-    /** Whether it is giving up the lead for that reason, or has just done so. */
+    /** Whether the peer is giving up the lead because its machine is sick, or has just done so. */
     public boolean isSick() {
         return context.now() - sickAt < 2 * context.pace.patience();
     }
@@ -188,7 +188,7 @@ public final class Peer {
         return report == null ? FeatureLevel.LOWEST : report.highestLevel();
     }
 
-    /** Only for a peer that has been heard at some time, as are all that follow. */
+    /** The peer's latest report. This method and those after it need a peer that has been heard at some time. */
     public Report report() {
         return Objects.requireNonNull(report);
     }

@@ -67,7 +67,7 @@ public final class Peers {
         return peers.values().stream().filter(Peer::heard).toList();
     }
 
-    /** Those heard lately that have a seat and belong to our cluster. */
+    /** The peers that were heard lately, have a seat and belong to our cluster. */
     public List<Peer> present() {
         return seated().stream()
                 .filter(peer -> peer.heard() && peer.inOurCluster())

@@ -137,7 +137,7 @@ public final class EpochTables {
         return window.get(index);
     }
 
-    /** For an index from {@link #windowStart} to the last applied. */
+    /** The index must lie between {@link #windowStart} and the last one applied. */
     Position positionAt(long index) {
         return new Position(index, inForceAt(terms, index));
     }

@@ -53,7 +53,7 @@ public final class MemoryFetch {
         return sourceTerm;
     }
 
-    /** Of the first stripe, which is a read replica's only one. */
+    /** The source of the first stripe. A read replica has no other. */
     public @Nullable String source() {
         return stripes.getFirst().source;
     }
@@ -115,7 +115,7 @@ public final class MemoryFetch {
         return Math.max(atLeast, tables.applied());
     }
 
-    /** One that is not in use, if there is one. */
+    /** Prefers a source that no other stripe is using. */
     private @Nullable String chooseSource() {
         List<String> all = sources.get();
         List<String> free = all.stream()

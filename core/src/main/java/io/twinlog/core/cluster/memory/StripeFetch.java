@@ -142,7 +142,7 @@ final class StripeFetch {
             return askAt;
         }
         if (!waiting.isEmpty() && (source == null || asked || taken == 0)) {
-            // It waits for another stripe, so a new stream would only pile up more.
+            // This stripe waits for another, so a new stream would only pile up more.
             return Long.MAX_VALUE;
         }
         if (source == null || asked) {

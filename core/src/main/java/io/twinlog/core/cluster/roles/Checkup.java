@@ -130,7 +130,7 @@ final class Checkup {
         return symptom != null && isBetter(peer, symptom) && peer.path.lastAnswered() >= foundAt;
     }
 
-    /** Whether it has just given up the lead for that reason. */
+    /** Whether this node has just given up the lead because its machine is sick. */
     boolean isSick() {
         return context.now() - sickAt < pace.patience();
     }

@@ -60,7 +60,7 @@ final class Orders {
                 .toList();
     }
 
-    /** To be called while one node leads both logs and no disk is known to wait. */
+    /** Call this while one node leads both logs and no disk is known to wait. */
     void onServing() {
         for (Pending next : List.copyOf(pending.values())) {
             if (next.endsDiskWait) {
@@ -97,7 +97,7 @@ final class Orders {
             for (Pending next : List.copyOf(pending.values())) {
                 if (context.now() < next.giveUpAt) {
                     if (next.endsDiskWait && next.order instanceof DeclareLost lost) {
-                        // When it was given, this node may have known only an epoch from long before.
+                        // When the order was given, this node may have known only an epoch from long before.
                         next.order = new DeclareLost(
                                 lost.id(), context.roster().epoch().number(), lost.seats());
                     }

@@ -172,7 +172,7 @@ final class ReadReplica implements Participant {
         return new MemoryFetch(context, tables, this::seatsToTry, new Place(0, null, Stripe.ALL), 0);
     }
 
-    /** Those in this replica's rack are tried first. */
+    /** Lists the seats in this replica's rack first. */
     private List<String> seatsToTry() {
         List<String> all = context.roster().allSeats();
         List<String> near = all.stream().filter(context.racks::isNear).toList();

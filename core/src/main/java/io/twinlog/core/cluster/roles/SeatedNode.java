@@ -265,7 +265,7 @@ final class SeatedNode implements Participant {
         return List.of();
     }
 
-    /** As of the last review. */
+    /** Says what kept the disks from committing at the last review. */
     String diskTrouble() {
         return diskTrouble;
     }
