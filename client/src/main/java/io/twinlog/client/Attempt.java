@@ -34,13 +34,19 @@ final class Attempt {
     private static final int MOST_STEPS = 256;
     private static final int MOST_BYTES = 256 << 10;
 
+    /** With more, a second attempt without locks would probably fail its checks too. */
+    private static final int FEW_PIECES = 16;
+
     private static final byte[] NO_RESULTS = {};
 
     private final Calls calls;
     private final Client client;
     private final Call.Terms asked;
     private final OpenTransactions.Ticket ticket;
+
+    /** Kept across attempts, so that a transaction which keeps losing becomes the oldest and wins. */
     private final long age;
+
     private final Mode mode;
     private List<Pieces.Seen> unchecked = new ArrayList<>();
     private final List<Step> heldWrites = new ArrayList<>();
@@ -58,6 +64,9 @@ final class Attempt {
     private @Nullable Result currentRead;
     private Mode next;
 
+    /** For its transaction's first hot row. It takes no second, so it never waits for one while it holds locks. */
+    private RowTurns.@Nullable Turn turn;
+
     Attempt(Calls calls, Call.Terms terms, OpenTransactions.Ticket ticket, long age, Mode mode) {
         this.ticket = ticket;
         this.calls = calls;
@@ -74,9 +83,18 @@ final class Attempt {
         return client.catalog.protocolVersion() >= Wire.CHECKS_VERSION;
     }
 
-    /** How to run the function again, if this attempt has failed. */
-    Mode next() {
-        return next;
+    /** The next run of the function, if this attempt has failed. */
+    Attempt next() {
+        Attempt following = new Attempt(calls, asked, ticket, age, next);
+        following.turn = turn;
+        return following;
+    }
+
+    /** For the last attempt. */
+    void endTurn() {
+        if (turn != null) {
+            client.rowTurns.end(turn);
+        }
     }
 
     boolean fallsBack() {
@@ -118,11 +136,15 @@ final class Attempt {
             return underLocks(Ending.CONTINUE, piece);
         }
         Piece read = writeCount == 0 ? piece : client.pieces.of(reads);
+        int row = HotRows.hash(read, unchecked.size() + Math.min(writeCount, 1));
         if (read.statement().mayWrite()) {
             return underLocks(Ending.CONTINUE, piece);
-        } else if (client.hotRows.contains(read, unchecked.size() + Math.min(writeCount, 1), client.timing)
-                && canWait(reads)) {
-            return readHotRow(writes, read);
+        } else if (client.hotRows.contains(row, client.timing) && canWait(reads)) {
+            if (turn != null) {
+                return readHotRow(writes, read);
+            }
+            turn = client.rowTurns.ask(row, terms);
+            return turn.begun.thenCompose(begun -> readHotRow(writes, read));
         }
         // A client's only open transaction starts with a current read, since its caller has probably just written. That
         // read makes the node catch up, so later ones can be stale.
@@ -300,7 +322,7 @@ final class Attempt {
             return sender.apply(client.pieces.chain(sent, piece)).exceptionallyCompose(thrown -> {
                 Throwable error = TwinlogException.unwrap(thrown);
                 if (error instanceof TwinlogException failure && failure.code() == ErrorCode.CONFLICT) {
-                    noteHotRows(sent, piece);
+                    noteConflict(sent, piece);
                 }
                 return judge(error);
             });
@@ -336,13 +358,17 @@ final class Attempt {
         };
     }
 
-    /** Those that it both read and wrote. */
-    private void noteHotRows(List<Pieces.Seen> sent, Piece last) {
+    /** The rows that it both read and wrote are taken for hot, if they are few. */
+    private void noteConflict(List<Pieces.Seen> sent, Piece last) {
+        if (sent.size() > FEW_PIECES) {
+            next = Mode.LOCKED;
+            return;
+        }
         heldWrites.addAll(last.steps());
         for (int place = 0; place < sent.size(); place++) {
             Piece piece = sent.get(place).piece();
             if (!piece.statement().mayWrite() && Overlap.mayChange(heldWrites, piece.steps())) {
-                client.hotRows.add(piece, place, client.timing);
+                client.hotRows.add(HotRows.hash(piece, place), client.timing);
             }
         }
     }

@@ -15,9 +15,6 @@ import org.jspecify.annotations.Nullable;
 final class Attempts<T extends @Nullable Object> {
     private final Calls calls;
     private final Call.Terms terms;
-    /** Kept across attempts, so that a transaction which keeps losing becomes the oldest and wins. */
-    private final long age;
-
     private final OpenTransactions.Ticket ticket;
     private Attempt attempt;
     private int retries;
@@ -26,8 +23,7 @@ final class Attempts<T extends @Nullable Object> {
         this.calls = calls;
         this.terms = terms;
         this.ticket = ticket;
-        this.age = calls.client().steadyMicros();
-        this.attempt = new Attempt(calls, terms, ticket, age, Attempt.Mode.STALE);
+        this.attempt = new Attempt(calls, terms, ticket, calls.client().steadyMicros(), Attempt.Mode.STALE);
     }
 
     static <T extends @Nullable Object> Committed<T> runHere(Calls calls, Function<Transaction, T> function) {
@@ -77,6 +73,7 @@ final class Attempts<T extends @Nullable Object> {
 
     private void end(@Nullable Throwable error) {
         boolean lost = error instanceof TwinlogException.Refused || error instanceof TwinlogException.UnknownOutcome;
+        attempt.endTurn();
         calls.client().transactions.leave(ticket, !lost);
     }
 
@@ -150,7 +147,7 @@ final class Attempts<T extends @Nullable Object> {
             // There is no pause after a failed check, because that does not show that the cluster is busy.
             long pause =
                     attempt.fallsBack() || retries++ == 0 ? 0 : calls.timing().backoff(retries - 2);
-            attempt = new Attempt(calls, terms, ticket, age, attempt.next());
+            attempt = attempt.next();
             if (calls.timing().now() + pause < terms.deadline() && !calls.core().isClosed()) {
                 return calls.after(pause).thenApply(due -> Optional.empty());
             }

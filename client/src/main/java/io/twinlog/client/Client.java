@@ -22,6 +22,7 @@ final class Client {
     final OpenTransactions transactions;
     final Pieces pieces = new Pieces();
     final HotRows hotRows = new HotRows();
+    final RowTurns rowTurns;
 
     private final long startWallMicros;
     private final long startNanos;
@@ -32,6 +33,7 @@ final class Client {
         this.timing = core.timing();
         this.catalog = core.catalog();
         this.transactions = core.transactions();
+        this.rowTurns = new RowTurns(this, driver);
         this.retryRefusals = settings.retryRefusals();
         this.startWallMicros = driver.wallMicros();
         this.startNanos = driver.nanoTime();

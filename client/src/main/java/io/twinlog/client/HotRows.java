@@ -17,19 +17,17 @@ final class HotRows {
 
     private final AtomicReferenceArray<@Nullable Mark> marks = new AtomicReferenceArray<>(SLOTS);
 
-    void add(Piece read, int place, Timing timing) {
-        int hash = hash(read, place);
+    void add(int hash, Timing timing) {
         marks.set(Math.floorMod(hash, SLOTS), new Mark(hash, timing.now() + REMEMBERED_NANOS));
     }
 
-    boolean contains(Piece read, int place, Timing timing) {
-        int hash = hash(read, place);
+    boolean contains(int hash, Timing timing) {
         Mark mark = marks.get(Math.floorMod(hash, SLOTS));
         return mark != null && mark.hash == hash && timing.now() < mark.untilNanos;
     }
 
     /** A read's place among its attempt's pieces tells most functions apart, so that one which only reads the row need not queue. */
-    private static int hash(Piece read, int place) {
+    static int hash(Piece read, int place) {
         boolean onTable = !read.steps().isEmpty() && read.steps().get(0) instanceof Step.OnTable;
         long hash = onTable ? ((Step.OnTable) read.steps().get(0)).table().hashCode() : 0;
         hash = 31 * hash + place;

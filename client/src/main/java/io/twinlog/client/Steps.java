@@ -6,6 +6,7 @@ import io.twinlog.protocol.program.Program;
 import io.twinlog.protocol.program.Step;
 import io.twinlog.protocol.program.Step.RowOperation;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -167,6 +168,8 @@ public final class Steps {
     }
 
     private static List<Step> build(List<Supplier<Step>> steps) {
-        return steps.stream().map(Supplier::get).toList();
+        Step[] built = new Step[steps.size()];
+        Arrays.setAll(built, number -> steps.get(number).get());
+        return List.of(built);
     }
 }

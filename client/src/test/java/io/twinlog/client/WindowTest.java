@@ -191,6 +191,21 @@ class WindowTest extends ScriptedTest {
     }
 
     @Test
+    void onceTransactionsHaveWaitedForHalfTheirTimeTheNewestBeginsFirst() {
+        Twinlog client = connectWithChecks().withTimeout(Duration.ofMillis(300));
+        read(client, 5000);
+        cluster.pass(160);
+        boolean[] begun = {false};
+        var unused = client.transactAsync(tx -> CompletableFuture.completedFuture(begun[0] = true));
+        assertThat(begun[0]).isFalse();
+
+        cluster.nextCall().done(1);
+        cluster.pass(30);
+        assertThat(begun[0]).isTrue();
+        assertThat(functionsRun).isLessThan(300);
+    }
+
+    @Test
     void functionsThatWaitForSomethingElseKeepNoOtherFromBeginning() {
         Twinlog client = connectWithChecks();
         for (int number = 0; number < 20_000; number++) {

@@ -48,13 +48,19 @@ final class Crowd implements AutoCloseable {
         MEMORY,
         /** Two reads and a put, in code of the client's. */
         INTERACTIVE,
+        /** The same reads, and then the twenty puts, so that the cluster is full long before the clients are. */
+        LARGE_INTERACTIVE,
         /** A put in a disk table. */
         DISK,
         /** A scan of a short range of a disk table, which no cache holds. */
         COLD
     }
 
-    private record Draw(long counter, long key, byte[] filler) {}
+    private record Draw(long counter, long key, byte[] filler) {
+        Arguments arguments() {
+            return new Arguments().add(counter).add(key).add(filler);
+        }
+    }
 
     private record Member(Twinlog db, AtomicLong answered, AtomicLong unknown) {}
 
@@ -96,7 +102,7 @@ final class Crowd implements AutoCloseable {
         if (kind == Kind.COLD) {
             steps.scan(Scan.of(ROWS).from(with("id", arg(1))).limit(SCANNED));
         } else {
-            for (int i = 0; i < (kind == Kind.MEMORY ? PUTS : 1); i++) {
+            for (int i = 0; i < (isLarge() ? PUTS : 1); i++) {
                 steps.put(
                                 ROWS,
                                 with("id", sum(arg(1), value(i * (long) KEYS / PUTS)))
@@ -108,6 +114,10 @@ final class Crowd implements AutoCloseable {
         members.forEach(member -> member.db.tables().schema());
     }
 
+    private boolean isLarge() {
+        return kind == Kind.MEMORY || kind == Kind.LARGE_INTERACTIVE;
+    }
+
     /** The listener hears whether any attempt was answered. */
     void call(int client, Duration timeout, int attempts, Consumer<Boolean> listener) {
         ThreadLocalRandom random = ThreadLocalRandom.current();
@@ -115,7 +125,7 @@ final class Crowd implements AutoCloseable {
         random.nextBytes(filler);
         Draw draw = new Draw(
                 (long) client * countersPerClient + random.nextInt(countersPerClient),
-                random.nextLong(kind == Kind.MEMORY ? KEYS / PUTS : kind == Kind.INTERACTIVE ? KEYS : DISK_KEYS),
+                random.nextLong(isLarge() ? KEYS / PUTS : kind == Kind.INTERACTIVE ? KEYS : DISK_KEYS),
                 filler);
         open.incrementAndGet();
         Member member = members.get(client);
@@ -140,18 +150,19 @@ final class Crowd implements AutoCloseable {
     }
 
     private void run(Twinlog db, Draw draw, Consumer<@Nullable TwinlogException> done) {
-        if (kind != Kind.INTERACTIVE) {
-            db.run(
-                    program,
-                    new Arguments().add(draw.counter).add(draw.key).add(draw.filler),
-                    (_, error) -> done.accept(error));
+        if (kind != Kind.INTERACTIVE && kind != Kind.LARGE_INTERACTIVE) {
+            db.run(program, draw.arguments(), (_, error) -> done.accept(error));
             return;
         }
         var _ = db.transactAsync(tx -> tx.getAsync(ROWS, with("id", KEYS + draw.key))
                         .thenCompose(_ -> tx.getForUpdateAsync(ROWS, with("id", draw.key)))
                         .thenApply(old -> {
-                            tx.put(ROWS, with("id", draw.key).and("filler", draw.filler));
-                            tx.add(COUNTS, with("id", draw.counter), "commits", 1);
+                            if (isLarge()) {
+                                tx.runAtCommit(program, draw.arguments());
+                            } else {
+                                tx.put(ROWS, with("id", draw.key).and("filler", draw.filler));
+                                tx.add(COUNTS, with("id", draw.counter), "commits", 1);
+                            }
                             return old.isPresent();
                         }))
                 .handle((_, error) -> {

@@ -50,6 +50,8 @@ enum Measurement {
     OVERLOAD("shareOfPeak", "--seconds 10 --in-flight 500000 --retry-ms 0", Pressures::overload),
     RETRY_STORM("shareOfPeak", Storms.OPTIONS, trial -> Storms.retryStorm(trial, Crowd.Kind.MEMORY)),
     INTERACTIVE_STORM("shareOfPeak", Storms.OPTIONS, trial -> Storms.retryStorm(trial, Crowd.Kind.INTERACTIVE)),
+    LARGE_INTERACTIVE_STORM(
+            "shareOfPeak", Storms.OPTIONS, trial -> Storms.retryStorm(trial, Crowd.Kind.LARGE_INTERACTIVE)),
     DISK_STORM("shareOfPeak", Storms.OPTIONS, trial -> Storms.retryStorm(trial, Crowd.Kind.DISK)),
     COLD_STORM("shareOfPeak", Storms.OPTIONS, trial -> Storms.retryStorm(trial, Crowd.Kind.COLD)),
     STAMPEDE("shareOfCalm", Storms.OPTIONS, Stampede::afterReset),

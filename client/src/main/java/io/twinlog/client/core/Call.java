@@ -200,7 +200,7 @@ public abstract class Call extends Flight {
         failed(lastRefusal != null ? lastRefusal : tooLate(0));
     }
 
-    static Reply.Failed tooLate(long sequence) {
+    public static Reply.Failed tooLate(long sequence) {
         return new Reply.Failed(
                 sequence, 0, ErrorCode.TIMED_OUT, "it was not sent, since it could not have been answered in time");
     }

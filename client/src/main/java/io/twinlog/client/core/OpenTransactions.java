@@ -4,6 +4,7 @@ import io.twinlog.client.port.Driver;
 import io.twinlog.protocol.Reply;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -14,6 +15,9 @@ import java.util.concurrent.atomic.AtomicInteger;
  */
 public final class OpenTransactions {
     private static final int FIRST_SIZE = 256;
+
+    /** More than for single calls, because a transaction that ends too late has wasted all its trips. */
+    private static final int PARTS_OF_TIMEOUT = 10;
 
     /** Callers may retry at once, so refusals could otherwise keep the event thread from the transactions that have begun. */
     private static final int REFUSALS_PER_PASS = 256;
@@ -36,8 +40,8 @@ public final class OpenTransactions {
     private final Driver driver;
     private final Timing timing;
     private final Alarm alarm;
-    private final Window window = new Window(FIRST_SIZE);
-    private final Queue<Ticket> waiting = new ArrayDeque<>();
+    private final Window window = new Window(FIRST_SIZE, PARTS_OF_TIMEOUT);
+    private final Deque<Ticket> waiting = new ArrayDeque<>();
 
     /** Those that are yet to be refused. Only the event thread uses it. */
     private final Queue<Ticket> late = new ArrayDeque<>();
@@ -119,6 +123,7 @@ public final class OpenTransactions {
         }
     }
 
+    /** They begin in order, unless the first has waited for half of its time. Then not all can, and the newest have the best chance. */
     private void advance() {
         long now = timing.now();
         List<Ticket> begun = new ArrayList<>();
@@ -128,10 +133,11 @@ public final class OpenTransactions {
                 window.passStuck(now);
             }
             for (Ticket first = waiting.peek(); first != null; first = waiting.peek()) {
+                boolean overloaded = now - first.joinedAt > first.timeout / 2;
                 if (!closed && window.isHopeless(first, now)) {
-                    late.add(waiting.remove());
-                } else if (begins(first, begun.size(), now)) {
-                    begun.add(waiting.remove());
+                    late.add(waiting.removeFirst());
+                } else if (begins(overloaded ? waiting.getLast() : first, begun.size(), now)) {
+                    begun.add(overloaded ? waiting.removeLast() : waiting.removeFirst());
                 } else {
                     alarm.ringBy(now + Timing.TICK_BUSY);
                     break;

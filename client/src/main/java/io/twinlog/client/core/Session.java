@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The calls for the lock manager: their order, their window, and running each at most once across failovers. */
 final class Session {
+    private static final int PARTS_OF_TIMEOUT = 4;
     private static final int WINDOW_BYTES = 16 << 20;
     private static final int CONFIRM_EVERY = 256;
     /** Half of what a lock manager keeps for a client however short of room it is. */
@@ -32,7 +33,7 @@ final class Session {
     private final BiConsumer<Call, Reply.Failed> onRefused;
     private final UnsentCalls unsent = new UnsentCalls();
     private final SentCalls inFlight = new SentCalls();
-    private final Window window = new Window(Window.MOST_CALLS);
+    private final Window window = new Window(Window.MOST_CALLS, PARTS_OF_TIMEOUT);
 
     private long bytesInFlight;
     private Request.@Nullable FirstSent known;

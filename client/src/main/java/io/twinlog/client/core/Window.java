@@ -5,8 +5,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * How many calls may queue at the lock manager. A call that waits there until its time is nearly up is shed at some cost,
  * or commits and is answered too late, while one that waits in the client can be dropped for nothing. So the window is
- * what the lock manager has lately run for this client in a quarter of a call's timeout. From there it creeps up until
- * answers take two fifths of the timeout, and is cut back. Small windows creep faster, so clients get equal shares.
+ * what the lock manager has lately run for this client in a fixed part of a call's timeout. From there it creeps up
+ * until answers take three fifths longer, and is cut back. Small windows creep faster, so clients get equal shares.
  *
  * <p>The lock manager takes a client's calls in order. One that a later call has overtaken therefore waits for a lock or a
  * disk and not for its turn, so it neither fills the window nor says anything about its size.
@@ -25,6 +25,7 @@ final class Window {
     /** Until a new lock manager has shown how fast it is. */
     private static final int FIRST_CALLS = 32;
 
+    private final int partsOfTimeout;
     private int size;
 
     private long sent;
@@ -41,8 +42,10 @@ final class Window {
 
     private long lastFlight;
 
-    Window(int firstSize) {
+    /** @param partsOfTimeout it aims at flights of one such part */
+    Window(int firstSize, int partsOfTimeout) {
         this.size = firstSize;
+        this.partsOfTimeout = partsOfTimeout;
     }
 
     boolean hasRoom(int inFlight) {
@@ -108,7 +111,9 @@ final class Window {
     }
 
     private long target(Flight call) {
-        return Math.max(Math.min(call.timeout / 4, LONGEST_TARGET), leastFlight == Timing.NEVER ? 0 : 2 * leastFlight);
+        return Math.max(
+                Math.min(call.timeout / partsOfTimeout, LONGEST_TARGET),
+                leastFlight == Timing.NEVER ? 0 : 2 * leastFlight);
     }
 
     private boolean isSlow(Flight call, long flight) {

@@ -35,6 +35,11 @@ final class Host {
                 posts.remove(i).move();
             }
         }
+        // A call that a commit has just woken then shares that commit's entry of the log, so a hot row changes hands
+        // sooner.
+        for (Post post : posts) {
+            sleep = post.hasTasks() ? Math.min(sleep, post.pass()) : sleep;
+        }
         return sleep;
     }
 }

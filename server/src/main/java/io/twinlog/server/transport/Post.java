@@ -82,6 +82,10 @@ final class Post {
         return tasks.isEmpty() ? sleep : 0;
     }
 
+    boolean hasTasks() {
+        return !tasks.isEmpty();
+    }
+
     boolean wantsToMove() {
         return !wanted.equals(host) && !worker().isInBatch();
     }

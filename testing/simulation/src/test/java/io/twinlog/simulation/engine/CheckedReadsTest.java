@@ -272,6 +272,21 @@ class CheckedReadsTest extends EngineScenario {
     }
 
     @Test
+    void aTransactionWithManyReadsGetsLocksOnItsSecondAttempt() {
+        OpenTransaction open = open();
+        for (int number = 0; number < 20; number++) {
+            await(open.tx().getAsync(MEMORY, id(numbered(number))));
+        }
+        await(increment(db, numbered(0), MEMORY));
+        open.tx().put(OUT, row("b", 0));
+        assertWaits(open.commit());
+
+        await(open.tx().getAsync(MEMORY, id("b")));
+        assertWaits(increment(db, "b", MEMORY));
+        await(open.commit());
+    }
+
+    @Test
     void aRowThatWasFoughtOverIsLockedAloneAndTheOthersAreStillChecked() {
         OpenTransaction loser = open();
         await(loser.tx().getAsync(MEMORY, id("d")));
@@ -317,6 +332,46 @@ class CheckedReadsTest extends EngineScenario {
                                 tx.put(MEMORY, row("b", row.orElseThrow().getLong("count") + 1)))))));
 
         assertThat(count(MEMORY, "b")).isEqualTo(201);
+    }
+
+    private CompletableFuture<?> rewriteB(Twinlog client, Runnable onAttempt) {
+        return client.transactAsync(tx -> {
+            onAttempt.run();
+            return tx.getForUpdateAsync(MEMORY, id("b"))
+                    .thenApply(row -> tx.put(MEMORY, row("b", row.orElseThrow().getLong("count") + 1)));
+        });
+    }
+
+    @Test
+    void aBacklogForOneRowWaitsInItsClientAndIsNotRunAgainAndAgain() {
+        int[] attempts = {0};
+        var all = allOf(many(6000, _ -> rewriteB(db.withTimeout(Duration.ofMinutes(1)), () -> attempts[0]++)));
+        cluster.runFor(200 * MILLISECOND);
+        assertThat(all).isNotDone();
+        assertThat(status(manager()).locks()).isLessThan(10);
+
+        await(all);
+        assertThat(count(MEMORY, "b")).isEqualTo(6001);
+        assertThat(attempts[0]).isLessThanOrEqualTo(2 * 6000);
+    }
+
+    @Test
+    void functionsThatHangWithTheirTurnAtARowHoldUpOthersOnlyUntilTheirLocksGo() {
+        await(allOf(many(2, _ -> rewriteB(db, () -> {}))));
+        var _ = many(
+                4,
+                _ -> db.transactAsync(
+                        tx -> tx.getForUpdateAsync(MEMORY, id("b")).thenCompose(_ -> new CompletableFuture<>())));
+        cluster.runFor(MILLISECOND);
+        var hasty = rewriteB(db.withTimeout(Duration.ofMillis(100)), () -> {});
+        var patient = rewriteB(db.withTimeout(Duration.ofMinutes(1)), () -> {});
+
+        cluster.runFor(130 * MILLISECOND);
+        assertThat(hasty).isDone();
+        assertFails(hasty, ErrorCode.TIMED_OUT);
+        cluster.runFor(10 * SECOND);
+        assertThat(patient).isCompleted();
+        assertThat(count(MEMORY, "b")).isEqualTo(4);
     }
 
     @Test
