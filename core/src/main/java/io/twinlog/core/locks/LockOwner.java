@@ -1,15 +1,11 @@
 package io.twinlog.core.locks;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One attempt's locks, and those who wait for them. Once they are released, it never gets another. */
 public final class LockOwner {
-    static final Comparator<LockOwner> OLDEST_FIRST = (one, other) ->
-            one.age != other.age ? Long.compare(one.age, other.age) : Long.compare(one.serial, other.serial);
-
     private static final long SHORTEST_PAUSE_NANOS = 200_000;
     private static final long PAUSE_PER_BYSTANDER_NANOS = 2_000;
     private static final long LONGEST_PAUSE_NANOS = 4_000_000;
@@ -102,7 +98,7 @@ public final class LockOwner {
     }
 
     boolean isOlderThan(LockOwner other) {
-        return OLDEST_FIRST.compare(this, other) < 0;
+        return age != other.age ? age < other.age : serial < other.serial;
     }
 
     void wounded() {

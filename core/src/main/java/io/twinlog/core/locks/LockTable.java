@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 public final class LockTable {
     /** Ranges that are not prefixes are searched one by one, so they have a lower limit. */
     private static final int RANGES_PER_TRANSACTION = 1_000;
-    /** A line this long takes seconds to get through. */
+    /** Each newcomer looks at the whole line, and one this long takes seconds to get through anyway. */
     private static final int WAITERS_AHEAD = 4_096;
 
     /** Up to here, an owner finds its own lock faster among its locks than among those on a row. */
@@ -108,14 +108,14 @@ public final class LockTable {
 
     private @Nullable LockOwner acquire(
             LockOwner owner, int tableId, Span span, boolean exclusive, long patienceNanos) {
-        boolean amongOwn = owner.held.size() <= FEW_LOCKS;
-        if (amongOwn && holds(owner, owner.held, tableId, span, exclusive)) {
-            return null;
-        }
         LockTree node =
                 tables.computeIfAbsent(tableId, (int _) -> new LockTree()).nodeFor(span);
         try {
-            owner.searched += node.findAround(span, exclusive || !amongOwn, owner, overlapping);
+            boolean amongOwn = !exclusive && owner.held.size() <= FEW_LOCKS && node.isUnderSharedLock();
+            if (amongOwn && holds(owner, owner.held, tableId, span, exclusive)) {
+                return null;
+            }
+            owner.searched += node.findAround(span, !amongOwn, overlapping);
             boolean held = !amongOwn && holds(owner, overlapping, tableId, span, exclusive);
             return held ? null : add(owner, tableId, span, exclusive, node, patienceNanos);
         } finally {
@@ -135,7 +135,7 @@ public final class LockTable {
             if (conflicts(lock, owner, exclusive) && goesFirst(other, owner)) {
                 // Behind the youngest, so that the waiters for a hot row form a chain and each release wakes one.
                 blocker = blocker == null || blocker.isOlderThan(other) ? other : blocker;
-                waitersAhead += lock.granted() ? 0 : lock.node.placeOf(lock);
+                waitersAhead += lock.granted() ? 0 : 1;
                 nanosPerWaiter = lock.granted() ? other.nanosPerWaiter : nanosPerWaiter;
             }
         }
@@ -282,7 +282,7 @@ public final class LockTable {
     /** Locks held and waited for, up to a limit. */
     public synchronized List<Lock> list(int limit) {
         List<Lock> all = new ArrayList<>();
-        tables.values().forEach(root -> root.findAround(Span.TABLE, true, null, all));
+        tables.values().forEach(root -> root.findAround(Span.TABLE, true, all));
         return all.subList(0, Math.min(limit, all.size()));
     }
 

@@ -8,9 +8,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,9 +57,6 @@ final class LockTree {
     private @Nullable Lock firstExclusive;
     private @Nullable Lock firstShared;
 
-    /** Those who wait to write all of this prefix, the oldest first. Each needs to know only the one before it. Never empty. */
-    private @Nullable NavigableMap<LockOwner, Lock> line;
-
     LockTree() {
         this(null, null);
     }
@@ -76,11 +71,15 @@ final class LockTree {
     }
 
     private boolean isEmpty() {
-        return !hasLocks() && line == null && (children == null || children.isEmpty());
+        return !hasLocks() && (children == null || children.isEmpty());
     }
 
     private boolean hasLocks() {
         return firstExclusive != null || firstShared != null;
+    }
+
+    boolean isUnderSharedLock() {
+        return firstShared != null || (parent != null && parent.isUnderSharedLock());
     }
 
     /** From the root: where a lock on the span sits. It must be given one at once, or be pruned. */
@@ -96,26 +95,7 @@ final class LockTree {
         return node;
     }
 
-    private static boolean standsInLine(Lock lock) {
-        return !lock.granted() && lock.exclusive() && lock.span().isPrefix();
-    }
-
-    /** How many waiters this one stands for: itself, and any before it in the line. */
-    int placeOf(Lock waiter) {
-        if (line == null || !standsInLine(waiter)) {
-            return 1;
-        }
-        return line.lastKey().equals(waiter.owner())
-                ? line.size()
-                : line.headMap(waiter.owner(), true).size();
-    }
-
     void add(Lock lock) {
-        if (standsInLine(lock)) {
-            line = line != null ? line : new TreeMap<>(LockOwner.OLDEST_FIRST);
-            line.put(lock.owner(), lock);
-            return;
-        }
         lock.next = lock.exclusive() ? firstExclusive : firstShared;
         if (lock.next != null) {
             lock.next.previous = lock;
@@ -124,11 +104,6 @@ final class LockTree {
     }
 
     void remove(Lock lock) {
-        if (line != null && standsInLine(lock)) {
-            line.remove(lock.owner());
-            line = line.isEmpty() ? null : line;
-            return;
-        }
         if (lock.next != null) {
             lock.next.previous = lock.previous;
         }
@@ -159,21 +134,16 @@ final class LockTree {
         }
     }
 
-    /**
-     * From the span's own node: adds the locks that overlap it, and returns how many locks and nodes it looked at.
-     *
-     * @param asker gets only the last who is older from each line; null for all
-     */
-    int findAround(Span span, boolean sharedToo, @Nullable LockOwner asker, List<Lock> found) {
+    /** From the span's own node: adds the locks that overlap it, and returns how many locks and nodes it looked at. */
+    int findAround(Span span, boolean sharedToo, List<Lock> found) {
         int looked = 0;
         for (LockTree above = parent; above != null; above = above.parent) {
             looked += above.findHere(span, sharedToo, found);
-            above.findInLine(span, asker, found);
         }
-        return looked + findHereAndBelow(span, sharedToo, asker, found);
+        return looked + findHereAndBelow(span, sharedToo, found);
     }
 
-    /** The same from the root and without the lines, for a row that has no node unless it is locked. */
+    /** The same from the root, for a row that has no node unless it is locked. */
     int findOnRow(byte[] key, int keyLength, List<Lock> found) {
         LockTree node = this;
         boolean anyLocks = hasLocks();
@@ -198,26 +168,14 @@ final class LockTree {
         return looked;
     }
 
-    private int findHereAndBelow(Span span, boolean sharedToo, @Nullable LockOwner asker, List<Lock> found) {
+    private int findHereAndBelow(Span span, boolean sharedToo, List<Lock> found) {
         int looked = findHere(span, sharedToo, found);
-        findInLine(span, asker, found);
         if (children != null) {
             for (LockTree child : children.values()) {
-                looked += 1 + child.findHereAndBelow(span, sharedToo, asker, found);
+                looked += 1 + child.findHereAndBelow(span, sharedToo, found);
             }
         }
         return looked;
-    }
-
-    private void findInLine(Span span, @Nullable LockOwner asker, List<Lock> found) {
-        if (line == null || !line.firstEntry().getValue().span().overlaps(span)) {
-            return;
-        }
-        if (asker == null) {
-            found.addAll(line.values());
-        } else if (line.firstKey().isOlderThan(asker)) {
-            found.add(line.lowerEntry(asker).getValue());
-        }
     }
 
     private int findHere(Span span, boolean sharedToo, List<Lock> found) {

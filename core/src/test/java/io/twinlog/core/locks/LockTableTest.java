@@ -7,7 +7,6 @@ import io.twinlog.protocol.Value;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -64,27 +63,6 @@ class LockTableTest {
                 .isNull();
         assertThat(locks.newProbe().holderOf(TABLE, key(1, 1), key(1, 1).length))
                 .isSameAs(reader);
-    }
-
-    @Test
-    void writersWaitForTheNextOlderOneAndLookAtNoOther() {
-        List<LockOwner> byAge = LongStream.range(0, 1000).mapToObj(this::owner).toList();
-        for (int age = 0; age < 1000; age += 2) {
-            acquire(locks, byAge.get(age), TABLE, prefix(1, 1), true);
-        }
-        for (int age = 1; age < 1000; age += 2) {
-            assertThat(acquire(locks, byAge.get(age), TABLE, prefix(1, 1), true))
-                    .isSameAs(byAge.get(age - 1));
-            assertThat(byAge.get(age).searched()).isOne();
-        }
-        assertThat(locks.list(2000)).hasSize(1000);
-
-        for (LockOwner owner : byAge) {
-            assertThat(acquire(locks, owner, TABLE, prefix(1, 1), true)).isNull();
-            locks.release(owner);
-        }
-        assertThat(wounded).isEmpty();
-        assertThat(locks.list(1)).isEmpty();
     }
 
     @Test
