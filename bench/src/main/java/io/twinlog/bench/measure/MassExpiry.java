@@ -16,7 +16,10 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
-/** A million rows expire at one moment, beside the wave. Its figures cover only the time in which they go. */
+/**
+ * A million rows expire at one moment, beside the wave. Its figures cover only the time in which they go. It is done twice,
+ * since the nodes compile the code for it during the first.
+ */
 final class MassExpiry {
     private static final String TABLE = "expiring";
     private static final int ROWS = 1_000_000;
@@ -35,18 +38,23 @@ final class MassExpiry {
                             .key("id", ColumnType.INT64)
                             .column("filler", ColumnType.BYTES)
                             .unordered());
-            long due = System.nanoTime() + LOADING.toNanos();
-            load(db, due);
-            Waiting.sleep(Duration.ofNanos(Math.max(0, due - System.nanoTime() - MARGIN.toNanos())));
-            return trial.during(MARGIN, () -> {
-                // The row that expires last is read, since a scan of the emptying table would be a load of its own.
-                long gone = trial.await(
-                        "the rows to expire",
-                        () -> db.get(TABLE, with("id", -1)).isEmpty());
-                trial.noteMillis("goneMs", due, gone);
-                trial.await("an empty table", () -> db.reads().count(Scan.of(TABLE)) == 0);
-            });
+            Figures first = expire(trial, db, "goneMs");
+            trial.note("againP99Ms", expire(trial, db, "goneAgainMs").p99Ms());
+            return first;
         }
+    }
+
+    private static Figures expire(Trial trial, Twinlog db, String figure) {
+        long due = System.nanoTime() + LOADING.toNanos();
+        load(db, due);
+        Waiting.sleep(Duration.ofNanos(Math.max(0, due - System.nanoTime() - MARGIN.toNanos())));
+        return trial.during(MARGIN, () -> {
+            // The row that expires last is read, since a scan of the emptying table would be a load of its own.
+            long gone = trial.await(
+                    "the rows to expire", () -> db.get(TABLE, with("id", -1)).isEmpty());
+            trial.noteMillis(figure, due, gone);
+            trial.await("an empty table", () -> db.reads().count(Scan.of(TABLE)) == 0);
+        });
     }
 
     private static void load(Twinlog db, long due) {

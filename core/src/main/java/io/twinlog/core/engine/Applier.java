@@ -23,6 +23,7 @@ final class Applier implements Backlog.Listener, AutoCloseable {
 
     private final Consumer<Schema> onSchema;
     private final Watches watches;
+    private final Shrinkage shrinkage;
     private final Consumer<byte[]> onMark;
     /** The tables of earlier epochs, which are given back a little in each pass. */
     private final Deque<MemoryTables> retired = new ArrayDeque<>();
@@ -37,6 +38,7 @@ final class Applier implements Backlog.Listener, AutoCloseable {
         this.onSchema = onSchema;
         this.onMark = onMark;
         this.watches = watches;
+        this.shrinkage = new Shrinkage(context.clock().nowNanos());
         this.backlog = newBacklog();
     }
 
@@ -176,7 +178,18 @@ final class Applier implements Backlog.Listener, AutoCloseable {
             storeOf(retired.removeFirst()).close();
         }
         MemoryTables tables = memory().tables();
-        return (tables.store().needsMaintenance() && storeOf(tables).maintain()) || !retired.isEmpty();
+        return (tables.store().needsMaintenance() && maintain(tables)) || !retired.isEmpty();
+    }
+
+    private boolean maintain(MemoryTables tables) {
+        if (shrinkage.isFast(tables.store(), context.clock().nowNanos())) {
+            return false;
+        }
+        MemoryStore store = storeOf(tables);
+        long usedBefore = store.usedBytes();
+        boolean more = store.maintain();
+        shrinkage.disregard(usedBefore - store.usedBytes());
+        return more;
     }
 
     private MemoryStore storeOf(MemoryTables tables) {

@@ -27,7 +27,8 @@ final class Expirer {
     /** Short enough for a worker that its other calls hardly notice. */
     private static final int MEMORY_ROWS = 256;
 
-    private static final int MEMORY_IN_FLIGHT = 8;
+    /** Enough to keep the worker busy while the earlier ones commit. */
+    private static final int MEMORY_IN_FLIGHT = 24;
 
     /** A disk commit keeps its rows locked until it is published, so a second would only wait for it. */
     private static final int DISK_ROWS = 2048;

@@ -64,6 +64,29 @@ final class Cursor {
         return outcome == TAKEN;
     }
 
+    /**
+     * Opens an index entry for writing with no search, if a guess at its place is right. The leaf may have been freed or used
+     * again since the guess was made, though not compacted away. Returns the entry, or 0 if it takes a search.
+     *
+     * @param row the block that holds the entry, as an {@link InlineEntry}
+     */
+    long openGuessed(MemoryTable index, long leaf, int position, long row, RowKey key) {
+        latch = TreeNode.latch(leaf);
+        seen = Latch.read(latch);
+        if (Latch.isChanging(seen) || Block.owner(leaf) != index.owner || position >= TreeNode.count(leaf)) {
+            return 0;
+        }
+        long entry = TreeNode.row(leaf, position);
+        if (entry <= row || entry >= row + Block.bytes(row)) {
+            return 0;
+        }
+        root = index.root;
+        place = leaf;
+        found = position;
+        byKey = false;
+        return takeLeaf(key.array(), key.offset(), key.length(), WRITE) == TAKEN ? entry : 0;
+    }
+
     /** Latches the whole bucket of a hash, whatever is in it, and returns it. Returns 0 if that is refused. */
     long openBucket(HashIndex index, int hash, boolean exclusive) {
         for (int turns = 0; ; turns++) {

@@ -3,7 +3,9 @@ package io.twinlog.core.memory;
 import static io.twinlog.core.memory.MemoryTable.ABSENT;
 
 import io.twinlog.protocol.ByteSink;
+import java.util.Arrays;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes a row of an indexed table together with its entries, for one access. An entry is an {@link InlineEntry} in the
@@ -30,6 +32,13 @@ final class IndexKeeper {
     // whole.
     private long[] leaves = {};
     private int[] positions = {};
+
+    // By index, where the last entry was taken out. Rows that expire go in an index's order, so the next is in the same
+    // place.
+    private long[] emptiedLeaves = {};
+    private int[] emptiedPositions = {};
+    private long emptiedInGeneration;
+    private @Nullable MemoryTable goingInOrder;
 
     IndexKeeper(Cursor rowCursor, Editor rowEditor, Cursor cursor, Editor editor) {
         this.rowCursor = rowCursor;
@@ -75,7 +84,7 @@ final class IndexKeeper {
                     ? 0
                     : Rows.create(allocator, table.owner, key, value, offset, length, inlineBytes(indexes, key));
             makeEntries(indexes, key, row);
-            boolean swapped = swapEntries(indexes);
+            boolean swapped = swapEntries(indexes, oldRow);
             freeOwnBlocks(swapped ? outgoing : incoming, indexes);
             if (!swapped) {
                 if (row != 0) {
@@ -114,6 +123,11 @@ final class IndexKeeper {
         return false;
     }
 
+    /** Whether the table's last row went in the order of its only index. The next rows' entries then need no prefetching. */
+    boolean isGoingInOrder(MemoryTable table) {
+        return table.equals(goingInOrder) && table.secondaries.length == 1;
+    }
+
     void retryMerges() {
         editor.retryMerges();
     }
@@ -138,6 +152,8 @@ final class IndexKeeper {
             outgoing = new long[2 * indexes.length];
             leaves = new long[indexes.length];
             positions = new int[indexes.length];
+            emptiedLeaves = new long[indexes.length];
+            emptiedPositions = new int[indexes.length];
         }
         long next = row == 0 ? 0 : Rows.end(row);
         for (int i = 0; i < indexes.length; i++) {
@@ -162,13 +178,13 @@ final class IndexKeeper {
     }
 
     /** Returns false, with every index as it was, if it meets another access's latch. */
-    private boolean swapEntries(SecondaryIndex[] indexes) {
+    private boolean swapEntries(SecondaryIndex[] indexes, long oldRow) {
         for (int step = 0; step < 2 * indexes.length; step++) {
-            outgoing[step] = swap(indexes, step, incoming[step]);
+            outgoing[step] = swap(indexes, step, incoming[step], step % 2 == 0 ? oldRow : 0);
             if (outgoing[step] == TableAccess.BUSY) {
                 // Undo the earlier steps. That cannot fail, because this access holds their latches.
                 for (int done = step - 1; done >= 0; done--) {
-                    swap(indexes, done, outgoing[done]);
+                    swap(indexes, done, outgoing[done], 0);
                 }
                 return false;
             }
@@ -176,15 +192,19 @@ final class IndexKeeper {
         return true;
     }
 
-    /** Returns the entry that the step's key had, 0 or {@link TableAccess#BUSY}. */
-    private long swap(SecondaryIndex[] indexes, int step, long entry) {
+    /**
+     * Returns the entry that the step's key had, 0 or {@link TableAccess#BUSY}.
+     *
+     * @param leaving the row whose entry goes in this step, or 0
+     */
+    private long swap(SecondaryIndex[] indexes, int step, long entry, long leaving) {
         int index = step / 2;
         EntryKeys keys = step % 2 == 0 ? before : after;
         if (!keys.has(index) || (step % 2 == 0 && before.isSameAt(index, after))) {
             return 0;
         }
         MemoryTable entries = indexes[index].entries();
-        long found = find(entries, keys.get(index));
+        long found = leaving == 0 ? find(entries, keys.get(index)) : findLeaving(entries, index, leaving);
         if (found != TableAccess.BUSY) {
             boolean staysPut =
                     found == 0 && entry != 0 && !cursor.byKey && TreeNode.count(cursor.place) < TreeNode.CAPACITY;
@@ -192,6 +212,23 @@ final class IndexKeeper {
             positions[index] = ~cursor.found;
             editor.swap(entries, 0, found, entry);
             allocator.tallies.addRows(entries.owner, Long.signum(entry) - Long.signum(found), 0);
+        }
+        return found;
+    }
+
+    private long findLeaving(MemoryTable entries, int index, long row) {
+        if (emptiedInGeneration != entries.set.generation) {
+            emptiedInGeneration = entries.set.generation;
+            Arrays.fill(emptiedLeaves, 0);
+        }
+        RowKey key = before.get(index);
+        long leaf = emptiedLeaves[index];
+        long found = leaf == 0 ? 0 : cursor.openGuessed(entries, leaf, emptiedPositions[index], row, key);
+        goingInOrder = found == 0 ? null : entries.indexed;
+        if (found == 0) {
+            found = find(entries, key);
+            emptiedLeaves[index] = found > 0 ? cursor.place : 0;
+            emptiedPositions[index] = cursor.found;
         }
         return found;
     }

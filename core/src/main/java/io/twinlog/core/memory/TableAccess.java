@@ -255,7 +255,7 @@ public final class TableAccess implements AutoCloseable {
      */
     public void willWrite(MemoryTable table, RowKey key, byte[] value, int offset, int length) {
         willNeed(table, key);
-        if (table.secondaries.length > 0) {
+        if (table.secondaries.length > 0 && !(length == ABSENT && keeper.isGoingInOrder(table))) {
             entryPrefetcher.add(table, key, value, offset, length);
         }
     }

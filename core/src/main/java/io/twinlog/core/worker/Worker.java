@@ -145,7 +145,8 @@ public final class Worker {
                     break;
                 }
                 runner.add(call);
-                bytes += call.large ? BATCH_BYTES : call.encoded.bytes();
+                // The store's own operations are long, and every later position of the log waits for this batch.
+                bytes += call.large || call.operation != null ? BATCH_BYTES : call.encoded.bytes();
             }
         }
     }

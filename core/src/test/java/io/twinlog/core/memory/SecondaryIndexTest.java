@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -89,6 +90,72 @@ class SecondaryIndexTest {
 
         assertEntries(byName, SecondaryIndexTest::name);
         assertEntries(byDigit, SecondaryIndexTest::digit);
+    }
+
+    /** Each delete then tries the place of the one before it, which other threads and compaction may have changed. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4})
+    void rowsThatGoInTheOrderOfAnIndexLeaveItRight(int threads) {
+        MemoryTable table = store.createHashed();
+        MemoryTable byName = store.createIndex(table, SecondaryIndexTest::name, MAX_ENTRY_BYTES);
+        List<TableAccess> accesses = Stream.generate(() -> store.newAccess(TableAccess.Mode.LATCHING))
+                .limit(threads)
+                .toList();
+        byte[] value = new byte[1000];
+        for (int row = 0; row < 40_000; row++) {
+            rows.put(numbered(row), value);
+            table.put(keyOf(numbered(row)), value, 0, value.length, new ByteSink());
+        }
+        long reserved = store.reservedBytes();
+
+        for (int stretch = 0; stretch < 30; stretch++) {
+            int first = 1250 * stretch;
+            CompletableFuture.allOf(IntStream.range(0, threads)
+                            .mapToObj(thread -> CompletableFuture.runAsync(
+                                    () -> remove(table, accesses.get(thread), first + thread, first + 1200, threads),
+                                    Thread.ofPlatform()::start))
+                            .toArray(CompletableFuture<?>[]::new))
+                    .join();
+            while (store.maintain()) {}
+        }
+
+        assertThat(store.reservedBytes()).isLessThan(reserved);
+        assertEntries(byName, SecondaryIndexTest::name);
+    }
+
+    @Test
+    void aDeleteInTheOrderOfAnIndexStillMeetsALatch() {
+        MemoryTable table = store.createHashed();
+        MemoryTable byName = store.createIndex(table, SecondaryIndexTest::name, MAX_ENTRY_BYTES);
+        for (int row = 0; row < 10; row++) {
+            rows.put(numbered(row), new byte[2]);
+            table.put(keyOf(numbered(row)), new byte[2], 0, 2, new ByteSink());
+        }
+
+        try (TableAccess reader = store.newAccess(TableAccess.Mode.LATCHING);
+                TableAccess writer = store.newAccess(TableAccess.Mode.LATCHING)) {
+            remove(table, writer, 0, 2, 1);
+            assertThat(writer.keeper.isGoingInOrder(table)).isTrue();
+            reader.scan(byName, START, null, null, false, (_, _, _) -> true);
+            assertThat(writer.remove(table, keyOf(numbered(2)), new ByteSink())).isEqualTo(TableAccess.BUSY);
+        }
+
+        assertEntries(byName, SecondaryIndexTest::name);
+    }
+
+    private static String numbered(int row) {
+        return "key/%05d".formatted(row);
+    }
+
+    private void remove(MemoryTable table, TableAccess access, int first, int end, int stride) {
+        for (int row = first; row < end; row += stride) {
+            ByteSink old = new ByteSink();
+            while (access.remove(table, keyOf(numbered(row)), old) == TableAccess.BUSY) {
+                access.releaseLatches();
+            }
+            access.releaseLatches();
+            assertThat(old.toByteArray()).isEqualTo(rows.remove(numbered(row)));
+        }
     }
 
     @Test
