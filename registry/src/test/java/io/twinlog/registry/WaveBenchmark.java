@@ -7,6 +7,7 @@ import static io.twinlog.client.Terms.arg;
 import static io.twinlog.client.Terms.equal;
 import static io.twinlog.protocol.ColumnType.BOOL;
 import static io.twinlog.protocol.ColumnType.BYTES;
+import static io.twinlog.protocol.ColumnType.INT64;
 import static io.twinlog.protocol.ColumnType.STRING;
 
 import io.twinlog.client.Arguments;
@@ -17,6 +18,9 @@ import io.twinlog.client.RowStep;
 import io.twinlog.client.Scan;
 import io.twinlog.client.Steps;
 import io.twinlog.client.Twinlog;
+import io.twinlog.client.Watch;
+import io.twinlog.client.WatchEvent;
+import io.twinlog.protocol.Value;
 import io.twinlog.protocol.program.Expression;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -31,7 +35,7 @@ import java.util.stream.IntStream;
 
 /**
  * The wave's mix of admissions, releases and subscriptions, flat out, by hand-written programs and through the registry in turn.
- * The hand-written ones tell no broker of a takeover. Takes a cluster's addresses, the seconds of a run, and the devices.
+ * Takes a cluster's addresses, the seconds of a run, and the devices.
  */
 final class WaveBenchmark {
     private static final int BROKERS = 9;
@@ -39,6 +43,14 @@ final class WaveBenchmark {
     private static final int USERS = 10_000;
     private static final Duration TTL = Duration.ofSeconds(10);
     private static final byte[] FILLER = new byte[100];
+
+    private enum Way {
+        /** No broker hears of a takeover. */
+        BY_HAND,
+        /** Each takeover also writes a notice, which its loser's broker watches and counts. No registry can do less. */
+        BY_HAND_WITH_NOTICES,
+        REGISTRY
+    }
 
     /** What a device can do once it is in. Each call ends by telling its lane. */
     private interface Connection {
@@ -67,11 +79,10 @@ final class WaveBenchmark {
                 .toList();
         addUsers(clients.get(0));
         for (int round = 0; round <= 3; round++) {
-            for (boolean byHand : List.of(true, false)) {
+            for (Way way : Way.values()) {
                 long rate = new WaveBenchmark()
-                        .run(clients, byHand, Integer.parseInt(arguments[1]), Integer.parseInt(arguments[2]));
-                System.out.printf(
-                        "%s%s: %d tx/s%n", round == 0 ? "warm-up " : "", byHand ? "by hand" : "registry", rate);
+                        .run(clients, way, Integer.parseInt(arguments[1]), Integer.parseInt(arguments[2]));
+                System.out.printf("%s%s: %d tx/s%n", round == 0 ? "warm-up " : "", way, rate);
             }
         }
     }
@@ -89,7 +100,7 @@ final class WaveBenchmark {
         }
     }
 
-    private long run(List<Twinlog> clients, boolean byHand, int seconds, int devices) throws InterruptedException {
+    private long run(List<Twinlog> clients, Way way, int seconds, int devices) throws InterruptedException {
         Twinlog db = clients.get(0);
         db.tables()
                 .create(memoryTable("r_connections")
@@ -105,7 +116,10 @@ final class WaveBenchmark {
                         .unordered());
         for (Twinlog client : clients) {
             String name = "broker-" + brokers.size();
-            brokers.add(byHand ? new HandWritten(client, name) : new WithRegistry(client, name));
+            brokers.add(
+                    way == Way.REGISTRY
+                            ? new WithRegistry(client, name)
+                            : new HandWritten(client, name, way == Way.BY_HAND_WITH_NOTICES));
         }
         List<Lane> lanes = IntStream.range(0, LANES)
                 .mapToObj(number -> new Lane(number, devices / LANES))
@@ -121,7 +135,7 @@ final class WaveBenchmark {
         for (String table : List.of("r_clients", "r_connections")) {
             require(db.reads().list(Scan.of(table).limit(10_000)).count() == live, table + " has the wrong rows");
         }
-        require(byHand || told.sum() == takeovers.sum(), "a loser was not told");
+        require(way == Way.BY_HAND || told.sum() == takeovers.sum(), "a loser was not told");
         db.tables().drop("r_connections");
         db.tables().drop("r_subscriptions");
         db.tables().drop("r_clients");
@@ -281,20 +295,21 @@ final class WaveBenchmark {
         }
     }
 
-    private static final class HandWritten implements Broker {
+    private final class HandWritten implements Broker {
         private final Twinlog db;
         private final Lease lease;
         private final String prefix;
         private final AtomicLong connections = new AtomicLong();
         private final RowStep claim;
         private final Prepared admit;
+        private final Optional<Watch> notices;
         private final Prepared release = ifOwner(steps -> {
             steps.delete("r_clients", with("id", arg(0))).quiet();
             cleanUp(steps, arg(1));
         });
         private final Prepared subscribe = ifOwner(steps -> addSubscription(steps, arg(1), arg(2), arg(3)));
 
-        HandWritten(Twinlog db, String name) {
+        HandWritten(Twinlog db, String name, boolean tellsLosers) {
             this.db = db;
             db.tables()
                     .create(memoryTable("r_clients")
@@ -309,9 +324,34 @@ final class WaveBenchmark {
             claim = steps.put(
                             "r_clients", with("id", arg(0)).and("broker", name).and("connection", arg(1)))
                     .lease(arg(2));
-            steps.when(claim.found(), () -> cleanUp(steps, claim.column("connection")));
+            steps.when(claim.found(), () -> {
+                if (tellsLosers) {
+                    Columns notice = with("broker", claim.column("broker"))
+                            .and("slot", arg(5))
+                            .and("connection", claim.column("connection"));
+                    steps.put("r_notices", notice).lease(arg(2)).quiet();
+                }
+                cleanUp(steps, claim.column("connection"));
+            });
             record(steps, arg(0), arg(1), arg(2), arg(3), arg(4));
             admit = steps.prepare();
+            notices = tellsLosers ? Optional.of(watchNotices(name)) : Optional.empty();
+        }
+
+        private Watch watchNotices(String name) {
+            db.tables()
+                    .create(memoryTable("r_notices")
+                            .key("broker", STRING)
+                            .key("slot", INT64)
+                            .column("connection", STRING));
+            return db.watchAsync("r_notices", List.of(Value.of(name)), null, event -> {
+                        if (event instanceof WatchEvent.Changes batch) {
+                            told.add(batch.changes().stream()
+                                    .filter(change -> change.newRow() != null)
+                                    .count());
+                        }
+                    })
+                    .join();
         }
 
         private static Prepared ifOwner(Consumer<Steps> then) {
@@ -323,8 +363,11 @@ final class WaveBenchmark {
 
         @Override
         public void admit(String clientId, String user, Lane lane) {
-            String id = prefix + Long.toString(connections.incrementAndGet(), Character.MAX_RADIX);
-            db.run(admit, Arguments.of(clientId, id).add(lease).add(user).add(FILLER), (result, error) -> {
+            long number = connections.incrementAndGet();
+            String id = prefix + Long.toString(number, Character.MAX_RADIX);
+            Arguments arguments =
+                    Arguments.of(clientId, id).add(lease).add(user).add(FILLER);
+            db.run(admit, notices.isPresent() ? arguments.add(number % Programs.SLOTS) : arguments, (result, error) -> {
                 if (error != null) {
                     lane.onDone(error);
                 } else {
@@ -336,6 +379,7 @@ final class WaveBenchmark {
 
         @Override
         public void close() {
+            notices.ifPresent(Watch::close);
             lease.close();
         }
     }
