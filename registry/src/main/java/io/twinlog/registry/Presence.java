@@ -20,8 +20,8 @@ final class Presence {
     interface Events {
         void onNewTerm();
 
-        /** The connection was displaced, or another broker asks whether it is live. */
-        void onNotice(String connection, boolean isQuestion);
+        /** Each names a connection that was displaced, or of which another broker asks whether it is live. */
+        void onNotices(List<Row> notices);
 
         /** No term will follow. */
         void onEnded(TwinlogException cause);
@@ -102,12 +102,10 @@ final class Presence {
     /** A reset needs nothing here, since it also ends the lease. */
     private void onEvent(WatchEvent event) {
         if (event instanceof WatchEvent.Changes batch) {
-            for (WatchEvent.Change change : batch.changes()) {
-                Row notice = change.newRow();
-                if (notice != null) {
-                    events.onNotice(notice.getString("connection"), notice.getBoolean("isQuestion"));
-                }
-            }
+            events.onNotices(batch.changes().stream()
+                    .map(WatchEvent.Change::newRow)
+                    .filter(Objects::nonNull)
+                    .toList());
         } else if (event instanceof WatchEvent.Gap) {
             afterMissedNotices();
         } else if (event instanceof WatchEvent.Ended) {
