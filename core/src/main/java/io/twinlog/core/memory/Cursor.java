@@ -73,11 +73,11 @@ final class Cursor {
     long openGuessed(MemoryTable index, long leaf, int position, long row, RowKey key) {
         latch = TreeNode.latch(leaf);
         seen = Latch.read(latch);
-        if (Latch.isChanging(seen) || Block.owner(leaf) != index.owner || position >= TreeNode.count(leaf)) {
-            return 0;
-        }
         long entry = TreeNode.row(leaf, position);
-        if (entry <= row || entry >= row + Block.bytes(row)) {
+        if (Long.compareUnsigned(entry - row, Block.bytes(row)) >= 0
+                || Latch.isChanging(seen)
+                || Block.owner(leaf) != index.owner
+                || position >= TreeNode.count(leaf)) {
             return 0;
         }
         root = index.root;
