@@ -93,6 +93,14 @@ public final class Arguments {
         return this;
     }
 
+    int count() {
+        int count = 0;
+        for (int at = 0; at < encoded.size(); at = Values.end(encoded.array(), at)) {
+            count++;
+        }
+        return count;
+    }
+
     byte[] encode() {
         return encoded.toByteArray();
     }

@@ -43,8 +43,7 @@ public final class KeyedCall {
             return new Twinlog(calls).runAsync(program, arguments);
         }
         Arguments kept = arguments.copy();
-        return record.tableFor(program.program())
-                .thenCompose(table -> run(record.keeping(program.program(), table), kept, table));
+        return record.tableFor(program.program()).thenCompose(table -> run(program, kept, table));
     }
 
     /**
@@ -55,9 +54,8 @@ public final class KeyedCall {
         return noted;
     }
 
-    private CompletableFuture<Result> run(Prepared keeping, Arguments arguments, String table) {
-        return new Twinlog(calls)
-                .runAsync(keeping, arguments)
+    private CompletableFuture<Result> run(Prepared program, Arguments arguments, String table) {
+        return record.runKeeping(new Twinlog(calls), program, arguments, table)
                 .thenCompose(result -> noteVersion(table, result))
                 .exceptionallyCompose(thrown -> {
                     if (!(TwinlogException.unwrap(thrown) instanceof TwinlogException error) || !isFinal(error)) {
@@ -68,7 +66,7 @@ public final class KeyedCall {
                     return record.find(table, used ? null : RequestRecord.refusal(error))
                             .thenCompose(found -> found.map(this::replay)
                                     .orElseGet(() -> used
-                                            ? run(keeping, arguments, table)
+                                            ? run(program, arguments, table)
                                             : CompletableFuture.failedFuture(error)));
                 });
     }

@@ -2,10 +2,14 @@ package io.twinlog.client;
 
 import io.twinlog.client.core.Statement;
 import io.twinlog.protocol.program.Program;
+import org.jspecify.annotations.Nullable;
 
 /** A finished program, ready to run with arguments on any client and from any thread. */
 public final class Prepared {
     final Statement statement;
+
+    /** Set once, by its first keyed call. */
+    volatile RequestRecord.@Nullable Keeping keeping;
 
     private Prepared(Program program, boolean reused) {
         statement = TwinlogException.translating(() -> new Statement(program, reused));

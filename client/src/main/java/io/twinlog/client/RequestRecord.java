@@ -2,6 +2,7 @@ package io.twinlog.client;
 
 import static io.twinlog.client.Columns.with;
 
+import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.KeyedRequests;
@@ -9,10 +10,12 @@ import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.Storage;
+import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Version;
 import io.twinlog.protocol.program.Expression;
 import io.twinlog.protocol.program.Program;
 import io.twinlog.protocol.program.Step;
+import io.twinlog.protocol.wire.ProgramEncoder;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
@@ -33,6 +36,9 @@ final class RequestRecord {
 
     private static final String EXISTS = "the request's key has been used";
 
+    /** A reused program with the steps for its record. It takes the key and the digest after so many arguments of its own. */
+    record Keeping(String table, int arguments, Prepared program) {}
+
     private final Twinlog db;
     /** This view writes what must be noted even if the caller has gone. */
     private final Twinlog regardless;
@@ -50,7 +56,7 @@ final class RequestRecord {
         this.db = new Twinlog(calls.inEpoch(0));
         this.regardless = db.onlyWhile(() -> true).withTimeout(Duration.ofSeconds(10));
         this.key = key;
-        this.id = with("key", key).and(KeyedRequests.CALLER, Expression.Context.CALLER);
+        this.id = idOf(Terms.value(key));
         try {
             this.digest = MessageDigest.getInstance("SHA-256").digest(request);
         } catch (NoSuchAlgorithmException impossible) {
@@ -92,22 +98,48 @@ final class RequestRecord {
         return tables.stream().allMatch(name -> schema.find(name).isPresent());
     }
 
-    /** The program, followed by steps that keep its results, or that fail it if the key has been used. */
-    Prepared keeping(Program program, String table) {
+    /** Runs the program, followed by steps that keep its results, or that fail it if the key has been used. */
+    CompletableFuture<Result> runKeeping(Twinlog through, Prepared program, Arguments arguments, String table) {
+        int count = arguments.count();
+        if (program.keeping == null && program.statement.reused() && canTakeMore(program.program(), count)) {
+            Steps steps = keeping(program.program(), table, Terms.arg(count), Terms.arg(count + 1));
+            program.keeping = new Keeping(table, count, steps.prepare());
+        }
+        Keeping ready = program.keeping;
+        return ready != null && ready.table.equals(table) && ready.arguments == count
+                ? through.runAsync(ready.program, arguments.copy().add(key).add(digest))
+                : through.runAsync(
+                        Prepared.once(keeping(program.program(), table, Terms.value(key), Terms.value(Value.of(digest)))
+                                .toProgram()),
+                        arguments);
+    }
+
+    /** A program that lacks an argument must fail, and not get the key in its place. */
+    private static boolean canTakeMore(Program program, int given) {
+        return ProgramEncoder.encodeShape(program.steps(), given, new ByteSink()) != null
+                && given + 2 <= Limits.ARGUMENTS;
+    }
+
+    private static Steps keeping(Program program, String table, Expression key, Expression digest) {
         Steps steps = Steps.after(program);
+        Columns id = idOf(key);
         RowStep other =
                 steps.get(table.equals(ON_DISK) ? IN_MEMORY : ON_DISK, id).quiet();
-        RowStep earlier = put(steps, table, with("results", Expression.Context.RESULTS));
+        RowStep earlier = put(steps, table, id.and("digest", digest).and("results", Expression.Context.RESULTS));
         steps.when(Terms.any(other.found(), earlier.found()), () -> steps.abort(EXISTS));
-        return Prepared.once(steps.toProgram());
+        return steps;
+    }
+
+    private static Columns idOf(Expression key) {
+        return with("key", key).and(KeyedRequests.CALLER, Expression.Context.CALLER);
     }
 
     static boolean saysThatItExists(TwinlogException error) {
         return error.code() == ErrorCode.ABORTED && error.detail().equals(EXISTS);
     }
 
-    private RowStep put(Steps steps, String table, Columns content) {
-        return steps.put(table, id.and("digest", digest).and(content))
+    private static RowStep put(Steps steps, String table, Columns row) {
+        return steps.put(table, row)
                 .ttl(Duration.ofMillis(Limits.REQUEST_KEY_TTL_MS))
                 .quiet();
     }
@@ -122,7 +154,9 @@ final class RequestRecord {
         RowStep inMemory = steps.get(IN_MEMORY, id);
         RowStep onDisk = steps.get(ON_DISK, id);
         if (otherwise != null) {
-            steps.when(Terms.all(inMemory.missing(), onDisk.missing()), () -> put(steps, table, otherwise));
+            steps.when(
+                    Terms.all(inMemory.missing(), onDisk.missing()),
+                    () -> put(steps, table, id.and("digest", digest).and(otherwise)));
         }
         return db.runAsync(steps)
                 .thenApply(read -> read.row(inMemory).or(() -> read.row(onDisk)).map(row -> checked(row, read)));

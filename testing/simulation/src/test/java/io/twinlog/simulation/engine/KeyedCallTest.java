@@ -1,10 +1,13 @@
 package io.twinlog.simulation.engine;
 
+import static io.twinlog.client.Columns.with;
+import static io.twinlog.client.Terms.arg;
 import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.client.Arguments;
+import io.twinlog.client.Prepared;
 import io.twinlog.client.Result;
 import io.twinlog.client.Scan;
 import io.twinlog.client.Steps;
@@ -19,6 +22,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -124,6 +128,22 @@ class KeyedCallTest extends EngineScenario {
         Result again = await(claim(cluster.connect(), DISK, 2));
         assertSame(again, await(first));
         assertThat(await(claim(db, DISK, 3)).version()).isGreaterThan(again.version());
+    }
+
+    @Test
+    void oneProgramServesManyKeysAndNeverTakesItsKeyForAnArgument() {
+        Prepared put = steps(steps -> steps.put(MEMORY, with("id", arg(1)).and("count", arg(0))))
+                .prepare();
+        Supplier<Arguments> one = () -> new Arguments().add(1);
+        assertFails(db.keyed("short", REQUEST).runAsync(put, one.get()), ErrorCode.BAD_REQUEST, "argument 1");
+
+        Result first = await(db.keyed("a", REQUEST).runAsync(put, one.get().add("id")));
+        await(db.keyed("b", REQUEST).runAsync(put, new Arguments().add(2).add("id")));
+        assertSame(await(db.keyed("a", REQUEST).runAsync(put, one.get().add("id"))), first);
+        assertSame(
+                await(db.keyed("a", REQUEST).runAsync(put, one.get().add("id").add("spare"))), first);
+        assertFails(db.keyed("shorter", REQUEST).runAsync(put, one.get()), ErrorCode.BAD_REQUEST, "argument 1");
+        assertThat(count(MEMORY, "id")).isEqualTo(2);
     }
 
     @Test
