@@ -71,7 +71,7 @@ public final class BackupCommand implements Callable<Integer> {
     }
 
     /** A lock manager that has been replaced may not know it yet, so the highest answer counts. */
-    private static long committedIndex(Twinlog db) throws IOException {
+    private static long committedIndex(Twinlog db) {
         db.tables().schema();
         long index = 0;
         for (String seat : db.seats()) {
@@ -84,7 +84,7 @@ public final class BackupCommand implements Callable<Integer> {
             }
         }
         if (index == 0) {
-            throw new IOException("the lock manager did not answer; try again");
+            throw ErrorCode.UNAVAILABLE.failure("the lock manager did not answer; try again");
         }
         return index;
     }
