@@ -20,8 +20,8 @@ final class Presence {
     interface Events {
         void onNewTerm();
 
-        /** Each names a connection that was displaced, or of which another broker asks whether it is live. */
-        void onNotices(List<Row> notices);
+        /** The connection was displaced, or another broker asks whether it is live. */
+        void onNotice(String connection, boolean isQuestion);
 
         /** No term will follow. */
         void onEnded(TwinlogException cause);
@@ -102,10 +102,12 @@ final class Presence {
     /** A reset needs nothing here, since it also ends the lease. */
     private void onEvent(WatchEvent event) {
         if (event instanceof WatchEvent.Changes batch) {
-            events.onNotices(batch.changes().stream()
-                    .map(WatchEvent.Change::newRow)
-                    .filter(Objects::nonNull)
-                    .toList());
+            for (WatchEvent.Change change : batch.changes()) {
+                Row notice = change.newRow();
+                if (notice != null) {
+                    events.onNotice(notice.getString("connection"), notice.getBoolean("isQuestion"));
+                }
+            }
         } else if (event instanceof WatchEvent.Gap) {
             afterMissedNotices();
         } else if (event instanceof WatchEvent.Ended) {

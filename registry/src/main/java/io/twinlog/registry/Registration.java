@@ -162,7 +162,7 @@ public final class Registration {
         if (!handedOver) {
             earlyLoss = earlyLoss == null ? why : earlyLoss;
         } else if (state == State.LIVE) {
-            registry.news.tell(() -> listener.onLost(why));
+            registry.tell(() -> listener.onLost(why));
             if (why == Loss.DISPLACED && !everRestored) {
                 forget(true);
             } else {
@@ -259,7 +259,7 @@ public final class Registration {
         if (error == null) {
             term = during;
             if (state == State.LIVE && written) {
-                registry.news.tell(listener::onRestored);
+                registry.tell(listener::onRestored);
             }
         } else if (Trouble.isAbort(error, Programs.TAKEN)) {
             lose(Loss.DISPLACED);

@@ -4,7 +4,6 @@ import static io.twinlog.client.Columns.with;
 
 import io.twinlog.client.Arguments;
 import io.twinlog.client.ClientThreads;
-import io.twinlog.client.Row;
 import io.twinlog.client.Steps;
 import io.twinlog.client.Twinlog;
 import io.twinlog.client.TwinlogException;
@@ -18,6 +17,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -96,7 +96,6 @@ public final class Registry implements AutoCloseable {
     final ClientThreads threads;
     final Programs programs;
     final Repairs repairs;
-    final News news;
     final Connections connections = new Connections();
     final long timeoutNanos;
     final boolean keepsArguments;
@@ -105,6 +104,7 @@ public final class Registry implements AutoCloseable {
     volatile Version seen = Version.ZERO;
 
     private final Presence presence;
+    private final Executor listeners;
     private final Set<Runnable> retries = Collections.synchronizedSet(new LinkedHashSet<>());
     private final AtomicReference<@Nullable TwinlogException> end = new AtomicReference<>();
     private final CompletableFuture<TwinlogException> ended;
@@ -118,7 +118,7 @@ public final class Registry implements AutoCloseable {
         repairs = new Repairs(threads);
         timeoutNanos = db.timeout().toNanos();
         presence = new Presence(db, programs, builder.broker, new PresenceEvents());
-        news = new News(threads.newListenerQueue());
+        listeners = threads.newListenerQueue();
         ended = threads.newFuture();
     }
 
@@ -184,7 +184,7 @@ public final class Registry implements AutoCloseable {
         if (end.compareAndSet(null, cause)) {
             connections.all().forEach(registration -> registration.abandon(lossBy(cause)));
             List.copyOf(retries).forEach(this::retryNow);
-            news.tell(() -> ended.complete(cause));
+            tell(() -> ended.complete(cause));
         }
         return presence.close();
     }
@@ -227,6 +227,10 @@ public final class Registry implements AutoCloseable {
         }
     }
 
+    void tell(Runnable news) {
+        listeners.execute(news);
+    }
+
     private final class PresenceEvents implements Presence.Events {
         @Override
         public void onNewTerm() {
@@ -234,13 +238,9 @@ public final class Registry implements AutoCloseable {
         }
 
         @Override
-        public void onNotices(List<Row> notices) {
-            news.gather(() -> notices.forEach(this::onNotice));
-        }
-
-        private void onNotice(Row notice) {
-            Registration named = connections.find(notice.getString("connection"));
-            if (named != null && notice.getBoolean("isQuestion")) {
+        public void onNotice(String connection, boolean isQuestion) {
+            Registration named = connections.find(connection);
+            if (named != null && isQuestion) {
                 named.vouch();
             } else if (named != null) {
                 named.lose(Loss.DISPLACED);
