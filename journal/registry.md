@@ -61,15 +61,40 @@ The simulator's check used to accept any rival that was never answered. Now the 
 
 ## Speed
 
-`WaveBenchmark` runs the wave's mix flat out, by hand-written programs and through the registry in turn: nine nodes and the driver on 32 cores, a million client IDs, runs of 4 s.
+`WaveBenchmark` runs the wave's mix flat out, by hand-written programs and through the registry in turn: nine nodes and the driver on 32 cores, a million client IDs, runs of 3 s.
+A quarter of its transactions are takeovers. The hand-written programs tell no loser, so the benchmark also runs them with a notice and a watch that only counts. That is the floor of this design.
 
-| | thousand tx/s, three runs |
+| | thousand tx/s, three runs | share |
+| --- | --- | --- |
+| By hand, telling no broker of a takeover | 1,326, 1,393, 1,444 | |
+| By hand, with notices | 1,070, 1,076, 1,132 | 79% |
+| The registry | 915, 948, 880 | 66% |
+
+**The aim of 80% is missed, and it lies above the floor.** An earlier build gave 70% by the same method. The floor was taken apart with one run of each variant, beside 1,377 and 1,347 by hand:
+
+| variant | thousand tx/s |
 | --- | --- |
-| By hand, telling no broker of a takeover | 1,270, 1,322, 1,315 |
-| The registry, telling every loser | 857, 951, 929 |
+| The watch, with no notice written | 1,267 |
+| The notice, with no watch | 1,155 |
+| Both | 1,019 |
+| Both, with 32 slots; with 4,096; in a table hashed by broker | 985; 1,061; 1,057 |
 
-That is 70%, and the aim was 80%. The cause has not been profiled. A quarter of these transactions are takeovers, and each costs the registry a notice, a watch event and a
-listener's call that the hand-written programs do not make.
+So the notice costs 15%, because every node writes one more row, and into a tree. The watch costs 7% even when it is silent: the node's loop reads each entry a second time, and stops gathering entries.
+
+The rest is mostly in the broker. On three nodes, a profile gave these µs of CPU for a transaction, by hand and through the registry:
+
+| the broker's event threads | its collector | its listeners | the lock manager | a follower |
+| --- | --- | --- | --- | --- |
+| 2.6, 4.5 | 1.8, 3.4 | 0, 1.0 | 2.6, 3.6 | 0.95, 1.3 |
+
+The collector's share comes from keeping each connection's arguments, without which its rows could not be put back after a reset.
+
+| tried | gain |
+| --- | --- |
+| An array of connections in place of a map (ab46a003), and decoding a change only for a watch that wants it (1baa297b) | The map was a sixth of the broker's CPU time. The share did not rise |
+| Waking the listeners' thread once for each batch of notices. Built in 4cf80389, and removed | None: 881, 887 and 857 against 1,364, 1,314 and 1,319 |
+
+Reaching 80% would take a takeover that writes no notice. A broker would watch the clients' table for rows that were its own, which needs a watch that filters on a column of the old row. That was not built.
 
 ## Artemis
 
