@@ -13,6 +13,7 @@ import io.twinlog.core.node.NodeSettings;
 import io.twinlog.core.port.Clock;
 import io.twinlog.core.port.Ports;
 import io.twinlog.core.worker.Worker;
+import io.twinlog.protocol.LeaseId;
 import io.twinlog.server.clients.OwnClients;
 import io.twinlog.server.transport.Loop;
 import io.twinlog.server.transport.Sockets;
@@ -24,13 +25,15 @@ import java.util.List;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Loads a toy cluster of two nodes until the JVM has compiled a lock manager's code. The nodes have real threads, clients
- * and clocks, because code that was compiled without them is thrown away when it first meets a race or another class.
+ * and clocks, because code that was compiled without them is thrown away when it first meets a race or another class. For
+ * the same reason the lead moves early on, and calls sometimes pile up, as they do after a real failover.
  */
 final class Drill implements AutoCloseable {
     private static final List<Seat> SEATS = Seat.parseList("a=a:1,b=b:1");
@@ -45,7 +48,11 @@ final class Drill implements AutoCloseable {
     private static final int ENROLMENTS = 500;
     private static final int LARGEST_BURST = 256;
     private static final int OPEN_BURSTS = 8;
+    private static final int PILED_BURSTS = 96;
+    private static final int ACTS = 16;
+    private static final int HAND_OVER_AFTER_ACT = 3;
     private static final int INTERACTIVE_ONE_IN = 16;
+    private static final Duration PAUSE = Duration.ofMillis(60);
     private static final Duration PATIENCE = Duration.ofSeconds(20);
 
     private final List<Actor> actors = new ArrayList<>();
@@ -53,6 +60,8 @@ final class Drill implements AutoCloseable {
     private final EventLoopGroup clientThread = Sockets.threads("drill-client", 1);
     private final List<Prepared> programs =
             Traffic.programs().stream().map(Steps::prepare).toList();
+    private final SplittableRandom random = new SplittableRandom(1);
+    private final Queue<CompletableFuture<Void>> bursts = new ArrayDeque<>();
     private final BooleanSupplier isWanted;
     private volatile @Nullable Throwable bug;
 
@@ -86,6 +95,18 @@ final class Drill implements AutoCloseable {
         void start() {
             threads.start(node::poll);
         }
+
+        void pauseIfFollowing() {
+            loop.execute(() -> LockSupport.parkNanos(node.cluster().leadership() == 0 ? PAUSE.toNanos() : 0));
+        }
+
+        void handOverIfLeading() {
+            loop.execute(() -> {
+                if (node.cluster().leadership() != 0) {
+                    node.cluster().handOver(() -> {});
+                }
+            });
+        }
     }
 
     private void deliver(String address, byte[] message) {
@@ -97,8 +118,7 @@ final class Drill implements AutoCloseable {
     int run(int calls) {
         Twinlog first = connect();
         Traffic.tables().forEach(first.tables()::create);
-        Traffic traffic =
-                new Traffic(first.leases().hold(Traffic.LEASE_TTL, _ -> {}).id());
+        Traffic traffic = new Traffic(holdLease(first));
         send(first, traffic.enrolments(ENROLMENTS)).join();
 
         // Most applications name the epoch that their calls are meant for, and some do not.
@@ -106,16 +126,16 @@ final class Drill implements AutoCloseable {
         while (callers.size() < CALLERS) {
             callers.add(connect().inEpoch(first.epoch()));
         }
-        SplittableRandom random = new SplittableRandom(1);
-        Queue<CompletableFuture<Void>> bursts = new ArrayDeque<>();
         int made = 0;
-        while (made < calls && isWanted.getAsBoolean()) {
-            List<Traffic.Draw> draws = traffic.next(1 + random.nextInt(1 + random.nextInt(LARGEST_BURST)));
-            Twinlog caller = callers.get(random.nextInt(CALLERS));
-            bursts.add(random.nextInt(INTERACTIVE_ONE_IN) == 0 ? transact(caller, draws) : send(caller, draws));
-            made += draws.size();
-            if (bursts.size() > OPEN_BURSTS) {
-                bursts.remove().join();
+        for (int act = 1; act <= ACTS && isWanted.getAsBoolean(); act++) {
+            traffic.use(holdLease(first));
+            boolean piles = act % 2 == 0;
+            if (piles) {
+                actors.forEach(Actor::pauseIfFollowing);
+            }
+            made += load(callers, traffic, Math.ceilDiv(calls, ACTS), piles ? PILED_BURSTS : OPEN_BURSTS);
+            if (act == HAND_OVER_AFTER_ACT) {
+                actors.forEach(Actor::handOverIfLeading);
             }
         }
         bursts.forEach(CompletableFuture::join);
@@ -123,6 +143,25 @@ final class Drill implements AutoCloseable {
             throw new IllegalStateException("a toy node has stopped", bug);
         }
         return made;
+    }
+
+    private int load(List<Twinlog> callers, Traffic traffic, int calls, int openBursts) {
+        int made = 0;
+        while (made < calls && isWanted.getAsBoolean()) {
+            List<Traffic.Draw> draws = traffic.next(1 + random.nextInt(1 + random.nextInt(LARGEST_BURST)));
+            Twinlog caller = callers.get(random.nextInt(CALLERS));
+            boolean interactive = openBursts == OPEN_BURSTS && random.nextInt(INTERACTIVE_ONE_IN) == 0;
+            bursts.add(interactive ? transact(caller, draws) : send(caller, draws));
+            made += draws.size();
+            while (bursts.size() > openBursts) {
+                bursts.remove().join();
+            }
+        }
+        return made;
+    }
+
+    private static LeaseId holdLease(Twinlog db) {
+        return db.leases().hold(Traffic.LEASE_TTL, _ -> {}).id();
     }
 
     private Twinlog connect() {

@@ -64,13 +64,18 @@ final class Traffic {
             .toArray();
 
     private final SplittableRandom random = new SplittableRandom(1);
-    private final LeaseId lease;
+    private LeaseId lease;
 
     /** A call of one of the {@link #programs}. */
     record Draw(int program, List<Value> arguments) {}
 
     Traffic(LeaseId lease) {
         this.lease = lease;
+    }
+
+    /** Later calls write their rows under this lease. */
+    void use(LeaseId next) {
+        lease = next;
     }
 
     static List<TableDefinition> tables() {
@@ -113,6 +118,7 @@ final class Traffic {
     private static void enrol(Steps steps) {
         steps.upsert("users", with("name", USER).and("on", true).and("note", NOTE));
         steps.put("counts", with("name", USER).and("count", 0));
+        steps.add("counts", with("name", USER), "count", value(1));
     }
 
     private static void claim(Steps steps) {
