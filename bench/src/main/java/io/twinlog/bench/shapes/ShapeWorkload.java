@@ -98,7 +98,7 @@ final class ShapeWorkload implements Workload {
         options.oneKey = shape.oneKey;
         options.brokers = shape.clients > 0 ? shape.clients : given.brokers;
         if (shape.coldAccounts) {
-            options.users = Math.ceilDiv(given.devices, 4);
+            options.users = Math.max(given.users, Math.ceilDiv(given.devices, 4));
             options.userSkew = 0;
         }
         return options;
