@@ -13,7 +13,6 @@ import io.twinlog.protocol.wire.Wire;
 import io.twinlog.server.transport.SeatLinks;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Makes clients that open a session on one of this node's workers, and dial only the other nodes. Safe on any thread. */
@@ -55,13 +54,6 @@ public final class OwnClients {
                 return otherNodes.connect(address, Wire.DETOUR_MAGIC, thread, listener);
             }
         };
-    }
-
-    /** For a client of a cluster that lies wholly within this process, and asks for no credentials. */
-    public static Driver driverWithin(EventLoop thread, Function<String, Worker> workerAt) {
-        return new LoopDriver(
-                thread,
-                (address, listener) -> new SessionLink(workerAt.apply(address), Authenticator.OPEN, thread, listener));
     }
 
     private Link connect(String address, EventLoop thread, Link.Listener listener) {

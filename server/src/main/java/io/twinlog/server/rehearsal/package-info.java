@@ -1,4 +1,4 @@
-/** Runs toy clusters in memory, so that a lock manager's code is loaded and compiled before this node needs it. */
+/** Runs toy clusters inside this process, so that a lock manager's code is loaded and compiled before this node needs it. */
 @NullMarked
 package io.twinlog.server.rehearsal;
 

@@ -116,7 +116,7 @@ public final class Server implements NodeHandle, AutoCloseable {
         clients = new OwnClients(settings.cluster(), node.workers(), authenticator, otherNodes);
         port = own(new SeatPort(loop, peers, workers, guard, node.cluster()::leaderAddress));
         port.listen(settings.listen());
-        workers.start(() -> pass(peers));
+        workers.start(peers.flushingAfter(node::poll));
         own(security).start(new SecurityWatch.Hooks(this, peers::probe, credentials::replaceRoot, onBug));
         own(new Understudy(node, loop, new SystemClock()));
         own(this::stopWorking);
@@ -132,13 +132,6 @@ public final class Server implements NodeHandle, AutoCloseable {
                     files.httpConnections());
         }
         return Math.min(files.clients(), settings.maxClients());
-    }
-
-    /** Returns the nanoseconds until the next is due. */
-    private long pass(TcpPeerNetwork peers) {
-        long sleepNanos = node.poll();
-        peers.flush();
-        return sleepNanos;
     }
 
     private <T extends AutoCloseable> T own(T part) {

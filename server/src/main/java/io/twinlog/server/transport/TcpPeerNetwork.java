@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -114,7 +115,15 @@ public final class TcpPeerNetwork implements PeerNetwork, AutoCloseable {
         Objects.requireNonNull(lifelines).watch(address, process);
     }
 
-    /** Also ends each pass of the loop. */
+    /** A pass of the loop that ends by sending what it has queued. */
+    public LongSupplier flushingAfter(LongSupplier pass) {
+        return () -> {
+            long sleepNanos = pass.getAsLong();
+            flush();
+            return sleepNanos;
+        };
+    }
+
     @Override
     public void flush() {
         unflushed.forEach(PeerLink::flush);
