@@ -20,12 +20,12 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Loads a toy cluster of two nodes until the JVM has compiled a lock manager's code. The nodes have real threads, sockets,
+ * Loads a toy cluster of three nodes until the JVM has compiled a lock manager's code. The nodes have real threads, sockets,
  * clients and clocks, because code that was compiled without them is thrown away when it first meets a race or another class. For
  * the same reason the lead moves early on, and calls sometimes pile up, as they do after a real failover.
  */
 final class Drill implements AutoCloseable {
-    private static final List<String> NAMES = List.of("a", "b");
+    private static final List<String> NAMES = List.of("a", "b", "c");
     private static final int CALLERS = 6;
     private static final int ENROLMENTS = 500;
     private static final int LARGEST_BURST = 256;

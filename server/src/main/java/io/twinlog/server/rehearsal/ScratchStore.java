@@ -3,8 +3,11 @@ package io.twinlog.server.rehearsal;
 import io.twinlog.core.port.Store;
 import io.twinlog.core.port.WriteBatch;
 import io.twinlog.protocol.StoredRow;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
@@ -40,13 +43,18 @@ final class ScratchStore implements Store {
         later.execute(() -> done.accept(values));
     }
 
-    /** No range here comes near a page's limits. */
+    /** No range here comes near a page's limit on bytes. */
     @Override
     public void scan(byte[] from, byte[] to, int maxRows, int maxBytes, Consumer<Page> done) {
-        List<StoredRow> found = rows.subMap(from, to).entrySet().stream()
-                .map(row -> new StoredRow(row.getKey(), row.getValue()))
-                .toList();
-        later.execute(() -> done.accept(new Page(found, false)));
+        List<StoredRow> found = new ArrayList<>();
+        Iterator<Map.Entry<byte[], byte[]>> range =
+                rows.subMap(from, to).entrySet().iterator();
+        while (range.hasNext() && found.size() < maxRows) {
+            Map.Entry<byte[], byte[]> row = range.next();
+            found.add(new StoredRow(row.getKey(), row.getValue()));
+        }
+        Page page = new Page(found, range.hasNext());
+        later.execute(() -> done.accept(page));
     }
 
     @Override

@@ -56,7 +56,8 @@ final class Traffic {
             new Kind(5, Traffic::enrol),
             new Kind(450, Traffic::claim),
             new Kind(250, Traffic::release),
-            new Kind(195, Traffic::annotate),
+            new Kind(165, Traffic::annotate),
+            new Kind(30, Traffic::browse),
             new Kind(100, Traffic::count));
 
     private static final int[] KIND_BY_LOT = IntStream.range(0, KINDS.size())
@@ -151,6 +152,12 @@ final class Traffic {
         RowStep claim = steps.get("claims", with("name", NAME)).quiet();
         Columns topic = with("owner", claim.column("owner")).and("topic", USER).and("on", true);
         steps.when(claim.found(), () -> steps.put("topics", topic).lease(LEASE));
+    }
+
+    /** No cache holds a range, so this call waits for the disk. */
+    private static void browse(Steps steps) {
+        steps.scan(Scan.of("users").from(with("name", USER)).limit(2));
+        annotate(steps);
     }
 
     private static void count(Steps steps) {
