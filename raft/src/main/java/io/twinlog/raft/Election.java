@@ -17,6 +17,12 @@ final class Election {
     /** A new member waits this many extra turns before it stands, so that one which is told to stand has no rival. */
     private static final int IDLE_TURNS = 4;
 
+    /**
+     * A leader's end is not noticed everywhere at once, and its last entries may still be on their way. So the first pre-votes
+     * are repeated this many times in a turn. Otherwise the second in line would often win, and only the first keeps warm.
+     */
+    private static final int ASKINGS_IN_TURN = 4;
+
     private static final long NEVER_HEARD = Long.MIN_VALUE;
 
     private final Member self;
@@ -35,6 +41,7 @@ final class Election {
     private boolean reluctant;
     private long standAt;
     private int termsWithoutLeader;
+    private int quickAskingsLeft;
     /** Our vote is cast but not yet sent, because it is not yet durable. */
     private boolean voteUnsent;
 
@@ -71,6 +78,7 @@ final class Election {
         loyalUntil = now + tuning.silenceNanos();
         standAt = loyalUntil + tuning.turnNanos() * turnAfter(leader.seat());
         termsWithoutLeader = 0;
+        quickAskingsLeft = 2 * ASKINGS_IN_TURN;
         // End the candidacy. Votes that came later would otherwise be counted against the leader's later
         // configurations.
         voteUnsent = false;
@@ -109,7 +117,12 @@ final class Election {
     }
 
     void startPreVote(long now) {
-        standAt = now + 2 * tuning.turnNanos() + host.random().nextLong(4 * tuning.turnNanos());
+        long turn = tuning.turnNanos();
+        standAt = now
+                + (quickAskingsLeft > 0
+                        ? turn / ASKINGS_IN_TURN
+                        : 2 * turn + host.random().nextLong(4 * turn));
+        quickAskingsLeft = Math.max(0, quickAskingsLeft - 1);
         preVotes.add(self);
         broadcast(new PreVote(state.term(), log.last()));
     }

@@ -34,6 +34,18 @@ class ScenarioTest {
     }
 
     @Test
+    void theFirstInLineWinsAlthoughTheOthersNoticeTheEndLater() {
+        TestMember first = group.members.get((int) (leader.id.id() + 1) % 5);
+        leader.crash();
+        for (TestMember member : followers) {
+            long delay = member.equals(first) ? 0 : 4 * MS;
+            group.after(delay, () -> member.step(() -> member.raft.seatDisconnected(leader.id.seat())));
+        }
+        group.run(100 * MS);
+        assertThat(group.leader()).contains(first);
+    }
+
+    @Test
     void oneBrokenLinkDeposesNobody() {
         TestMember estranged = followers.getFirst();
         group.cut(leader, estranged);
