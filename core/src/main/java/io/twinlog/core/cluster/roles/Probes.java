@@ -88,9 +88,11 @@ final class Probes {
      */
     boolean poll(long pause, long now) {
         if (now < examinedUntil && now - polledAt > pace.glance() * 3 / 2) {
-            lastAbsence = now - polledAt;
+            long absence = now - polledAt;
+            // One pass may have several, and a message can have waited through them all.
+            lastAbsence = absence + (polledAt - lastAbsenceEndedAt < pace.glance() ? lastAbsence : 0);
             lastAbsenceEndedAt = now;
-            peers.seated().forEach(peer -> peer.path.onLoopAway(lastAbsence));
+            peers.seated().forEach(peer -> peer.path.onLoopAway(absence));
         }
         polledAt = now;
         dueAt = now < examinedUntil ? dueAt : pause == 0 ? Long.MAX_VALUE : Math.min(dueAt, now + pause);
@@ -162,6 +164,10 @@ final class Probes {
         boolean timed = examining();
         Vitals vitals = probe.callsExamination() ? vitalsWithout(from) : null;
         context.send(from, Lane.CONTROL, new ProbeReply(probe.sentAt(), timed, timed ? awayNanos() : 0, vitals));
+        if (timed) {
+            // Or the rest of this pass would count as the network's delay.
+            context.ports.network().flush();
+        }
         if (probe.callsExamination()) {
             examine();
         }
