@@ -102,8 +102,12 @@ public final class Trial implements AutoCloseable {
                     }
                 },
                 Thread.ofPlatform().daemon()::start);
-        Figures figures =
-                wave.driver().run(run.offeredRate(), UNTIL_STOPPED, second -> progress.accept("  " + second.summary()));
+        Figures figures = wave.driver()
+                .run(
+                        run.offeredRate(),
+                        UNTIL_STOPPED,
+                        second -> progress.accept(
+                                "  %s   disk %,.0f/s".formatted(second.summary(), second.besidePerSecond())));
         try {
             happening.join();
         } catch (CompletionException e) {

@@ -56,7 +56,7 @@ public final class ShapeSeries {
             }
             run.warmUp(workload, progress);
             double cpuBefore = nodeCpuSeconds.getAsDouble();
-            Figures figures = run.measure(workload, run.findMax ? progress : _ -> {});
+            Figures figures = run.measure(workload, run.peak ? _ -> {} : progress);
             double cpuSeconds = nodeCpuSeconds.getAsDouble() - cpuBefore;
             progress.accept("timed   " + figures.summary());
             Report report = Report.afterChecking(workload, figures, progress);
