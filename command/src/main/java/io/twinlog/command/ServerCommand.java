@@ -7,6 +7,7 @@ import io.twinlog.server.rehearsal.Rehearsal;
 import io.twinlog.server.runtime.MemoryBudget;
 import io.twinlog.server.runtime.Server;
 import io.twinlog.server.runtime.ServerSettings;
+import io.twinlog.server.runtime.SystemClock;
 import io.twinlog.server.transport.Address;
 import java.io.IOException;
 import java.io.PrintStream;
@@ -48,7 +49,7 @@ public final class ServerCommand implements Callable<Integer> {
         if (Runtime.getRuntime().maxMemory() > MemoryBudget.HEAP_BYTES) {
             LOG.warn("The Java heap may grow past the {} MiB that --memory counts", MemoryBudget.HEAP_BYTES >> 20);
         }
-        Server server = Server.start(settings, this::halt);
+        Server server = Server.start(settings, SystemClock.ofWholeProcess(), this::halt);
         System.setErr(new PrintStream(log, true, System.err.charset()));
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(server), "stop"));
         LOG.info(

@@ -8,7 +8,10 @@ public interface Clock {
     /** Milliseconds since 1970. It may jump. */
     long wallMillis();
 
-    /** The processor time that the calling thread has used, and the pauses for collecting garbage. In a simulation, work takes none. */
+    /**
+     * For the loop alone: the time for which it has worked or garbage was collected, or else for which the node's other
+     * threads have filled its processors, whichever was longer. In a simulation, work takes none.
+     */
     default long workNanos() {
         return 0;
     }

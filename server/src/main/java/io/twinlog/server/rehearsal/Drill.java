@@ -16,25 +16,29 @@ import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Loads a toy cluster of three nodes until the JVM has compiled a lock manager's code. The nodes have real threads, sockets,
  * clients and clocks, because code that was compiled without them is thrown away when it first meets a race or another class. For
- * the same reason the lead moves early on, and calls sometimes pile up, as they do after a real failover.
+ * the same reason the lead moves, and calls sometimes pile up, as they do after a real failover.
  */
 final class Drill implements AutoCloseable {
-    private static final List<String> NAMES = List.of("a", "b", "c");
+    /** Each leads for a while, and sends its entries in the way that it is named after. */
+    private static final List<String> DELIVERIES = List.of("auto", "direct", "rotating");
+
     private static final int CALLERS = 6;
     private static final int ENROLMENTS = 500;
     private static final int LARGEST_BURST = 256;
     private static final int OPEN_BURSTS = 8;
     private static final int PILED_BURSTS = 96;
     private static final int ACTS = 16;
-    private static final int HAND_OVER_AFTER_ACT = 3;
+    private static final List<Integer> HAND_OVERS_AFTER_ACTS = List.of(4, 10);
     private static final int INTERACTIVE_ONE_IN = 16;
     private static final Duration PAUSE = Duration.ofMillis(60);
+    private static final Duration RENEWED_LEASE_TTL = Duration.ofSeconds(1);
     private static final Duration PATIENCE = Duration.ofSeconds(20);
 
     private final String token = Tokens.generate();
@@ -45,23 +49,24 @@ final class Drill implements AutoCloseable {
             Traffic.programs().stream().map(Steps::prepare).toList();
     private final SplittableRandom random = new SplittableRandom(1);
     private final Queue<CompletableFuture<Void>> bursts = new ArrayDeque<>();
-    private final Clock clock;
+    private final Supplier<Clock> clocks;
     private final BooleanSupplier isWanted;
     private volatile @Nullable Throwable bug;
 
     /** @param isWanted the drill is broken off as soon as this is false */
-    Drill(Clock clock, BooleanSupplier isWanted) {
+    Drill(Supplier<Clock> clocks, BooleanSupplier isWanted) {
         this.isWanted = isWanted;
-        this.clock = clock;
-        NAMES.forEach(name -> servers.add(new ToyServer(name, token, thrown -> bug = thrown)));
+        this.clocks = clocks;
+        DELIVERIES.forEach(name -> servers.add(new ToyServer(name, token, thrown -> bug = thrown)));
     }
 
     /** Returns how many calls it made, which is fewer if it was broken off. */
     int run(int calls) {
         servers.forEach(server -> seats.add(server.listen()));
-        servers.forEach(server -> server.start(seats, clock));
+        servers.forEach(server -> server.start(seats, clocks.get()));
         Twinlog first = connect();
         Traffic.tables().forEach(first.tables()::create);
+        var _ = first.leases().hold(RENEWED_LEASE_TTL, _ -> {});
         Traffic traffic = new Traffic(holdLease(first));
         send(first, traffic.enrolments(ENROLMENTS)).join();
 
@@ -78,7 +83,7 @@ final class Drill implements AutoCloseable {
                 servers.forEach(server -> server.pauseIfFollowing(PAUSE));
             }
             made += load(callers, traffic, Math.ceilDiv(calls, ACTS), piles ? PILED_BURSTS : OPEN_BURSTS);
-            if (act == HAND_OVER_AFTER_ACT) {
+            if (HAND_OVERS_AFTER_ACTS.contains(act)) {
                 servers.forEach(ToyServer::handOverIfLeading);
             }
         }

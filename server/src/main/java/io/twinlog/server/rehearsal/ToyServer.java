@@ -43,6 +43,7 @@ final class ToyServer implements AutoCloseable {
     private final SeatPort port;
     private @Nullable Node node;
 
+    /** @param name also says how it delivers entries */
     ToyServer(String name, String token, Consumer<Throwable> onBug) {
         this.name = name;
         List<String> hashes = List.of(Tokens.hash(token));
@@ -67,6 +68,7 @@ final class ToyServer implements AutoCloseable {
     void start(List<Seat> seats, Clock clock) {
         ClusterSettings cluster = ClusterSettings.defaults(name, seats)
                 .with(PATIENT)
+                .with(ClusterSettings.Links.DEFAULT.withDelivery(name))
                 .with(ClusterSettings.Sizes.DEFAULT.withWindowBytes(WINDOW_BYTES));
         Ports ports = new Ports(clock, new SplittableRandom(), peers, new ScratchStore(loop), new ScratchStore(loop));
         Node made = new Node(new NodeSettings(cluster, Stage.BUDGETS), ports, threads);

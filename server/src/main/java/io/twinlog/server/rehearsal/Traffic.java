@@ -48,6 +48,7 @@ final class Traffic {
     private static final Expression NOTE = arg(3);
     private static final Expression NUMBER = arg(4);
     private static final Expression LEASE = arg(5);
+    private static final Expression ENABLED = arg(6);
 
     /** A program, and how many calls in a thousand run it. */
     private record Kind(int share, Consumer<Steps> steps) {}
@@ -117,7 +118,7 @@ final class Traffic {
     }
 
     private static void enrol(Steps steps) {
-        steps.upsert("users", with("name", USER).and("on", true).and("note", NOTE));
+        steps.upsert("users", with("name", USER).and("on", ENABLED).and("note", NOTE));
         steps.put("counts", with("name", USER).and("count", 0));
         steps.add("counts", with("name", USER), "count", value(1));
     }
@@ -206,7 +207,8 @@ final class Traffic {
                 new Value.Bytes(owner),
                 new Value.Bytes(new byte[random.nextInt(LONGEST_NOTE)]),
                 new Value.Int64(random.nextInt(1_000)),
-                lease.toValue());
+                lease.toValue(),
+                new Value.Bool(random.nextInt(20) > 0));
         return new Draw(program, arguments);
     }
 

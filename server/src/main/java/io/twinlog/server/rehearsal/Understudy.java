@@ -9,6 +9,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,16 +34,16 @@ public final class Understudy implements AutoCloseable {
     private static final long EARNEST_TRANSACTIONS = 100_000;
 
     private final Node node;
-    private final Clock clock;
+    private final Supplier<Clock> clocks;
     private final ScheduledExecutorService threads = Executors.newScheduledThreadPool(
             2, Thread.ofPlatform().name("understudy").daemon().factory());
 
     private int looksAsHeir;
     private volatile boolean leads;
 
-    public Understudy(Node node, Executor loop, Clock clock) {
+    public Understudy(Node node, Executor loop, Supplier<Clock> clocks) {
         this.node = node;
-        this.clock = clock;
+        this.clocks = clocks;
         var _ = threads.scheduleWithFixedDelay(
                 () -> loop.execute(this::look), LOOK_MILLIS, LOOK_MILLIS, TimeUnit.MILLISECONDS);
     }
@@ -71,7 +72,7 @@ public final class Understudy implements AutoCloseable {
         LOG.info("This node is next in line to be the lock manager, so it warms up for a few seconds");
         try {
             int made = NodeLog.muted(() -> {
-                try (Drill drill = new Drill(clock, () -> !leads && !threads.isShutdown())) {
+                try (Drill drill = new Drill(clocks, () -> !leads && !threads.isShutdown())) {
                     return drill.run(CALLS);
                 }
             });

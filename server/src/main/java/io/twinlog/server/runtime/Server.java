@@ -6,6 +6,7 @@ import io.twinlog.core.manager.EngineSettings;
 import io.twinlog.core.node.Node;
 import io.twinlog.core.node.NodeSettings;
 import io.twinlog.core.port.Authenticator;
+import io.twinlog.core.port.Clock;
 import io.twinlog.core.port.Ports;
 import io.twinlog.core.port.Store;
 import io.twinlog.core.worker.Workplace;
@@ -66,9 +67,13 @@ public final class Server implements NodeHandle, AutoCloseable {
      * @param onBug gets whatever the node throws, after which it does nothing more
      */
     public static Server start(ServerSettings settings, Consumer<Throwable> onBug) throws IOException {
+        return start(settings, new SystemClock(), onBug);
+    }
+
+    public static Server start(ServerSettings settings, Clock clock, Consumer<Throwable> onBug) throws IOException {
         Deque<AutoCloseable> parts = new ArrayDeque<>();
         try {
-            Server server = new Server(settings, onBug, parts);
+            Server server = new Server(settings, clock, onBug, parts);
             InetSocketAddress http = settings.http();
             if (http != null) {
                 server.http = server.own(HttpServer.start(http, server));
@@ -80,7 +85,8 @@ public final class Server implements NodeHandle, AutoCloseable {
         }
     }
 
-    private Server(ServerSettings settings, Consumer<Throwable> onBug, Deque<AutoCloseable> parts) throws IOException {
+    private Server(ServerSettings settings, Clock clock, Consumer<Throwable> onBug, Deque<AutoCloseable> parts)
+            throws IOException {
         this.settings = settings;
         this.parts = parts;
         int maxClients = clientLimit(settings);
@@ -98,7 +104,7 @@ public final class Server implements NodeHandle, AutoCloseable {
         PeerAdmission admission = new PeerAdmission(security::rootHashes, security::couldRestart);
         TcpPeerNetwork peers = own(new TcpPeerNetwork(loop, settings.tls(), admission));
         var random = new SplittableRandom(new SecureRandom().nextLong());
-        node = new Node(nodeSettings(), new Ports(new SystemClock(), random, peers, logStore, tableStore), workers);
+        node = new Node(nodeSettings(), new Ports(clock, random, peers, logStore, tableStore), workers);
         own(node);
         own(workers);
         own(loop);
@@ -118,7 +124,7 @@ public final class Server implements NodeHandle, AutoCloseable {
         port.listen(settings.listen());
         workers.start(peers.flushingAfter(node::poll));
         own(security).start(new SecurityWatch.Hooks(this, peers::probe, credentials::replaceRoot, onBug));
-        own(new Understudy(node, loop, new SystemClock()));
+        own(new Understudy(node, loop, SystemClock::new));
         own(this::stopWorking);
     }
 

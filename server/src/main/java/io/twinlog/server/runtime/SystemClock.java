@@ -1,15 +1,36 @@
 package io.twinlog.server.runtime;
 
+import com.sun.management.OperatingSystemMXBean;
 import io.twinlog.core.port.Clock;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 
 /** The machine's clocks. */
 public final class SystemClock implements Clock {
     private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
     private final long origin = System.nanoTime();
+    private final LongSupplier nanosOnEachProcessor;
+    private long lastThreadNanos;
+    private long lastProcessNanos;
+    private long workNanos;
+
+    /** For a node inside an application, whose threads may starve it as another process would. */
+    public SystemClock() {
+        this(() -> 0);
+    }
+
+    SystemClock(LongSupplier nanosOnEachProcessor) {
+        this.nanosOnEachProcessor = nanosOnEachProcessor;
+    }
+
+    /** For a node that has its process to itself. Its compilers and stores would be as busy on any other machine. */
+    public static SystemClock ofWholeProcess() {
+        var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+        return new SystemClock(() -> system.getProcessCpuTime() / system.getAvailableProcessors());
+    }
 
     @Override
     public long nowNanos() {
@@ -28,6 +49,11 @@ public final class SystemClock implements Clock {
                 .filter(collector -> !collector.getName().endsWith("Cycles"))
                 .mapToLong(GarbageCollectorMXBean::getCollectionTime)
                 .sum();
-        return threads.getCurrentThreadCpuTime() + TimeUnit.MILLISECONDS.toNanos(pausedMillis);
+        long threadNanos = threads.getCurrentThreadCpuTime() + TimeUnit.MILLISECONDS.toNanos(pausedMillis);
+        long processNanos = nanosOnEachProcessor.getAsLong();
+        workNanos += Math.max(threadNanos - lastThreadNanos, processNanos - lastProcessNanos);
+        lastThreadNanos = threadNanos;
+        lastProcessNanos = processNanos;
+        return workNanos;
     }
 }

@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 class RehearsalTest {
     @Test
     void everyCallOfTheDrillCommits() {
-        try (Drill drill = new Drill(new SystemClock(), () -> true)) {
+        try (Drill drill = new Drill(SystemClock::new, () -> true)) {
             assertThat(drill.run(5_000)).isGreaterThanOrEqualTo(5_000);
         }
     }
@@ -17,7 +17,7 @@ class RehearsalTest {
     @Test
     void aDrillEndsOnceItIsNotWanted() {
         AtomicInteger asked = new AtomicInteger();
-        try (Drill drill = new Drill(new SystemClock(), () -> asked.incrementAndGet() < 3)) {
+        try (Drill drill = new Drill(SystemClock::new, () -> asked.incrementAndGet() < 3)) {
             assertThat(drill.run(Integer.MAX_VALUE)).isBetween(1, 5_000);
         }
     }
