@@ -33,6 +33,9 @@ public final class Understudy implements AutoCloseable {
     private static final long EARNEST_TABLE_BYTES = 32 << 20;
     private static final long EARNEST_TRANSACTIONS = 100_000;
 
+    /** A larger heap is an application's, which must not be stopped for this. */
+    private static final long QUICKLY_COLLECTED_BYTES = 384 << 20;
+
     private final Node node;
     private final Supplier<Clock> clocks;
     private final ScheduledExecutorService threads = Executors.newScheduledThreadPool(
@@ -76,6 +79,10 @@ public final class Understudy implements AutoCloseable {
                     return drill.run(CALLS);
                 }
             });
+            // Its garbage would otherwise bring on a full collection just after this node has taken over.
+            if (!leads && Runtime.getRuntime().maxMemory() <= QUICKLY_COLLECTED_BYTES) {
+                System.gc();
+            }
             LOG.info("The warm-up has ended, after {} calls to a toy cluster", made);
         } catch (RuntimeException failure) {
             LOG.warn("The warm-up failed, so a failover to this node may be slower", failure);
