@@ -31,6 +31,9 @@ final class Runner {
 
     static final int CALLS = 64;
 
+    /** So many calls are loaded together. Their cache misses overlap, and their frames still stay in the cache. */
+    private static final int FRAMES = 16;
+
     /** Fewer would make the workers contend for the tail, and more for each other's latches. */
     private static final int GROUP_CALLS = 8;
 
@@ -58,7 +61,8 @@ final class Runner {
     private final Worker worker;
     private final Workplace place;
     private final DiskRows.Reader diskRows;
-    private final Frame[] frames = Stream.generate(Frame::new).limit(CALLS).toArray(Frame[]::new);
+    private final Frame[] frames = Stream.generate(Frame::new).limit(FRAMES).toArray(Frame[]::new);
+    private final ArrayDeque<Call> loading = new ArrayDeque<>(FRAMES);
     private final ByteSink result = new ByteSink(1024);
     private final ArrayDeque<Answers> spareAnswers = new ArrayDeque<>();
 
@@ -136,10 +140,12 @@ final class Runner {
         }
         if (calls.isEmpty()) {
             leave(tools);
-        } else if (++groupCalls == GROUP_CALLS || groupWork >= GROUP_WORK) {
+        } else if (++groupCalls == GROUP_CALLS || groupWork >= GROUP_WORK || nextFrame == loadedFrames) {
             endGroup(tools);
             if (entry == Gate.Entry.FREE && place.gate.isShut()) {
                 leave(tools);
+            } else if (nextFrame == loadedFrames) {
+                loadNext(tools);
             }
         }
         return 0;
@@ -162,18 +168,25 @@ final class Runner {
         Pool room = place.budget.answers();
         allowance = Math.clamp(room.freeBytes() / 16, room.grainBytes(), SMALL_RUN_BYTES);
         batchWork = 0;
-        nextFrame = 0;
-        for (int left = calls.size(); left > 0; left--) {
+        loadNext(tools);
+        return 0;
+    }
+
+    /** Gives the first calls their frames, or leaves the gate if none of the rest can run. */
+    private void loadNext(@Nullable Bench tools) {
+        while (loading.size() < FRAMES && !calls.isEmpty()) {
             load(calls.removeFirst(), tools);
         }
-        loadedFrames = nextFrame;
-        if (tools != null && !calls.isEmpty()) {
-            tools.lookahead.warm(frames, nextFrame);
-            nextFrame = 0;
+        nextFrame = 0;
+        loadedFrames = loading.size();
+        while (!loading.isEmpty()) {
+            calls.addFirst(loading.removeLast());
+        }
+        if (tools != null && loadedFrames > 0) {
+            tools.lookahead.warm(frames, loadedFrames);
         } else {
             leave(tools);
         }
-        return 0;
     }
 
     private boolean hasSpunEnough() {
@@ -192,17 +205,16 @@ final class Runner {
         } else if (tools.writing == null && wantsCurrent && !tools.memory.equals(call.currentIn)) {
             worker.parked.awaitCurrent(call, tools.memory);
         } else if (call.operation != null) {
-            nextFrame++;
-            calls.add(call);
+            loading.add(call);
         } else {
-            frames[nextFrame++].load(
+            frames[loading.size()].load(
                     Objects.requireNonNull(call.program),
                     tools.reader,
                     encoded.array(),
                     encoded.argumentsAt(),
                     encoded.argumentsLength(),
                     call.session.link().principal());
-            calls.add(call);
+            loading.add(call);
         }
     }
 
