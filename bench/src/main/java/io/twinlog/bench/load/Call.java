@@ -54,7 +54,7 @@ public abstract class Call implements Callback {
     protected void read(Result given) {}
 
     /**
-     * Returns anything from the memory that {@link #check} will need. The lane asks many calls in a row, so that their
+     * Returns anything from the memory that {@link #send} and {@link #check} will need. The lane asks many calls in a row, so that their
      * cache misses overlap.
      */
     protected long prefetch() {

@@ -15,10 +15,13 @@ final class Crew implements AutoCloseable {
      */
     private static final long PASS_NANOS = 250_000;
 
-    /** With more than a few threads at work, their waking was a fifth of their cost. */
-    private static final long BUSY_PASS_NANOS = 500_000;
+    /**
+     * The time between passes doubles for each so many threads at work. Their waking was a fifth of their cost, and at
+     * such rates the processor time that is saved shortens the queues by more than the wait adds.
+     */
+    private static final int THREADS_PER_DOUBLING = 3;
 
-    private static final int FEW_THREADS = 3;
+    private static final int MOST_DOUBLINGS = 2;
 
     /** Far below what a thread can do, so that its own delay adds little to any latency. */
     private static final double RATE_PER_THREAD = 100_000;
@@ -60,7 +63,7 @@ final class Crew implements AutoCloseable {
             for (int lane = number; lane < lanes.size(); lane += crew) {
                 untilWork = Math.min(untilWork, lanes.get(lane).pass());
             }
-            long period = crew > FEW_THREADS ? BUSY_PASS_NANOS : PASS_NANOS;
+            long period = PASS_NANOS << Math.min((crew - 1) / THREADS_PER_DOUBLING, MOST_DOUBLINGS);
             long nextPass = (Math.floorDiv(now + untilWork, period) + 1) * period;
             // The sleep is never zero, so that the driver gets the lanes' locks in between.
             LockSupport.parkNanos(untilWork == Lane.AT_ONCE ? 1 : Math.max(1, nextPass - System.nanoTime()));

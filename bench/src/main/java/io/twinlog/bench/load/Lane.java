@@ -163,6 +163,7 @@ final class Lane {
         behind |= takeArrivals(now);
         sendBacklog(now);
         publishState();
+        prefetched = mailroom.prefetchPosted();
         mailroom.sendPosted(number, call -> attempt(call, now));
         if (behind) {
             return AT_ONCE;

@@ -31,6 +31,17 @@ final class Mailroom {
         outgoing.get(call.tray).add(call);
     }
 
+    /** Returns the sum of {@link Call#prefetch}. */
+    long prefetchPosted() {
+        long touched = 0;
+        for (List<Call> tray : outgoing) {
+            for (Call call : tray) {
+                touched += call.prefetch();
+            }
+        }
+        return touched;
+    }
+
     /** @param firstTray differs from lane to lane, so that they do not all call on the same client at once */
     void sendPosted(int firstTray, Consumer<Call> sender) {
         for (int i = 0; i < TRAYS; i++) {

@@ -63,7 +63,7 @@ final class DeviceCall extends KeyedCall {
 
     @Override
     protected long prefetch() {
-        return traffic.devices.owner(device);
+        return traffic.devices.owner(device) + (traffic.ledger.isBusy(device) ? 1 : 0);
     }
 
     @Override
