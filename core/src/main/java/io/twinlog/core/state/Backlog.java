@@ -100,7 +100,7 @@ public final class Backlog {
                 round.mark = record.payload();
             }
             if (record.hasWrites()) {
-                round.images.add(record.writes());
+                record.writes().addTo(round.images);
             }
             memory.outcomes().apply(record);
         }
@@ -111,7 +111,7 @@ public final class Backlog {
     void addRows(Writes rows) {
         Round round = openRound();
         round.addSource(rows.array());
-        round.images.add(rows);
+        rows.addTo(round.images);
     }
 
     private Round openRound() {

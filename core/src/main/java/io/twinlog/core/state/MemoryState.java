@@ -165,7 +165,7 @@ public final class MemoryState {
     /** Writes the memory rows among these. */
     public void write(Gate.Shut shut, Writes writes, ByteSink undo) {
         int source = images.addSource(writes.array());
-        images.add(writes);
+        writes.addTo(images);
         writer.begin(images, 0, 1);
         writer.write(Integer.MAX_VALUE);
         ByteSource oldRows = writer.takeOldRows(source);

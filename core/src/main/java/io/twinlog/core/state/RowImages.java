@@ -3,6 +3,7 @@ package io.twinlog.core.state;
 import io.twinlog.core.memory.MemoryTable;
 import io.twinlog.core.memory.RowKey;
 import io.twinlog.core.offheap.Touches;
+import io.twinlog.protocol.ByteSource;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -47,9 +48,10 @@ final class RowImages {
         return sources.size() - 1;
     }
 
-    /** Adds the memory rows among these, which lie in the last source. */
-    void add(Writes writes) {
-        while (writes.next()) {
+    /** Adds the memory rows among the writes that lie here in the last source. */
+    void add(int offset, int length) {
+        // A cursor that is made here stays in registers. One that was passed in would be garbage for each transaction.
+        for (Writes writes = new Writes(new ByteSource(sources.getLast(), offset, length)); writes.next(); ) {
             if (writes.onDisk()) {
                 continue;
             }

@@ -62,6 +62,11 @@ public final class Writes {
         return true;
     }
 
+    /** Adds those that it has yet to read. */
+    void addTo(RowImages images) {
+        images.add(in.position(), in.remaining());
+    }
+
     public byte[] array() {
         return in.array();
     }
