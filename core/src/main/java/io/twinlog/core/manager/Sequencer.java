@@ -4,6 +4,7 @@ import io.twinlog.core.callers.Binding;
 import io.twinlog.core.cluster.LogFlow;
 import io.twinlog.core.commit.Batch;
 import io.twinlog.core.commit.Gate;
+import io.twinlog.core.commit.Spares;
 import io.twinlog.core.commit.Tail;
 import io.twinlog.core.locks.LockOwner;
 import io.twinlog.core.locks.LockTable;
@@ -34,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * and confirms the lock manager in a round that began after the request arrived.
  */
 final class Sequencer {
-    private static final int MOST_SPARE_SINKS = 8;
+    private static final int MOST_SPARE_SINKS = 16;
 
     /** An entry that was proposed, with the rows that it replaced and the state after it. */
     private record Proposed(long index, byte[] entry, ByteSink undo, Cut after, HeldAnswers answers) {
@@ -55,9 +56,9 @@ final class Sequencer {
     private final List<Batch> gathered = new ArrayList<>();
 
     /** Sinks for old rows, kept from entries that have committed. */
-    private final Deque<ByteSink> spareUndo = new ArrayDeque<>();
+    private final Spares<ByteSink> spareUndo = new Spares<>(MOST_SPARE_SINKS, () -> new ByteSink(4096));
 
-    private ByteSink undo = new ByteSink(4096);
+    private ByteSink undo = spareUndo.take();
     private final Deque<Proposed> proposed = new ArrayDeque<>();
     private HeldAnswers open = new HeldAnswers();
     private int emptySize;
@@ -245,7 +246,7 @@ final class Sequencer {
         proposed.add(new Proposed(context.logs().proposeMemory(bytes), bytes, undo, memory.tail(), open));
         proposedBytes += proposed.getLast().bytes();
         open = new HeldAnswers();
-        undo = spareUndo.isEmpty() ? new ByteSink(4096) : spareUndo.pop();
+        undo = spareUndo.take();
         beginEntry();
     }
 
@@ -271,10 +272,8 @@ final class Sequencer {
         memory.commitOwn(oldest.entry, oldest.after);
         listener.onCommitted(index, oldest.entry, oldest.undo.array(), oldest.undo.size());
         context.threads().gatheringWakeUps(() -> oldest.answers.releaseOwn(context.counters(), now));
-        if (spareUndo.size() < MOST_SPARE_SINKS
-                && oldest.undo.array().length <= 4L * context.settings().batchBytes()) {
-            spareUndo.push(oldest.undo);
-        }
+        oldest.undo.clear(2 * context.settings().batchBytes());
+        spareUndo.giveBack(oldest.undo);
     }
 
     /** Takes all that is not committed out of the tables. Entries that commit after all are applied like any others. */

@@ -2,6 +2,7 @@ package io.twinlog.core.worker;
 
 import io.twinlog.core.callers.Pool;
 import io.twinlog.core.commit.Gate;
+import io.twinlog.core.commit.Spares;
 import io.twinlog.core.commit.Tail;
 import io.twinlog.core.disk.DiskRows;
 import io.twinlog.core.port.NodeLog;
@@ -64,7 +65,7 @@ final class Runner {
     private final Frame[] frames = Stream.generate(Frame::new).limit(FRAMES).toArray(Frame[]::new);
     private final ArrayDeque<Call> loading = new ArrayDeque<>(FRAMES);
     private final ByteSink result = new ByteSink(1024);
-    private final ArrayDeque<Answers> spareAnswers = new ArrayDeque<>();
+    private final Spares<Answers> spareAnswers;
 
     /** The calls that are still to run. While inside the gate, the first has the frame {@link #nextFrame}. */
     private final ArrayDeque<Call> calls = new ArrayDeque<>(CALLS);
@@ -90,6 +91,7 @@ final class Runner {
     Runner(Worker worker) {
         this.worker = worker;
         this.place = worker.place;
+        this.spareAnswers = new Spares<>(MOST_SPARE_BATCHES, () -> new Answers(worker));
         this.diskRows = place.diskRows.newReader();
     }
 
@@ -114,9 +116,7 @@ final class Runner {
 
     void recycle(Answers ended) {
         heldBatches--;
-        if (spareAnswers.size() < MOST_SPARE_BATCHES) {
-            spareAnswers.push(ended);
-        }
+        spareAnswers.giveBack(ended);
         worker.onRoom();
     }
 
@@ -161,7 +161,7 @@ final class Runner {
         Bench tools = Bench.of(worker, place.view(), bench, diskRows);
         bench = tools;
         if (tools != null && tools.writing != null) {
-            answers = spareAnswers.isEmpty() ? new Answers(worker) : spareAnswers.pop();
+            answers = spareAnswers.take();
             answers.open(tools.memory, nowNanos);
             tools.writing.direct.writeTo(answers.batch.records(), answers.batch.undo());
         }
@@ -410,7 +410,7 @@ final class Runner {
             endGroup(tools);
             tools.writing.manager.tail().dropPrecedence(worker.number);
             if (held.isEmpty()) {
-                spareAnswers.push(held);
+                spareAnswers.giveBack(held);
             } else {
                 heldBatches++;
                 held.handTo(tools.writing.manager.tail());
