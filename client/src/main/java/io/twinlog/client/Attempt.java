@@ -3,6 +3,7 @@ package io.twinlog.client;
 import io.twinlog.client.core.Call;
 import io.twinlog.client.core.OpenTransactions;
 import io.twinlog.client.core.Statement;
+import io.twinlog.client.core.Timing;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.Command.Ending;
 import io.twinlog.protocol.ErrorCode;
@@ -37,6 +38,7 @@ final class Attempt {
     /** With more, a second attempt without locks would probably fail its checks too. */
     private static final int FEW_PIECES = 16;
 
+    private static final long LONG_WAIT_NANOS = 50 * Timing.MS;
     private static final byte[] NO_RESULTS = {};
 
     private final Calls calls;
@@ -140,11 +142,7 @@ final class Attempt {
         if (read.statement().mayWrite()) {
             return underLocks(Ending.CONTINUE, piece);
         } else if (client.hotRows.contains(row, client.timing) && canWait(reads)) {
-            if (turn != null) {
-                return readHotRow(writes, read);
-            }
-            turn = client.rowTurns.ask(row, terms);
-            return turn.begun.thenCompose(begun -> readHotRow(writes, read));
+            return turn != null ? readHotRow(writes, read) : awaitTurn(row, writes, read);
         }
         // A client's only open transaction starts with a current read, since its caller has probably just written. That
         // read makes the node catch up, so later ones can be stale.
@@ -173,6 +171,15 @@ final class Attempt {
             }
         });
         return answer;
+    }
+
+    /** Earlier reads may have changed during a long wait. Finding that out at the commit would waste the row's time too. */
+    private CompletableFuture<Result> awaitTurn(int row, List<Step> writes, Piece read) {
+        long askedAt = client.timing.now();
+        turn = client.rowTurns.ask(row, terms);
+        return turn.begun.thenCompose(begun -> hasRead && client.timing.now() - askedAt > LONG_WAIT_NANOS
+                ? runAgain(mode, 0, "it waited long for a row")
+                : readHotRow(writes, read));
     }
 
     /**
