@@ -195,13 +195,13 @@ class WindowTest extends ScriptedTest {
         Twinlog client = connectWithChecks().withTimeout(Duration.ofMillis(300));
         read(client, 5000);
         cluster.pass(160);
-        boolean[] begun = {false};
-        var unused = client.transactAsync(tx -> CompletableFuture.completedFuture(begun[0] = true));
-        assertThat(begun[0]).isFalse();
+        CompletableFuture<Boolean> begun = new CompletableFuture<>();
+        var unused = client.transactAsync(tx -> CompletableFuture.completedFuture(begun.complete(true)));
+        assertThat(begun).isNotDone();
 
         cluster.nextCall().done(1);
         cluster.pass(30);
-        assertThat(begun[0]).isTrue();
+        assertThat(begun).isDone();
         assertThat(functionsRun).isLessThan(300);
     }
 
