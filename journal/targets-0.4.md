@@ -52,12 +52,13 @@ In those no answer was wrong and no call failed. The others come from the entry 
 
 | target | verdict | figure | how |
 | --- | --- | --- | --- |
-| The registry admits within a fifth of the hand-written rate | Missed | 70% | [Three runs of 4 s](registry.md) |
-| No client ID is live twice, and no rightful device is dropped | Missed in one seed | No ID is live twice, but a cut-off broker's late admission can displace a device | [The simulator](registry.md#a-race-that-is-left) |
+| The registry admits within a fifth of the hand-written rate | Missed | 66%. Hand-written programs that also tell the loser reach 79% | [Three runs of 3 s](registry.md#speed) |
+| No client ID is live twice, and no rightful device is dropped | Met | No failure in 10,567 seeds, of which an eighth have brokers. [A late admission](registry.md#an-admission-that-is-held-up) used to displace a device | The simulator, at 86a7be0e |
 | MQTT connects with and without the Artemis plugin | Measured | 2,573 to 4,621 a second with it; 2,441 to 4,344 without | [Three turns of 5 s](registry.md) |
-| Columns change at once, whatever the table's size | Met on small tables | 6 to 9 ms, on up to 100,000 rows | [One run](expiry-and-keys.md) |
-| A million rows go within a second of expiring, with the wave's p99 within 10 ms | Missed | 2.8 s and 16.7 ms | [One run on a disturbed machine](expiry-and-keys.md) |
-| Keyed requests and counts are timed | Measured | A keyed put takes 5 to 7 ms; a count of 10,000 rows 2 to 16 ms | [One run](expiry-and-keys.md) |
+| Columns change at once, whatever the table's size | Met | At most 63 ms on two million rows under the wave; 3 to 5 ms on a million when idle | [Two runs](expiry-and-keys.md#the-other-features) |
+| A million rows go within a second of expiring, with the wave's p99 within 10 ms | Missed | 1.4 to 1.7 s and 15 to 19 ms in a cluster's first expiry; 1.08 to 1.20 s and 3.6 to 6.5 ms in its second | [Three runs](expiry-and-keys.md#a-million-rows-at-once) |
+| Keyed requests and counts are timed | Measured | A keyed put takes 0.6 to 0.9 ms in memory and about 4 on disk; a count of 1,000 rows 0.3 to 10 ms | [One run at each size](../docs/feature-timings.md) |
+| The features cost the wave nothing when unused | Met | 0.94 to 1.05 of the rate without them | [Six runs side by side](expiry-and-keys.md#what-the-features-cost-when-unused) |
 
 ## An earlier target that is now missed
 
