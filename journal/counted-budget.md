@@ -93,6 +93,11 @@ Each row is runs of 20 s on machines of eight cores, with the JVM told of 32.
 The guess was that the first change would be enough. One commit alone still needed most of the heap while it was being copied. The last three changes were not measured apart.
 The test now gives its node 32 MiB less heap than a real one has.
 
+### A leak that was none
+
+On two cores the crowd's nodes still held 10 MiB two minutes after it had gone. A heap dump showed three half-read frames, so I looked for a session that was never closed. A thread dump of the test showed the truth:
+callers that were filling the tables had not stopped, because the test waited only half a second for each. It now closes their clients, and waits until they have gone.
+
 ## Lending
 
 With 1,251 MiB for tables, fixed shares would have left the window, the history and the cache 69 MiB together, for ever. They now borrow

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -28,6 +29,7 @@ final class Crowd implements AutoCloseable {
     private final long startNanos = System.nanoTime();
     private final List<Thread> threads = new ArrayList<>();
     private final Map<String, Map<String, Integer>> outcomes = new ConcurrentSkipListMap<>();
+    private final Map<Integer, Visit> visits = new ConcurrentHashMap<>();
     private volatile boolean closed;
 
     Crowd(Venue venue, List<String> tokens, int callers, long seed) {
@@ -64,6 +66,7 @@ final class Crowd implements AutoCloseable {
                         visit.dice.nextInt(LONGEST_VISIT_MS / 3, LONGEST_VISIT_MS),
                         TimeUnit.MILLISECONDS,
                         Thread::startVirtualThread));
+        visits.put(visit.seat, visit);
         try (visit) {
             while (!end.isDone() && !closed) {
                 outcomes.computeIfAbsent(act.name(), _ -> new ConcurrentSkipListMap<>())
@@ -86,11 +89,14 @@ final class Crowd implements AutoCloseable {
         }
     }
 
+    /** Returns once every caller has gone. On a slow machine one act, such as filling the tables, can take minutes. */
     @Override
     public void close() throws InterruptedException {
         closed = true;
         for (Thread thread : threads) {
-            var _ = thread.join(Duration.ofMillis(500));
+            while (!thread.join(Duration.ofMillis(500))) {
+                visits.values().forEach(Visit::close);
+            }
         }
     }
 }

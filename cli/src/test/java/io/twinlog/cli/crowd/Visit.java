@@ -23,7 +23,7 @@ final class Visit implements AutoCloseable {
 
     private final List<String> tokens;
     private final List<Socket> sockets = new CopyOnWriteArrayList<>();
-    private @Nullable Twinlog db;
+    private volatile @Nullable Twinlog db;
 
     Visit(Venue venue, List<String> tokens, int seat, long seed) {
         this.venue = venue;
