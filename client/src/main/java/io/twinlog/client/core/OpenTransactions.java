@@ -1,5 +1,6 @@
 package io.twinlog.client.core;
 
+import java.util.concurrent.locks.ReentrantLock;
 import io.twinlog.client.port.Driver;
 import io.twinlog.protocol.Reply;
 import java.util.ArrayDeque;
@@ -40,6 +41,7 @@ public final class OpenTransactions {
     private final Driver driver;
     private final Timing timing;
     private final Alarm alarm;
+    private final ReentrantLock lock = new ReentrantLock();
     private final Window window = new Window(FIRST_SIZE, PARTS_OF_TIMEOUT);
     private final Deque<Ticket> waiting = new ArrayDeque<>();
 
@@ -50,7 +52,8 @@ public final class OpenTransactions {
     private final AtomicInteger count = new AtomicInteger();
     private long earliestDeadline = Timing.NEVER;
     private boolean willAdvance;
-    private boolean closed;
+    private volatile boolean anyWaiting;
+    private volatile boolean closed;
 
     OpenTransactions(Driver driver, Timing timing) {
         this.driver = driver;
@@ -76,17 +79,50 @@ public final class OpenTransactions {
     }
 
     public void enter(Ticket ticket) {
-        synchronized (this) {
-            if (!waiting.isEmpty() || !begins(ticket, 0, ticket.joinedAt)) {
-                if (waiting.isEmpty()) {
-                    advanceSoon();
-                }
-                waiting.add(ticket);
-                earliestDeadline = Math.min(earliestDeadline, ticket.deadline);
-                return;
-            }
+        if (!locks()) {
+            count.incrementAndGet();
+        } else if (!beginsOrWaits(ticket)) {
+            return;
         }
         ticket.begin();
+    }
+
+    /**
+     * While no transaction waits, a thread that finds the lock taken goes on, and the window misses one sample. Queueing
+     * for it would stop all of a client's callers whenever its holder lost its core.
+     */
+    private boolean locks() {
+        if (!anyWaiting) {
+            return lock.tryLock();
+        }
+        lock.lock();
+        return true;
+    }
+
+    private boolean beginsOrWaits(Ticket ticket) {
+        try {
+            if (waiting.isEmpty()) {
+                if (begins(ticket, 0, ticket.joinedAt)) {
+                    return true;
+                }
+                anyWaiting = true;
+                advanceSoon();
+            }
+            waiting.add(ticket);
+            earliestDeadline = Math.min(earliestDeadline, ticket.deadline);
+            return false;
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    private void underLock(Runnable action) {
+        lock.lock();
+        try {
+            action.run();
+        } finally {
+            lock.unlock();
+        }
     }
 
     private boolean begins(Ticket ticket, int alsoBegun, long now) {
@@ -104,7 +140,10 @@ public final class OpenTransactions {
         long now = timing.now();
         ticket.sentAt = now - ticket.tripNanos;
         count.decrementAndGet();
-        synchronized (this) {
+        if (!locks()) {
+            return;
+        }
+        try {
             if (answered) {
                 window.onRan(ticket.tripNanos == 0 ? null : ticket, now);
             } else {
@@ -113,6 +152,8 @@ public final class OpenTransactions {
             if (!waiting.isEmpty()) {
                 advanceSoon();
             }
+        } finally {
+            lock.unlock();
         }
     }
 
@@ -127,7 +168,7 @@ public final class OpenTransactions {
     private void advance() {
         long now = timing.now();
         List<Ticket> begun = new ArrayList<>();
-        synchronized (this) {
+        underLock(() -> {
             willAdvance = false;
             if (window.isStuck(now)) {
                 window.passStuck(now);
@@ -143,7 +184,8 @@ public final class OpenTransactions {
                     break;
                 }
             }
-        }
+            anyWaiting = !waiting.isEmpty();
+        });
         begun.forEach(Ticket::begin);
         if (!late.isEmpty()) {
             alarm.ringBy(now);
@@ -151,13 +193,13 @@ public final class OpenTransactions {
     }
 
     private void tend() {
-        expire(timing.now());
+        underLock(() -> expire(timing.now()));
         refuse(REFUSALS_PER_PASS);
         advance();
     }
 
     /** One with a short timeout may wait behind one that is still worth beginning. */
-    private synchronized void expire(long now) {
+    private void expire(long now) {
         if (now >= earliestDeadline) {
             earliestDeadline = Timing.NEVER;
             waiting.removeIf(ticket -> {
@@ -174,15 +216,13 @@ public final class OpenTransactions {
         }
     }
 
-    synchronized void onFailover() {
-        window.onInterruption();
+    void onFailover() {
+        underLock(window::onInterruption);
     }
 
     /** All that wait may begin, and so find that the client is closed. */
     void close() {
-        synchronized (this) {
-            closed = true;
-        }
+        closed = true;
         refuse(Integer.MAX_VALUE);
         advance();
     }
