@@ -38,6 +38,7 @@ it was written, and a later one may have overturned it. [The manual](../README.m
 - [Nothing stale passes for current](stale-answers.md)
 - [Programs that are sent whole](unprepared-programs.md)
 - [Overload: where the queue stands](overload.md)
+- [Refused calls, new transactions and hot rows wait in the client](waiting-in-the-client.md)
 - [A thousand clients, and a deep backlog](many-clients.md)
 - [What requests can cost the engine](engine-review.md)
 

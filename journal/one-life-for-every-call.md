@@ -57,6 +57,8 @@ One more set of runs followed that change, and was slower all round for a reason
 
 ## The stampede is not solved
 
+[A later entry](waiting-in-the-client.md) takes it, and the storms, further.
+
 Two million devices return at 129,000 and 152,000 a second, against 241,000 and 325,000 in a calm return: about half, with no change of lock manager. The first eight seconds are slow, and 1.7 to 2.3 million outcomes are unknown.
 Starting each client's window at 32 calls cures that in the simulator, but not on real nodes. Two rules of the window probably undo it, and neither was tested apart: a call that another has overtaken leaves the window,
 which a cache hit does to all the misses before it; and the window opens fully when nothing has run for 250 ms. Both keep a hung disk from stopping memory calls, so the next step is a separate window for calls that wait for the disk.

@@ -1,6 +1,6 @@
 # The targets of 0.4, met and missed
 
-**Result.** Blocking code now carries the wave, and a failure at peak costs callers far less. The wave did not double, Aeron Cluster is still twice as fast, and a stampede is still slow.
+**Result.** Blocking code now carries the wave, and a failure at peak costs callers far less. The wave did not double, and Aeron Cluster is still twice as fast.
 
 *Final* figures are of 786e1ba3 and release 0.3.0 (b43f1ae), timed alternately, three runs each, with nine nodes and the driver on 32 AMD EPYC cores.
 In those no answer was wrong and no call failed. The others come from the entry that is linked, and were taken on earlier builds, mostly once.
@@ -9,14 +9,14 @@ In those no answer was wrong and no call failed. The others come from the entry 
 
 | target | verdict | figure | how |
 | --- | --- | --- | --- |
-| Admissions as blocking code: 150,000 a second with p99 within 25 ms | Met | 15.2 to 20.0 ms in six runs of six | Final, with a touched heap. An [earlier build](checked-reads.md) had 26 to 32 ms that way, and 27 to 393 ms with an untouched heap, which was not tried again |
-| The whole wave as blocking code, with TLS and 40 brokers: 60,000 with p99 within 15 ms | Met once | 11.5 ms; the slowest call took 125 ms | Final, one run of `blocking`, whose driver has six carriers. An [earlier run](checked-reads.md) had 17 to 23 ms |
-| 40,000 open transactions keep 90% of the rate of 2,000 | Met once warm | 417,000 against 151,000 and 231,000; when cold, 99,000 against 120,000 | [One process, runs of 5 s](checked-reads.md) |
-| At five times the peak, 90% is in time: interactive transactions | Missed | 0.59, 0.38 and 0.57, at under twice the peak | [Three nodes, 4 s](one-life-for-every-call.md) |
-| The same for disk writes | Met at 4.8 times | 1.27; and 0.93 at three times the peak | The same. Above one, the peak's run did not fill the cluster |
-| The same for cold reads | Not measured at five times | 1.02 at 3.2 times; a second run did not end within its 35 s | The same |
-| A stampede keeps 70% of the calm rate, with no change of lock manager | Missed | 54% and 47%, with no change | [Two runs](one-life-for-every-call.md#the-stampede-is-not-solved) |
-| 1,000 threads on one row are no slower than on 0.3.0 | Unclear | 1,869 and 1,307 a second against 1,628 and 1,020; earlier, 1,424 and 1,180 against 1,230 and 1,754 | [`hot-row`](one-life-for-every-call.md), and [before it](checked-reads.md) |
+| Admissions as blocking code: 150,000 a second with p99 within 25 ms | Met earlier; not confirmed since | 15.2 to 20.0 ms in six runs of six; later 44 to 1,528 ms in six of six | Final, with a touched heap. The [later runs](waiting-in-the-client.md#admissions-at-150000-a-second) had a busy host, a heap that could grow, and a changed client |
+| The whole wave as blocking code, with TLS and 40 brokers: 60,000 with p99 within 15 ms | Met on a quiet host | 11.5 and 11.1 ms; on a busy host 14.6 ms, 20.4 ms and 3.4 s | Final, one run, and [four later ones](waiting-in-the-client.md#the-roofline-of-a-blocking-transaction). The driver has six carriers |
+| 40,000 open transactions keep 90% of the rate of 2,000 | Nearly met | 87%, 88% and 95%; 0.3.0 kept 33 to 38% | [Three nodes, three alternating runs](waiting-in-the-client.md#everyday-transactions) |
+| At five times the peak, 90% is in time: interactive transactions | Met in two runs of three while the cluster is the limit; missed when the client is | 0.93, 0.82 and 1.05 for large transactions; 0.08 to 0.15 for small ones | [Three nodes, 10 s, at 2.9 to 5.6 times](waiting-in-the-client.md#storms-of-transactions) |
+| The same for disk writes | Met in two runs of three | 0.67, 0.90 and 1.03 | The same, at 4.6, 2.9 and 5.2 times |
+| The same for cold reads | Met in one run of three | 0.92, 0.80 and 0.57 | The same, at 4.3 to 4.9 times |
+| A stampede keeps 70% of the calm rate, with no change of lock manager | Met in three runs of four | 73%, 73%, 68% and 73%, with no change | [Nine nodes on 32 cores](waiting-in-the-client.md#the-stampede) |
+| 1,000 threads on one row are no slower than on 0.3.0 | Met | 3,437, 3,234 and 3,342 a second against 2,241, 2,821 and 2,127 | [Three alternating runs](waiting-in-the-client.md#hot-rows) |
 | The prepared wave is no slower than on 0.3.0 | Unclear: faster flat out, but with worse single seconds | [Below](#the-final-runs) | Final |
 
 ## Speed
@@ -100,7 +100,7 @@ It ran 5 s at each rate, from 10,000 a second upwards. At 60,000 the new build's
 - On machines of four cores, the wave [stays below its rate](final-check.md) for 10 to 20 s after a failover.
 - The main source grew by about 8,700 lines, where it was meant to shrink.
 - A failover is quick only if the heir has drilled. After a reset the lock manager may be cold.
-- Storms of interactive transactions, and the stampede, lose about half of the rate.
+- A storm of small transactions collapses a client that has no processor time left for the refusals. The stampede loses over a quarter of the rate.
 - One row serves few blocking writers, and the wave's hottest client ID [can fall behind](checked-reads.md#hot-rows).
 - The figures on separate machines are single runs on a tunnelled network. None was taken on a real LAN, and the final failovers were on one machine only.
 

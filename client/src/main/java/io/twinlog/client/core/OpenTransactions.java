@@ -1,6 +1,5 @@
 package io.twinlog.client.core;
 
-import java.util.concurrent.locks.ReentrantLock;
 import io.twinlog.client.port.Driver;
 import io.twinlog.protocol.Reply;
 import java.util.ArrayDeque;
@@ -9,6 +8,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.ReentrantLock;
 
 /**
  * Lets interactive transactions begin, as many at a time as can end in time. The rest wait here before their functions have
