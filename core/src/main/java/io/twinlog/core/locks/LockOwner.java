@@ -11,14 +11,18 @@ public final class LockOwner {
     private static final long LONGEST_PAUSE_NANOS = 4_000_000;
 
     /** One worker's calls that wait for these locks to go. Any thread may call it, and it must not block. */
-    public interface Waiters {
-        int count();
+    public abstract static class Waiters {
+        private volatile int count;
+        private volatile int bystanders;
 
-        /** Those among them that take no locks. */
-        int bystanders();
+        /** @param bystanders how many of them take no locks */
+        protected final void setCount(int count, int bystanders) {
+            this.count = count;
+            this.bystanders = bystanders;
+        }
 
         /** @param pauseNanos how long those that take locks should leave the rows free for the bystanders */
-        void onReleased(long pauseNanos);
+        protected abstract void onReleased(long pauseNanos);
     }
 
     private final long age;
@@ -84,13 +88,14 @@ public final class LockOwner {
     }
 
     public synchronized int waiterCount() {
-        return waiters.stream().mapToInt(Waiters::count).sum();
+        return waiters.stream().mapToInt(calls -> calls.count).sum();
     }
 
     synchronized void onReleased() {
         released = true;
         if (!waiters.isEmpty()) {
-            int bystanders = waiters.stream().mapToInt(Waiters::bystanders).sum();
+            int bystanders =
+                    waiters.stream().mapToInt(calls -> calls.bystanders).sum();
             long pause = Math.min(LONGEST_PAUSE_NANOS, SHORTEST_PAUSE_NANOS + bystanders * PAUSE_PER_BYSTANDER_NANOS);
             waiters.forEach(calls -> calls.onReleased(bystanders == 0 ? 0 : pause));
             waiters.clear();

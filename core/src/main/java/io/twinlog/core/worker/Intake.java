@@ -423,7 +423,6 @@ final class Intake {
 
     /** Runs after the calls of the session's turn have run. */
     void endTurn() {
-
         if (!stalled && (!awaited.isEmpty() || !returned.isEmpty() || session.inbox.unread() != null)) {
             share.join();
         }

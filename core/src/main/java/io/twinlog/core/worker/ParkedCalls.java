@@ -64,12 +64,10 @@ final class ParkedCalls {
     private record Alarm(long atNanos, List<Ticket> tickets) {}
 
     /** The calls that wait for one transaction's locks. */
-    private final class Blocked implements LockOwner.Waiters {
+    private final class Blocked extends LockOwner.Waiters {
         final LockOwner holder;
         final List<Ticket> bystanders = new ArrayList<>();
         final List<Ticket> lockers = new ArrayList<>();
-        volatile int count;
-        volatile int bystanderCount;
 
         Blocked(LockOwner holder) {
             this.holder = holder;
@@ -88,22 +86,11 @@ final class ParkedCalls {
         }
 
         private void recount() {
-            count = bystanders.size() + lockers.size();
-            bystanderCount = bystanders.size();
+            setCount(bystanders.size() + lockers.size(), bystanders.size());
         }
 
         @Override
-        public int count() {
-            return count;
-        }
-
-        @Override
-        public int bystanders() {
-            return bystanderCount;
-        }
-
-        @Override
-        public void onReleased(long pauseNanos) {
+        protected void onReleased(long pauseNanos) {
             worker.execute(() -> {
                 blocked.remove(holder, this);
                 bystanders.forEach(ParkedCalls.this::wake);
