@@ -140,6 +140,8 @@ final class Drill implements AutoCloseable {
     @Override
     public void close() {
         clients.forEach(Twinlog::close);
+        // Or the others would dial a server again while its loop ends.
+        servers.forEach(ToyServer::stopListening);
         servers.forEach(ToyServer::close);
     }
 }

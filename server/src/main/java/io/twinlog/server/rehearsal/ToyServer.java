@@ -94,6 +94,10 @@ final class ToyServer implements AutoCloseable {
         return node != null && node.cluster().leadership() != 0;
     }
 
+    void stopListening() {
+        port.close();
+    }
+
     @Override
     public void close() {
         loop.close();

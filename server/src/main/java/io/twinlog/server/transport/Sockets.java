@@ -69,8 +69,12 @@ public final class Sockets {
                 PROBE_SECONDS);
     }
 
-    /** Hands an open connection to another thread, on which {@code then} runs before any later read. */
+    /** Hands an open connection to another thread, on which {@code then} runs before any later read. One that is ending takes none. */
     static void move(Channel channel, EventLoop thread, Runnable then) {
+        if (thread.isShuttingDown()) {
+            close(channel);
+            return;
+        }
         channel.deregister()
                 .addListener(_ -> thread.register(channel).addListener(moved -> {
                     if (moved.isSuccess()) {
