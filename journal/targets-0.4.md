@@ -9,7 +9,7 @@ In those no answer was wrong and no call failed. The others come from the entry 
 
 | target | verdict | figure | how |
 | --- | --- | --- | --- |
-| Admissions as blocking code: 150,000 a second with p99 within 25 ms | Met earlier; not confirmed since | 15.2 to 20.0 ms in six runs of six; later 44 to 1,528 ms in six of six | Final, with a touched heap. The [later runs](waiting-in-the-client.md#admissions-at-150000-a-second) had a busy host, a heap that could grow, and a changed client |
+| Admissions as blocking code: 150,000 a second with p99 within 25 ms | Met earlier; borderline since | 15.2 to 20.0 ms in six runs of six; later 28.7 and 21.8 ms in one run, and 44 to 1,528 ms in three | Final, with a touched heap. The [later runs](waiting-in-the-client.md#admissions-at-150000-a-second) had a changed client, and those three a busy host and a heap that could grow |
 | The whole wave as blocking code, with TLS and 40 brokers: 60,000 with p99 within 15 ms | Met on a quiet host | 11.5 and 11.1 ms; on a busy host 14.6 ms, 20.4 ms and 3.4 s | Final, one run, and [four later ones](waiting-in-the-client.md#the-roofline-of-a-blocking-transaction). The driver has six carriers |
 | 40,000 open transactions keep 90% of the rate of 2,000 | Nearly met | 87%, 88% and 95%; 0.3.0 kept 33 to 38% | [Three nodes, three alternating runs](waiting-in-the-client.md#everyday-transactions) |
 | At five times the peak, 90% is in time: interactive transactions | Met in two runs of three while the cluster is the limit; missed when the client is | 0.93, 0.82 and 1.05 for large transactions; 0.08 to 0.15 for small ones | [Three nodes, 10 s, at 2.9 to 5.6 times](waiting-in-the-client.md#storms-of-transactions) |
