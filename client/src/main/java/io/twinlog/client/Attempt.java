@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * commit, repeats all of that in order, and fails unless each read returns what the function saw.
  */
 final class Attempt {
-    /** Each falls back to the next. */
+    /** The ways in which an attempt can read. Each falls back to the next. */
     enum Mode {
         STALE,
         CURRENT,
@@ -53,7 +53,7 @@ final class Attempt {
     private List<Pieces.Seen> unchecked = new ArrayList<>();
     private final List<Step> heldWrites = new ArrayList<>();
 
-    /** From the first read on, they name its epoch. */
+    /** The terms of the attempt's calls. From the first read on, they name the epoch that it saw. */
     private Call.Terms terms;
 
     private int steps;

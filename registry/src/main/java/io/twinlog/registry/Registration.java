@@ -49,7 +49,7 @@ public final class Registration {
     private long admittedInEpoch;
     private long admittedAtPosition;
     private boolean handedOver;
-    /** Set if the news came before its user had it. */
+    /** It is set if the news came before the user had the registration. */
     private @Nullable Loss earlyLoss;
     /** If so, a notice of its displacement may be older than its row. */
     private boolean everRestored;
@@ -121,7 +121,7 @@ public final class Registration {
         return term;
     }
 
-    /** As {@link Claim} numbers them. */
+    /** The arguments are in the order in which {@link Claim} numbers them. */
     Arguments arguments(Term during, Value seen, Value beganByOrAdmittedAt) {
         return new Arguments()
                 .add(clientId)
@@ -138,7 +138,7 @@ public final class Registration {
         state = State.LIVE;
     }
 
-    /** Its user now has it, and may hear what has happened since the admission. */
+    /** The user now has the registration, and may hear what has happened since the admission. */
     synchronized void onHandedOver() {
         handedOver = true;
         busy = false;

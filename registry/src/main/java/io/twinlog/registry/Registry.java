@@ -201,7 +201,9 @@ public final class Registry implements AutoCloseable {
         return presence.term();
     }
 
-    /** Comes before the admission is sent, since word of its displacement can overtake its answer. Returns any refusal. */
+    /**
+     * Runs before the admission is sent, since word of its displacement can overtake its answer. Returns any refusal.
+     */
     @Nullable
     TwinlogException enrol(Registration registration) {
         connections.add(registration);

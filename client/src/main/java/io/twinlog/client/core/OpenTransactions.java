@@ -45,7 +45,7 @@ public final class OpenTransactions {
     private final Window window = new Window(FIRST_SIZE, PARTS_OF_TIMEOUT);
     private final Deque<Ticket> waiting = new ArrayDeque<>();
 
-    /** Those that are yet to be refused. Only the event thread uses it. */
+    /** The tickets that are too late and have yet to be refused. Only the event thread uses this queue. */
     private final Queue<Ticket> late = new ArrayDeque<>();
 
     private final AtomicInteger trips = new AtomicInteger();
@@ -61,7 +61,7 @@ public final class OpenTransactions {
         this.alarm = new Alarm(driver, timing, this::tend);
     }
 
-    /** Those that have begun and not ended. */
+    /** Counts the transactions that have begun and not ended. */
     public int count() {
         return count.get();
     }
@@ -72,7 +72,7 @@ public final class OpenTransactions {
         trips.incrementAndGet();
     }
 
-    /** On the event thread. */
+    /** Call this on the event thread. */
     public void onTripEnded(Ticket ticket) {
         ticket.tripNanos += timing.now();
         trips.decrementAndGet();
@@ -220,7 +220,7 @@ public final class OpenTransactions {
         underLock(window::onInterruption);
     }
 
-    /** All that wait may begin, and so find that the client is closed. */
+    /** Lets every waiting transaction begin, so that it finds that the client is closed. */
     void close() {
         closed = true;
         refuse(Integer.MAX_VALUE);

@@ -166,7 +166,10 @@ final class Session {
         sendWhatFits();
     }
 
-    /** Only for the current attachment: an earlier one's refusal says nothing of the copy sent since. */
+    /**
+     * Takes an answer only from the current attachment, since an earlier one's refusal says nothing of the copy sent
+     * since.
+     */
     void onDone(Reply.Done done, Connection manager) {
         Call call = settle(done.sequence());
         noteRan(call);

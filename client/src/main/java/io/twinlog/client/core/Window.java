@@ -22,7 +22,7 @@ final class Window {
     /** A longer queue would only fill the node's memory, whatever the timeout. */
     private static final long LONGEST_TARGET = 250 * Timing.MS;
 
-    /** Until a new lock manager has shown how fast it is. */
+    /** A client keeps this many calls in flight until a new lock manager has shown how fast it is. */
     private static final int FIRST_CALLS = 32;
 
     private final int partsOfTimeout;
@@ -37,7 +37,7 @@ final class Window {
     /** If nothing has run by then, the calls that fill the window are stuck, and others may not be. */
     private long stuckAt;
 
-    /** From sending to answer, when there is no queue. */
+    /** The time from sending a call to its answer, when there is no queue. */
     private long leastFlight = Timing.NEVER;
 
     private long lastFlight;

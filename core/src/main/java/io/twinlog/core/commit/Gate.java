@@ -29,7 +29,7 @@ public final class Gate {
     private volatile boolean shut;
     private Runnable onShut = () -> {};
     private long timesShut;
-    /** While the tables are lent: waits until they are back. */
+    /** While the tables are lent, running this waits until they are back. */
     private volatile @Nullable Runnable recall;
 
     private final Shut handle = new Shut();
@@ -61,7 +61,7 @@ public final class Gate {
         return (worker + 1) * STRIDE;
     }
 
-    /** On a worker. One that is refused is woken when it may try again. */
+    /** A worker calls this before it runs a batch. One that is refused is woken when it may try again. */
     public Entry enter(int worker) {
         int slot = slot(worker);
         if (shut && states.get(slot) == WAITING) {
@@ -78,24 +78,24 @@ public final class Gate {
         return shut ? Entry.REFUSED : enter(worker);
     }
 
-    /** On a worker, when its batch is over or it has nothing to run. */
+    /** A worker calls this when its batch is over, or it has nothing to run. */
     public void leave(int worker) {
         if (states.get(slot(worker)) != OUTSIDE) {
             states.set(slot(worker), OUTSIDE);
         }
     }
 
-    /** On any thread. To a worker inside, it means that the loop is waiting. */
+    /** Any thread may ask. To a worker inside, a shut gate means that the loop is waiting. */
     public boolean isShut() {
         return shut && recall == null;
     }
 
-    /** On the loop. The action is run each time that the last worker has left. */
+    /** Sets an action that runs each time the last worker has left. Call this on the loop. */
     public void whenShut(Runnable action) {
         onShut = action;
     }
 
-    /** On the loop. Returns once no worker is inside. */
+    /** Shuts the gate, and returns once no worker is inside. Call this on the loop. */
     public Shut shut() {
         Runnable borrowers = recall;
         if (borrowers != null) {
@@ -126,12 +126,12 @@ public final class Gate {
         recall = awaitBorrowers;
     }
 
-    /** On the loop. While this is so, shutting the gate may take milliseconds. */
+    /** While the tables are lent, shutting the gate may take milliseconds. Call this on the loop. */
     public boolean isLent() {
         return recall != null;
     }
 
-    /** Once the workers' threads have ended, one perhaps inside. */
+    /** Shuts the gate after the workers' threads have ended, even if one of them ended inside. */
     public Shut shutForGood() {
         shut = true;
         return handle;
@@ -145,7 +145,7 @@ public final class Gate {
         return state == INSIDE;
     }
 
-    /** On the loop. */
+    /** Lets the workers in again. Call this on the loop. */
     public void open() {
         if (!isShut()) {
             return;

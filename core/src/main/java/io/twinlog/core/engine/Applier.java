@@ -52,12 +52,12 @@ final class Applier implements Backlog.Listener, AutoCloseable {
                 this);
     }
 
-    /** It is a new one after each {@link #clear}. */
+    /** There is a new backlog after each {@link #clear}. */
     Backlog backlog() {
         return backlog;
     }
 
-    /** It is a new one after each {@link #clear}. */
+    /** There is a new backlog after each {@link #clear}. */
     EngineContext context() {
         return context;
     }
@@ -66,7 +66,10 @@ final class Applier implements Backlog.Listener, AutoCloseable {
         return context.memory();
     }
 
-    /** Of the last entry that was taken. It may still be in the {@link #backlog}, unless it registered a lock manager. */
+    /**
+     * The index of the last entry that was taken. That entry may still be in the {@link #backlog}, unless it registered
+     * a lock manager.
+     */
     long appliedIndex() {
         return appliedIndex;
     }
@@ -94,7 +97,7 @@ final class Applier implements Backlog.Listener, AutoCloseable {
     void apply(long index, byte[] entry, Role role) {
         appliedIndex = index;
         if (role instanceof Role.Leading leading) {
-            // It made the entry, and its tables hold the rows already.
+            // This node made the entry, so its tables hold the rows already.
             leading.manager().onCommitted(index, this::onCommitted);
             return;
         }

@@ -78,7 +78,7 @@ public final class LockOwner {
         return released;
     }
 
-    /** They are told at once if the locks have gone already. */
+    /** Adds calls that wait for these locks. They are told at once if the locks have gone already. */
     public synchronized void add(Waiters calls) {
         if (released) {
             calls.onReleased(0);

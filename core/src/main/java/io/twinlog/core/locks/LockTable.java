@@ -155,7 +155,7 @@ public final class LockTable {
             owner.wanted = added;
             owner.aheadAtJoin = Math.max(owner.aheadAtJoin, waitersAhead);
         }
-        // Only now, or the last victim would take the node with it.
+        // This comes last, or the last victim's release would remove the tree's node.
         for (Lock lock : overlapping) {
             LockOwner other = lock.owner();
             if (lock.granted()

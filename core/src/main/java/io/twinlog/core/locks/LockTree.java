@@ -82,7 +82,10 @@ final class LockTree {
         return firstShared != null || (parent != null && parent.isUnderSharedLock());
     }
 
-    /** From the root: where a lock on the span sits. It must be given one at once, or be pruned. */
+    /**
+     * Finds or makes the node for a lock on the span, starting from the root. The caller must put a lock there at once,
+     * or prune it.
+     */
     LockTree nodeFor(Span span) {
         LockTree node = this;
         for (int at = 0, end = span.sharedPrefixLength(); at < end; ) {
@@ -134,7 +137,7 @@ final class LockTree {
         }
     }
 
-    /** From the span's own node: adds the locks that overlap it, and returns how many locks and nodes it looked at. */
+    /** Adds the locks that overlap the span, whose own node this is. Returns how many locks and nodes it looked at. */
     int findAround(Span span, boolean sharedToo, List<Lock> found) {
         int looked = 0;
         for (LockTree above = parent; above != null; above = above.parent) {
@@ -143,7 +146,7 @@ final class LockTree {
         return looked + findHereAndBelow(span, sharedToo, found);
     }
 
-    /** The same from the root, for a row that has no node unless it is locked. */
+    /** Adds the locks on a row, starting from the root, since a row has no node unless it is locked. */
     int findOnRow(byte[] key, int keyLength, List<Lock> found) {
         LockTree node = this;
         boolean anyLocks = hasLocks();

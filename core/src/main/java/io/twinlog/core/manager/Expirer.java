@@ -38,7 +38,7 @@ final class Expirer {
     private final Sequencer sequencer;
     private final OwnCalls ownCalls;
     private final ExpiryClock clock;
-    /** By table, for as long as any of its transactions is in flight. */
+    /** A table has a sweep here for as long as any of its transactions is in flight. */
     private final Map<Integer, Sweep> sweeps = new HashMap<>();
 
     private long nextNanos;

@@ -232,7 +232,10 @@ final class Sequencer {
         return dueAt == Long.MAX_VALUE ? dueAt : Math.max(dueAt, nowNanos) - nowNanos;
     }
 
-    /** Before the loop sleeps. While a timer or a commit will wake it anyway, workers do so only for a large entry. */
+    /**
+     * Says how long the loop may sleep. If a timer or a commit will wake it anyway, workers wake it only for a large
+     * entry.
+     */
     long waitNanos(long nowNanos) {
         noteUncommitted();
         boolean listens = !isWanted() && flow.nextSmallEntryAt() != Long.MAX_VALUE;

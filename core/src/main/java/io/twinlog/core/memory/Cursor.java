@@ -36,7 +36,7 @@ final class Cursor {
     long place;
     /** The root of the tree that the place is a leaf of, or 0 if its bucket guards it. */
     long root;
-    /** In a bucket, the cell that points to the place, or 0. */
+    /** The cell of a bucket that points to the place, or 0. */
     long cell;
     /** The result of the last {@link #findRow} in a leaf, as from {@link TreeNode#search}. */
     int found;

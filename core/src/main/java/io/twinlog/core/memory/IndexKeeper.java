@@ -28,8 +28,8 @@ final class IndexKeeper {
     private long[] incoming = {};
     private long[] outgoing = {};
 
-    // By index, where the last write put a new entry. The leaf is 0 if that is not known, or if it is not latched
-    // whole.
+    // For each index, the leaf in which the last write put a new entry. It is 0 if that is not known, or if the leaf is
+    // not latched whole.
     private long[] leaves = {};
     private int[] positions = {};
 

@@ -27,11 +27,11 @@ public final class TableAccess implements AutoCloseable {
     public static final int STOPPED = 0;
 
     public enum Mode {
-        /** For the only thread that is using the store. It takes no latches. */
+        /** This mode is for the only thread that is using the store. It takes no latches. */
         SOLE,
-        /** For threads that read and write at the same time. A store can have 24. */
+        /** This mode is for threads that read and write at the same time. A store can have 24 of them. */
         LATCHING,
-        /** For threads that read while nobody writes. It takes no latches. */
+        /** This mode is for threads that read while nobody writes. It takes no latches. */
         READING,
         /**
          * For threads that write at the same time while nobody reads, each only to the keys of its own {@link MemoryTable#partOf parts}.

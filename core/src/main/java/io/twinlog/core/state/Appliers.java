@@ -19,7 +19,7 @@ final class Appliers {
     private final Threads threads;
     private final MemoryTables tables;
     private final List<ImageWriter> alone;
-    /** They are made when they are first needed. */
+    /** The writers are made when they are first needed. */
     private final List<ImageWriter> together = new ArrayList<>();
 
     private final AtomicInteger unfinished = new AtomicInteger();
@@ -59,7 +59,10 @@ final class Appliers {
         return unfinished.get() == 0;
     }
 
-    /** Once they are done: what the images from one source replaced. Sources are asked for in their order. */
+    /**
+     * Takes the rows that one source's images replaced. The appliers must be done, and sources are taken in their
+     * order.
+     */
     OldRows takeOldRows(RowImages images, int source, int firstImage, int endImage) {
         return writers.size() == 1
                 ? OldRows.of(writers.getFirst().takeOldRows(source))
@@ -70,7 +73,7 @@ final class Appliers {
                         images.parts(firstImage, endImage));
     }
 
-    /** After the last use of the old rows. */
+    /** Runs after the last use of the old rows. */
     void end() {
         writers.forEach(ImageWriter::end);
     }

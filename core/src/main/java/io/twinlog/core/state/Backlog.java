@@ -45,7 +45,7 @@ public final class Backlog {
     private boolean started;
     /** Whether a round has ended in this pass. Then the next waits for another, so that readers get their turn. */
     private boolean readersGoNext;
-    /** After the last entry of the last round, if there is one. */
+    /** The position after the last entry of the last round, if there is one. */
     private long position;
 
     public Backlog(
@@ -58,7 +58,10 @@ public final class Backlog {
         this.appliers = new Appliers(gate, threads, memory.tables());
     }
 
-    /** One that registers a lock manager or changes the schema is applied when this returns, with all before it. */
+    /**
+     * An entry that registers a lock manager or changes the schema has been applied when this returns, as have all
+     * before it.
+     */
     public void add(long index, byte[] entry) {
         MemoryEntry record = new MemoryEntry(entry);
         if (record.registration() != memory.registration()) {

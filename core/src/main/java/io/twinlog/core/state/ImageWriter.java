@@ -21,7 +21,7 @@ final class ImageWriter {
     private final RowKey[] keys = Stream.generate(RowKey::new).limit(PREFETCHED).toArray(RowKey[]::new);
     private final int[] chosen = new int[PREFETCHED];
     private final ByteSink oldRows = new ByteSink();
-    /** By source, where its old rows end, or zero if it has none. */
+    /** Where each source's old rows end, or zero if it has none. */
     private int[] oldRowsEnds = {};
 
     private RowImages images;

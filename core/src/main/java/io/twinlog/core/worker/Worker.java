@@ -39,7 +39,7 @@ public final class Worker {
     final ParkedCalls parked;
     final Runner runner;
 
-    /** For stepping over calls as they arrive. */
+    /** This object is used to step over calls as they arrive. */
     final EncodedCall screened = new EncodedCall();
 
     private final Set<Session> sessions = new LinkedHashSet<>();
@@ -47,7 +47,7 @@ public final class Worker {
     /** The sessions that wait for something that sends no word, such as room or a socket that drains. */
     private final Set<Session> unattended = new LinkedHashSet<>();
 
-    /** Those whose calls are in the batch. */
+    /** The sessions whose calls are in the batch. */
     private final List<Intake> inTurn = new ArrayList<>();
 
     private final ArrayDeque<Call> spareCalls = new ArrayDeque<>();
@@ -67,7 +67,7 @@ public final class Worker {
         return place;
     }
 
-    /** On its thread. */
+    /** Call this on the worker's thread. */
     public Session open(Outlet outlet, Authenticator authenticator) {
         Session session = new Session(this, outlet, authenticator);
         sessions.add(session);
@@ -80,12 +80,12 @@ public final class Worker {
         place.threads.onWorker(number, task);
     }
 
-    /** From the loop. */
+    /** Runs from the loop. */
     public void onSchemaChanged() {
         execute(() -> List.copyOf(sessions).forEach(Session::offerSchema));
     }
 
-    /** From the loop. */
+    /** Runs from the loop. */
     public void onViewChanged() {
         execute(parked::wakeAll);
     }

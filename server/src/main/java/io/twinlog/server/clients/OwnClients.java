@@ -41,7 +41,7 @@ public final class OwnClients {
         return Twinlog.options(addresses).readFrom(List.of(ownAddress));
     }
 
-    /** For one client, whose event thread is then this one. */
+    /** Makes the driver of one client, whose event thread is then this one. */
     public Driver driverOn(EventLoop thread) {
         return new LoopDriver(thread, (address, listener) -> connect(address, thread, listener)) {
             @Override

@@ -167,7 +167,7 @@ final class Traffic {
         steps.add("counts", with("name", USER), "count", NUMBER);
     }
 
-    /** The same as a claim, written as a function of a transaction. */
+    /** Makes a claim as the function of an interactive transaction. */
     static Optional<Row> claim(Transaction transaction, Draw draw) {
         List<Value> values = draw.arguments;
         Columns name = with("name", values.get(1));

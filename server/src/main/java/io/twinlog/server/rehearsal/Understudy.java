@@ -51,7 +51,7 @@ public final class Understudy implements AutoCloseable {
                 () -> loop.execute(this::look), LOOK_MILLIS, LOOK_MILLIS, TimeUnit.MILLISECONDS);
     }
 
-    /** On the node's loop. */
+    /** Call this on the node's loop. */
     private void look() {
         leads = node.cluster().leadership() != 0;
         looksAsHeir = node.isHeir() ? looksAsHeir + 1 : 0;

@@ -21,7 +21,7 @@ final class Host {
         }
     }
 
-    /** On its thread, or before that starts. */
+    /** Call this on the host's thread, or before that starts. */
     void add(Post post) {
         posts.add(post);
     }

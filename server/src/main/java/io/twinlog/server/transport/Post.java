@@ -45,7 +45,7 @@ final class Post {
         return host.thread;
     }
 
-    /** From any thread. */
+    /** Any thread may call this. */
     void execute(Runnable task) {
         tasks.add(task);
         host.wake();
@@ -68,7 +68,7 @@ final class Post {
         return open;
     }
 
-    /** On its thread: leaves a socket that is closing where it is. */
+    /** Leaves a socket that is closing where it is. Call this on the post's thread. */
     void forget(Channel channel) {
         channels.remove(channel);
     }
@@ -115,7 +115,7 @@ final class Post {
         host.add(this);
     }
 
-    /** Once every thread has ended. Each has closed the sockets that it had, but not those that were between two. */
+    /** Closes the sockets that were between two threads when all threads ended. Each thread has closed its own. */
     void closeStranded() {
         channels.stream()
                 .filter(Channel::isOpen)

@@ -54,7 +54,7 @@ public final class TcpPeerNetwork implements PeerNetwork, AutoCloseable {
         writers.addAll(List.of(diskWriter, bulkWriter, controlWriter));
     }
 
-    /** Comes before the loop starts. */
+    /** Call this before the loop starts. */
     public void deliverTo(Listener listener) {
         shared = new PeerLink.Shared(loop, dialer, bulkWriter.thread(), listener, admission);
         lifelines = new Lifelines(shared);

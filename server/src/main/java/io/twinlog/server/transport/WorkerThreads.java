@@ -26,7 +26,7 @@ public final class WorkerThreads implements Threads, AutoCloseable {
     private final List<Host> own;
     private final List<Post> posts;
     private final Spread spread;
-    /** By worker, the tasks that the loop is holding back. Only the loop uses them. */
+    /** The tasks that the loop is holding back for each worker. Only the loop uses them. */
     private final Map<Integer, List<Runnable>> gathered = new HashMap<>();
 
     private boolean gathering;
@@ -47,7 +47,7 @@ public final class WorkerThreads implements Threads, AutoCloseable {
         return Math.min(Runtime.getRuntime().availableProcessors() * 3 / 8, 12);
     }
 
-    /** Comes before the first connection. */
+    /** Call this before the first connection. */
     public void assignTo(List<Worker> workers) {
         for (int number = 0; number < posts.size(); number++) {
             posts.get(number).setWorker(workers.get(number));
