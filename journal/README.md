@@ -44,6 +44,7 @@ it was written, and a later one may have overturned it. [The manual](../README.m
 
 ## Speed
 
+- [What limits the wave on one machine](wave-limits.md)
 - [What a prepared transaction costs the lock manager and the client](transaction-cost.md)
 - [Followers apply beside their loop](appliers.md)
 - [What a call costs the client](client-cost.md)

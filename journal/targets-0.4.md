@@ -23,15 +23,17 @@ In those no answer was wrong and no call failed. The others come from the entry 
 
 | target | verdict | figure | how |
 | --- | --- | --- | --- |
-| The wave holds twice the rate of 0.3.0 | Missed | 500,000, 300,000 and at least 900,000, against 700,000, 600,000 and under 300,000 | Final, on a host whose load changed |
-| The rate that holds for five minutes; the prepared wave with TLS | Not measured | | |
+| The wave holds twice the rate of 0.3.0 | Missed | 920,000 against 700,000. Alone, 980,000 held for 20 s | [One cluster each, in turn, runs of 6 s](wave-limits.md#the-final-figures) |
+| The rate that holds for five minutes | Not found | At 880,000, 277 seconds of 297 had a p99 within 10 ms, but the whole run's was 376 ms | [One run](wave-limits.md#the-final-figures) |
+| The prepared wave with TLS | Measured | 570,000 with p99 within 10 ms; 690,000 flat out | The same, on a busier host |
+| No shape is slower than on 0.3.0 | Missed in a new cluster's first half minute; otherwise unclear | The first shape ran at 0.39 to 1.04 times; the others at 0.66 to 1.24, within the noise | [Three nodes on eight cores, three runs each](wave-limits.md#the-final-figures) |
 | Claims flat out, ahead of Aeron Cluster | Missed | 645,000 against 1,332,000, or 0.48 | Final, one run of 5 s |
 | 6.5 CPU-seconds for 100,000 at 60,000 tx/s, with no worse a median or p99 | Missed | 9.2 to 9.5 against 11.9 to 12.5. The latencies are alike | Final |
 | Nine separate machines reach a million a second or the network's limit, with no follower left behind | Missed | 579,000, and none was left behind. The limit was not established | [One run of 20 s](appliers.md) |
 | 1,000 clients keep 70% of the rate of nine | Missed | 33 to 40% | [Three runs of 6 s](transaction-cost.md) |
 | One secondary index keeps two thirds of the rate | Missed | 985,000 against 1,900,000, or 0.52 | [One run](appliers.md) |
 | A lease of 250,000 rows ends in 1.5 s | Met once | 1.26 s against 1.86 s. The wave's p99 meanwhile was 10.8 ms against 9.5 | [One run each](lease-rosters.md) |
-| The lock manager's CPU for a transaction halves; the client and driver take 3.5 µs | Missed | 5.9 µs; 4.5 to 4.8 µs | [Flat out](transaction-cost.md) |
+| The lock manager's CPU for a transaction halves; the client and driver take 3.5 µs | Missed | 6.5 µs against 7.7; 4.5 µs against 5.8 | [Flat out, in turn with 0.3.0](wave-limits.md#the-final-figures) |
 
 ## Failures and the log's flow
 
@@ -93,7 +95,7 @@ It ran 5 s at each rate, from 10,000 a second upwards. At 60,000 the new build's
 
 ## What is weak
 
-- The host's load moved the top rate more than the release did. One new run had a p99 of 108 ms at 600,000 on a fairly quiet host. At 700,000, every new run had one second with a p99 of 47 to 104 ms, on a quiet host too, and twice it was the fifteenth. The cause was not looked for; the heirs' drill is a suspect.
+- The host's load moved the top rate more than the release did. One new run had a p99 of 108 ms at 600,000 on a fairly quiet host. At 700,000, every new run had one second with a p99 of 47 to 104 ms, on a quiet host too, and twice it was the fifteenth. A [full collection](wave-limits.md#the-bad-second) is the likely cause.
 - A transaction flat out costs about as much CPU as in 0.3.0, and a tenth more in a new cluster's first 20 s on a quiet host.
 - When every machine becomes lossy in turn, the lead can move for nothing. The scenario `all-lossy` [fails](fault-testing.md#the-run-on-040).
 - One simulator seed, 7313014308, [still fails](final-check.md): a rebooted node waits for seats that were removed.
