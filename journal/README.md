@@ -19,6 +19,7 @@ it was written, and a later one may have overturned it. [The manual](../README.m
 
 - [Fast failover against false failover](failover.md)
 - [A warm successor](warm-successor.md)
+- [The seconds after a failover](after-a-failover.md)
 - [Work that outlasts a lock manager](slow-work-and-failovers.md)
 - [One controller for the log's flow](one-controller.md)
 - [Moving the lead off a sick machine](sick-machines.md)

@@ -167,9 +167,10 @@ up and about load, and it was found by expectations other than the checker's.
 At 295d0687, nine nodes on a quiet machine of 32 cores took the wave at 60,000 a second over two million devices. Of 56 scenarios, 49 passed, one failed, and six were not reached:
 `reboot-with-blank-disks`, `restored-everywhere`, `clock-jumps` and the three of `middleboxes`. In 54 million calls and 11 resets no answer was wrong and no call failed, and the history had no anomaly.
 
-**`all-lossy` failed, and its cause is not fixed.** The runner makes the nine machines lossy one after another, over three seconds. The lead left the fourth machine under two seconds after its own loss began, for one that had just
+**`all-lossy` failed.** The runner makes the nine machines lossy one after another, over three seconds. The lead left the fourth machine under two seconds after its own loss began, for one that had just
 become as lossy. That cost 90 ms with no commit. From reading `Checkup.loss`: the stalls must be spread over four slices of time, and must be towards most followers, but not both at once. So the first three followers' losses supplied the
-time, and the leader's own supplied the majority. The followers' reports still covered mostly healthy seconds. The likely fix is to require the majority in each slice. It has to keep `lossy-network` within its five seconds.
+time, and the leader's own supplied the majority. The followers' reports still covered mostly healthy seconds. Since e72431ba a loss counts only from when most followers have seen it.
+The scenario has passed in every run since, on nine nodes on eight cores, and `lossy-network` moved the lead after about 3 s.
 
 
 ## The tests as built in 0.4.0

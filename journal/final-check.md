@@ -74,7 +74,7 @@ Figures are from the second recorder's run on `295d0687`.
 | A founder that lost its disk during the founding founded a second cluster | 2 seeds, such as 7117004596 on `ea582f32` | Fixed in `f3991156` |
 | A broker put its rows back for ever, and a replica never caught up | 2 seeds, such as 7212007133 on `7b294134` | Fixed in `295d0687` |
 | Seed 7313014308 makes no progress. The seats shrink to three, one of those reboots at once, and then another loses power. The rebooted node waits for two removed seats, and names `twinlog seats lost` for them. The simulated operator declares only the third seat lost | 1 seed, on `63cb58b6` and `295d0687` | The wait is right: the node cannot prove that those seats did not come back and commit with it. But the command that it names was refused, since it took only present seats. Both that and the simulated operator are fixed |
-| Under both loads, the wave stays below its rate for 10 to 20 s after a failover. On `295d0687` its calls waited up to about 16 s, and longer after a reset | Every run | **Open.** `f7506c63` may be why the last run had no late call, but one run cannot show that. With the wave alone, in one run each, a failover cost about 9 s on `63cb58b6` and 7 s on 0.3.0 |
+| Under both loads, the wave stays below its rate for 10 to 20 s after a failover. On `295d0687` its calls waited up to about 16 s, and longer after a reset | Every run | [Three causes were removed later](after-a-failover.md), and this load was not run again. `f7506c63` may be why the last run had no late call, but one run cannot show that. With the wave alone, in one run each, a failover cost about 9 s on `63cb58b6` and 7 s on 0.3.0 |
 
 Seeds with the same message are counted together, and not all were traced.
 

@@ -39,16 +39,16 @@ In those no answer was wrong and no call failed. The others come from the entry 
 
 | target | verdict | figure | how |
 | --- | --- | --- | --- |
-| Killed at 350,000 tx/s: the slowest call takes 300 ms | Missed in two runs of three | 171, 472 and 333 ms | Final |
-| Frozen: 800 ms | Met | 629, 710 and 600 ms | Final |
-| p99 is back within 10 ms a second later | Met in two runs after a kill; missed after a freeze | 8.6, 218 and 9.8 ms; 445, 364 and 311 ms | Final, from one to two seconds after the fault |
-| The new lock manager's first second has 80% of the rate, flat out | Not measured flat out | At 350,000 offered, 306,000 to 357,000 against 101,000 to 120,000 | Final |
-| No call takes over 50 ms in a planned hand-over | Missed | 255 ms | [One run](warm-successor.md#not-done) |
+| Killed at 350,000 tx/s: the slowest call takes 300 ms | Met in two later runs | 215 and 268 ms; 98 to 209 ms flat out. Before the drill had sockets and hand-overs, 171, 472 and 333 ms | [Up to a million devices](after-a-failover.md#the-floors). The first two had a JVM flag that is now off |
+| Frozen: 800 ms | Met | 539, 571 and 668 ms | [500,000 devices](after-a-failover.md#the-floors) |
+| p99 is back within 10 ms a second later | Met after a kill; met in one run of three after a freeze | 2.8 and 4.7 ms; 13, 9.9 and 230 ms | The same runs, from one to two seconds after the fault |
+| The new lock manager's first second has 80% of the rate, flat out | Met in one run of three | 70, 80 and 76%, with the gap of 70 ms in that second. Mixed commits kept 95% in one run | [500,000 devices](after-a-failover.md#the-floors) |
+| No call takes over 50 ms in a planned hand-over | Missed | 106, 114 and 110 ms | [500,000 devices](after-a-failover.md#not-done) |
 | A slow minority has no effect on callers | Nearly met | None with one slow follower. With four, one second had a p99 of 228 ms | [Nine machines, one run each](one-controller.md) |
 | Full links carry 85% of what they can, with no hand-over | Met once settled | 63,000 to 70,000 of 70,000 offered at 150 Mbit/s, after up to 8 s at 37,000 or more. At 500 Mbit/s, 49 to 50 MB/s of log, which is about 80% of the raw link | [Nine machines, three runs](one-controller.md); 90 to 94% in the simulator |
-| A restarted node is up in 5 s at 60,000 tx/s; in 15 s at 250,000 | Missed; met | 6.1 s; 9.3 s | [Nine machines, one run each](one-controller.md) |
-| 60,000 a second against cold disk tables does not collapse | Met on a small table | 57,900 a second, p99 403 ms, 111,339 attempts refused | Final, one run of 10 s on 250,000 rows. Neither 40 GB, the disk's speed nor the rate once warm was measured |
-| No hand-over without a sick machine | Missed once | None on full links or in the stampedes. The lead moved once in a [storm of transactions](one-life-for-every-call.md) | Single runs |
+| A restarted node is up in 5 s at 60,000 tx/s; in 15 s at 250,000 | Missed; met | 6.1 s; 9.3 s. On four cores, 6 to 10 s at 60,000 | [Nine machines, one run each](one-controller.md) |
+| 60,000 a second against cold disk tables does not collapse | Met on 12 GB; 40 GB did not fit | 59,993 a second for 400 s, with p99 2.0 s, on disks that do about 100,000 reads a second. Slow disks gave what they allow, and warm tables the full rate | [Nine machines, one run each](after-a-failover.md#cold-disk-tables) |
+| No hand-over without a sick machine | Missed once | None on full links or in the stampedes. The lead moved once in a [storm of transactions](one-life-for-every-call.md). [Two more cases](after-a-failover.md#hand-overs-with-no-sick-machine) were found and changed | Single runs |
 
 ## The registry and tables
 
@@ -97,9 +97,8 @@ It ran 5 s at each rate, from 10,000 a second upwards. At 60,000 the new build's
 
 - The host's load moved the top rate more than the release did. One new run had a p99 of 108 ms at 600,000 on a fairly quiet host. At 700,000, every new run had one second with a p99 of 47 to 104 ms, on a quiet host too, and twice it was the fifteenth. A [full collection](wave-limits.md#the-bad-second) is the likely cause.
 - A transaction flat out costs about as much CPU as in 0.3.0, and a tenth more in a new cluster's first 20 s on a quiet host.
-- When every machine becomes lossy in turn, the lead can move for nothing. The scenario `all-lossy` [fails](fault-testing.md#the-run-on-040).
 - One simulator seed, 7313014308, [still fails](final-check.md): a rebooted node waits for seats that were removed.
-- On machines of four cores, the wave [stays below its rate](final-check.md) for 10 to 20 s after a failover.
+- On machines of four cores the heir's drill [takes up to 30 s](after-a-failover.md), and a failover before it ends is slow for about 10 s.
 - The main source grew by about 8,700 lines, where it was meant to shrink.
 - A failover is quick only if the heir has drilled. After a reset the lock manager may be cold.
 - A storm of small transactions collapses a client that has no processor time left for the refusals. The stampede loses over a quarter of the rate.

@@ -52,6 +52,8 @@ Forwarding each miss would be more prompt, but a new heir would still need the w
 
 ## On small machines
 
+[The seconds after a failover](after-a-failover.md) has the causes that were found later, and the present figures.
+
 On nine machines of four cores at 60,000 tx/s, each failover was still followed by 6 to 10 s at 5,000 to 35,000 tx/s, and by 12 to 15 s when only a bare majority was left. The cause is not known, and 0.3.0 was not run there.
 In the second case the new heir was drilling, on a voter that every commit needed. The slump began before the drill, so that is at most part of it, but a drill now waits until there is a node to spare.
 The five optimising threads are the next suspect on such machines.
