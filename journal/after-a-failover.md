@@ -43,6 +43,7 @@ The machines differ by up to a factor of two and share their hosts, so only larg
 
 With the code as it is now, at 60,000 tx/s over two million devices, the worst second's p99.9 was 198 ms after a kill, 485 ms after a freeze and 104 ms after a hand-over.
 With the runner's recorded workload beside the wave, two kills gave 829 and 641 ms, and three seconds each at 40,000 to 54,000. The first drill gave 522 ms in one such kill, so **that case has not improved**.
+Flat out on those machines, the second of a kill had 38 and 56% of the old rate, and the third had all of it. With the first drill it was 8%, and about half after 9 s, on a slower successor.
 The slump of 10 to 20 s in [the final check](final-check.md) had a second recorder as well, and did not come back on either build without it.
 
 The drill costs more than it did. On four cores it takes 12 to 30 s instead of 7 to 10, and small machines that hold several nodes are slower meanwhile. The largest of three small nodes also had 16 to 42 MiB more resident at its peak, in three pairs of runs. That was with the trap limit, and other changes lie between the builds.
