@@ -179,3 +179,9 @@ are declared lost, and one old disk at a time comes back unflagged, whatever els
 | Once faults stop, calls are answered, seat changes finish and nodes are ready, each within 60 simulated seconds | `run/SeededRun` |
 | No node throws, or logs an exception as an error | `world/TraceProvider` |
 | One seed in 100 runs twice, with the same times and the same bytes on every connection | `run/SimulateCommand` |
+
+## An unknown outcome that was fair
+
+Seed 8181009498 on 082acf45 was the one failure in 105,000. Its budget for results was tiny, and a client had no connection for 2.6 s, so the lock manager dropped that client's record and answered `unknown_outcome`.
+The limits have said so since 0.3.0, but the guarantees named only the two minutes of silence, and the model of schema changes followed them. Keeping such records would let dead clients fill the room and stop every live writer.
+The guarantees now name both cases, and the model accepts the answer only in a run where a node has dropped records for that reason.
