@@ -75,6 +75,8 @@ That misses the aim of 1,250 MiB of tables in `2g`, so I tried to win the 76 bac
 
 Fewer compilers help the median and not the worst run. Less room for the holes between rows would give only 10 MiB, since compaction cannot keep them under a 32nd. A node that passes its limit can be killed, so the share stays.
 
+On 082acf45, whose drill is larger, 18 more runs of 40 s took up to 348 MiB of the share. The fullest node was usually an heir, so only 20 MiB were left to spare.
+
 ### Two large disk commits at once
 
 `HeavyCrowdTest` ran a node out of heap in a build on 32 cores. Its largest disk commit is 29 MiB: it deletes 15 rows of a megabyte, and both its writes and its result hold the old rows.

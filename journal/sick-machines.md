@@ -99,3 +99,6 @@ It can still win one, since the cluster may need its log. A node that restarts f
 
 In two of 12 runs of `CrowdTest` with `2g`, on machines whose three nodes shared one disk, the lead moved because a flush took over a second. The crowd's commits are up to 32 MiB, and the tables write each of them again.
 The limit took no account of size. A flush is now late only a second after a disk of 8 MB/s would have taken all recent writes, and at most five seconds after it began. Small writes are judged as before.
+
+The next seven runs with `2g` had no hand-over. But three of 18 later runs, on other machines, each had one for a stalled disk, about ten seconds after the start. Two came within two seconds of each other on separate machines,
+so their host's storage is the likely cause. The flushes were not timed, so that is unproven, and `CrowdTest` can fail on such a disk.
