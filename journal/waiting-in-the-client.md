@@ -116,7 +116,7 @@ Those three also had two trials from the stampede's table: the shorter wait for 
 Three runs on that same busy host missed the 25 ms that [earlier runs](targets-0.4.md) had met. Each had two turns of 5 s at 150,000: p99 was 1,528 and 44 ms, 1,129 and 1,102 ms, and 710 and 502 ms. At 60,000 it was 12 to 20 ms.
 The driver's heap was free to grow in them, which was a mistake. The clients from before and after these changes were then compared at 90,000 a second on 8 cores, with a fixed heap.
 They took the same processor time. In the last two turns of each run on the two quieter machines, p99 was 13 to 71 ms before and 16 to 21 ms after.
-The profile did show callers queueing for the monitor of `OpenTransactions`, so they now pass its lock while no transaction waits. That made no clear difference on 8 cores.
+The profile did show callers queueing for the monitor of `OpenTransactions`, so 1515f65a let them pass a lock while no transaction waited. That made no clear difference on 8 cores, and the client's core may not use such locks, so it was removed.
 One last run, with nine nodes on 32 cores and a fixed heap, had a p99 of 8.6 ms at 60,000, 18.8 at 120,000, and 28.7 and 21.8 in its two turns at 150,000.
 
 ## Everyday transactions

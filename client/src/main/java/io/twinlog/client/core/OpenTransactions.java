@@ -8,7 +8,6 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.locks.ReentrantLock;
 
 /**
  * Lets interactive transactions begin, as many at a time as can end in time. The rest wait here before their functions have
@@ -41,7 +40,6 @@ public final class OpenTransactions {
     private final Driver driver;
     private final Timing timing;
     private final Alarm alarm;
-    private final ReentrantLock lock = new ReentrantLock();
     private final Window window = new Window(FIRST_SIZE, PARTS_OF_TIMEOUT);
     private final Deque<Ticket> waiting = new ArrayDeque<>();
 
@@ -52,8 +50,7 @@ public final class OpenTransactions {
     private final AtomicInteger count = new AtomicInteger();
     private long earliestDeadline = Timing.NEVER;
     private boolean willAdvance;
-    private volatile boolean anyWaiting;
-    private volatile boolean closed;
+    private boolean closed;
 
     OpenTransactions(Driver driver, Timing timing) {
         this.driver = driver;
@@ -79,50 +76,17 @@ public final class OpenTransactions {
     }
 
     public void enter(Ticket ticket) {
-        if (!locks()) {
-            count.incrementAndGet();
-        } else if (!beginsOrWaits(ticket)) {
-            return;
+        synchronized (this) {
+            if (!waiting.isEmpty() || !begins(ticket, 0, ticket.joinedAt)) {
+                if (waiting.isEmpty()) {
+                    advanceSoon();
+                }
+                waiting.add(ticket);
+                earliestDeadline = Math.min(earliestDeadline, ticket.deadline);
+                return;
+            }
         }
         ticket.begin();
-    }
-
-    /**
-     * While no transaction waits, a thread that finds the lock taken goes on, and the window misses one sample. Queueing
-     * for it would stop all of a client's callers whenever its holder lost its core.
-     */
-    private boolean locks() {
-        if (!anyWaiting) {
-            return lock.tryLock();
-        }
-        lock.lock();
-        return true;
-    }
-
-    private boolean beginsOrWaits(Ticket ticket) {
-        try {
-            if (waiting.isEmpty()) {
-                if (begins(ticket, 0, ticket.joinedAt)) {
-                    return true;
-                }
-                anyWaiting = true;
-                advanceSoon();
-            }
-            waiting.add(ticket);
-            earliestDeadline = Math.min(earliestDeadline, ticket.deadline);
-            return false;
-        } finally {
-            lock.unlock();
-        }
-    }
-
-    private void underLock(Runnable action) {
-        lock.lock();
-        try {
-            action.run();
-        } finally {
-            lock.unlock();
-        }
     }
 
     private boolean begins(Ticket ticket, int alsoBegun, long now) {
@@ -140,10 +104,7 @@ public final class OpenTransactions {
         long now = timing.now();
         ticket.sentAt = now - ticket.tripNanos;
         count.decrementAndGet();
-        if (!locks()) {
-            return;
-        }
-        try {
+        synchronized (this) {
             if (answered) {
                 window.onRan(ticket.tripNanos == 0 ? null : ticket, now);
             } else {
@@ -152,8 +113,6 @@ public final class OpenTransactions {
             if (!waiting.isEmpty()) {
                 advanceSoon();
             }
-        } finally {
-            lock.unlock();
         }
     }
 
@@ -168,7 +127,7 @@ public final class OpenTransactions {
     private void advance() {
         long now = timing.now();
         List<Ticket> begun = new ArrayList<>();
-        underLock(() -> {
+        synchronized (this) {
             willAdvance = false;
             if (window.isStuck(now)) {
                 window.passStuck(now);
@@ -184,8 +143,7 @@ public final class OpenTransactions {
                     break;
                 }
             }
-            anyWaiting = !waiting.isEmpty();
-        });
+        }
         begun.forEach(Ticket::begin);
         if (!late.isEmpty()) {
             alarm.ringBy(now);
@@ -193,13 +151,13 @@ public final class OpenTransactions {
     }
 
     private void tend() {
-        underLock(() -> expire(timing.now()));
+        expire(timing.now());
         refuse(REFUSALS_PER_PASS);
         advance();
     }
 
     /** One with a short timeout may wait behind one that is still worth beginning. */
-    private void expire(long now) {
+    private synchronized void expire(long now) {
         if (now >= earliestDeadline) {
             earliestDeadline = Timing.NEVER;
             waiting.removeIf(ticket -> {
@@ -216,13 +174,15 @@ public final class OpenTransactions {
         }
     }
 
-    void onFailover() {
-        underLock(window::onInterruption);
+    synchronized void onFailover() {
+        window.onInterruption();
     }
 
     /** Lets every waiting transaction begin, so that it finds that the client is closed. */
     void close() {
-        closed = true;
+        synchronized (this) {
+            closed = true;
+        }
         refuse(Integer.MAX_VALUE);
         advance();
     }
