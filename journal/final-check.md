@@ -4,88 +4,126 @@ An independent check of each promise against what clients sent and got back whil
 
 ## Release 0.4.0
 
-The code checked last is `295d0687`. Both judges passed it on real machines, and so did 92,272 new simulator seeds.
-Earlier builds gave [five findings](#findings-in-040) that are now fixed. One earlier seed still fails on it, and failovers are slow on small machines.
+The code checked in full is `082acf45`. **No run gave a wrong answer or lost data, and no node passed its 2 GiB.**
+The runner nevertheless **failed two of the three runs** on that commit, because calls of the wave waited for more than their 30 s. See [the findings](#findings-in-040).
+
+Two changes of the product came later: the client guards its open transactions with a monitor again (`9b5083db`), and the drill waits while the machine is busy (`23bfb898`). Only the short plan ran with them, by compiling those two classes into the build of `082acf45`.
+It gave no wrong answer either, but **far more calls were late**. Its faults began about a minute later than in the other short runs.
 
 ### How 0.4.0 was checked
 
-Nine nodes ran on VMs of 4 cores each, with the load on two more of 8 cores. Their network is slower than a real one, and their processors differ by up to a factor of two.
-Two judges ran side by side.
+Nine seats, a spare seat and a read replica ran on VMs of 4 cores each, with TLS and credentials. The load came from two more of 8 cores. The network is a tunnel,
+which takes about one and a half of the lock manager's cores, and speeds vary between runs. Flat out, the wave alone reached 254,000 transactions a second there. Two judges ran side by side.
 
-- **The runner**, `twinlog faults --connect`, with its wave, recorded workload and checker.
-- **A second recorder and checker**, written from the manual, which use only the Java client, the registry and HTTP. They are not kept here. Nine clients write unique tokens to
-  90 hot rows of an ordered, an unordered and a disk table, each with an index. The checker replays the commits in version order, and every read must equal that replay.
-  Beside them run keyed HTTP writes, rows that expire, five brokers, eight watches, and a new column about every 3 s.
+- **The runner**, `twinlog faults --connect`, with its wave, recorded workload and checker. It has no option for TLS, so one class was replaced to give its clients a certificate and a token.
+- **A second recorder and checker**, written from the manual, which use only the Java client, the registry, HTTP and the command. They are not kept here. Eight clients, with timeouts from 60 ms to 30 s,
+  write unique tokens to 108 hot rows of an ordered, an unordered and a disk table. Each table has a plain and a unique index. The checker replays the commits in version order, and every answer must equal that replay.
+  Beside them run watches, mirrors, leases, rows that expire, keyed HTTP writes, changes of columns, changes of a token, backups, and four brokers in processes of their own.
 
-Twenty-nine faults were planted in a real record, one at a time, and the second checker caught each. They include an old read, a missed row, a phantom, a wrong index read and a wrong count inside
-`db.transact`; an exception on old data; half a mixed commit; a skipped or repeated change; a keyed write that ran twice; an early expiry; a lost default; and a client ID that was live twice.
+Thirty-one faults were planted in the record of the full plan, one at a time, and the second checker caught each. They include an old read, a phantom, half a mixed commit, an undeserved `unique_violation`,
+a skipped change, a keyed write that ran twice, an early lease, an old mirror, a backup of two moments, a retired token that was served, and a client ID that was live twice.
+Its own first alarm was false: it had misplaced in time a delete whose outcome was unknown. That was corrected before the faults were planted.
 
-The **full plan** has 13 faults in 400 s, under 60,000 transactions a second over 2 million devices. The lock manager is killed, then frozen. Three followers are killed. Four nodes are cut off from five,
-both ways and then twice one way. The second recorder is cut off for two of its brokers' TTLs. Three nodes lose power, a disk is wiped, and five lose power. Every node delays what it sends by 3 to 5 ms and loses 0.5%
-of it, and the lock manager is killed meanwhile. Then all nine lose power. A power cut drops the writes that were not synced.
-
-| commit | faults | the wave | the runner's history | second recorder |
-| --- | --- | --- | --- | --- |
-| `295d0687` | The full plan, with 2 resets | 28.3 million, none wrong or late | 118,706, passed | 1,106,089 records, passed |
-| `63cb58b6` | At 10,000 a second: 11 on the lock manager, 3 cuts and 5 resets, in 3 minutes | 2.4 million, none wrong; **36,904 late** | 51,739, passed | 340,398 records, passed |
-| `7b294134` | The full plan, with 2 resets | 28.5 million, none wrong; **1,572,799 late** | 114,460, passed | 1,069,515 records; **one wrong version** |
-| `ea582f32` | 5 in 95 s, with 1 reset | 11.8 million, none wrong; **254,892 late** | 47,005, passed | 314,904 records; **one wrong version**. A mistake in the recorder made its range reads fail |
-
-A late call missed the wave's deadline of 30 s, and that makes the runner fail the run.
-
-| commit | new simulator seeds | failed |
+| plan | load | faults |
 | --- | --- | --- |
-| `295d0687` | 92,272 | 0 |
-| `63cb58b6` | 125,615 | 2 |
-| `7b294134` | 118,048 | 6 |
-| `ea582f32` | 107,370 | 5 |
+| Full, 15 minutes | 60,000 a second over 2 million devices | A rolling upgrade from `b43f1ae`, with that release's client running and a lock manager killed in the middle. Then the lock manager is killed, frozen and stopped, twice during a change of seats. Four partitions, of which one is one way and one cuts off the second recorder. Delay and loss. A wiped, an old, a damaged and three full disks. Three seats and the replica lose power, then five seats, then all. After that only five return, until `twinlog seats lost` has ended the wait |
+| Short, 5 minutes | 120,000 a second, nearly half of the highest rate | The lock manager is killed and frozen. Three changes of seats and a partition. Two seats and the replica lose power, and then all |
+| Churn, 30 minutes | 60,000 a second, with IDs that are never reused and row sizes that drift | Each minute the lock manager is frozen, a seat or the replica restarts, or a disk is wiped. Three changes of seats. Five seats never restart |
+| Storm, 10 minutes | 500 to 5,000 a second | Ten resets, nine changes of seats and some partitions. Between them a node, usually the lock manager, fails every 5 s |
+| Disks, 3 minutes | 10,000 a second | One disk is full, then five, then all. Four are damaged, and one is an old copy |
+
+A power cut drops the writes that were not synced, and empties `/dev/shm`. A *late* call missed the wave's deadline of 30 s, and one is enough for the runner to fail the run.
+
+| commit | plan | the wave, with no wrong answer in any run | worst second's p99.9 | the runner's history | second recorder |
+| --- | --- | --- | --- | --- | --- |
+| `23bfb898` | Short | 31.1 million; **9,762,357 late** | 48 s | 89,847, passed | 781,222 records, passed |
+| `082acf45` | Full | 51.1 million; **711,690 late** | 37 s | 203,755, passed | 1,806,960, passed |
+| `082acf45` | Short | 36.0 million; **108,832 late** | 32 s | 83,485, passed | 714,873, passed |
+| `082acf45` | Churn | 108.7 million | 8 s | 534,475, passed | 4,676,819, passed |
+| `d18b79ce` | Disks | 1.9 million | 3 s | 37,730, passed | 411,194, passed |
+| `009fb6f6` | Storm, with some full disks | 3.1 million; **23 late** | 34 s | 84,565, passed | 845,683, passed |
+| `9402f133` | Short | 36.7 million | 21 s | 87,835, passed | 749,557, passed |
+| `a5291eec` | Storm, on VMs of 2 cores | 0.3 million; **34,336 late** | | 27,591, passed | 458,487, passed |
+| `c178466c` | Storm, on VMs of 2 cores | 1.8 million; **1,480,793 late** | | 26,841, passed | 461,346, passed |
+| `50774584` | Churn | 112.2 million | 7 s | 690,769, passed | 5,301,464, passed |
+| `50774584` | Full, but with no damaged or full disk, and all nine return at once | 49.7 million | 22 s | 273,003, passed | 2,082,994, passed |
+
+In the simulator, one of 105,000 new seeds failed on `082acf45`. [The model and the guarantees had left out a limit](simulator.md#an-unknown-outcome-that-was-fair), and no product code changed for it.
 
 ### The promises of 0.4.0
 
-Figures are from the second recorder's run on `295d0687`.
+Figures are from the second recorder's run of the full plan on `082acf45`, unless a row names the churn. The first six rows are the brief's promises.
 
 | promise | how it was checked | result |
 | --- | --- | --- |
-| Disk writes last | Every node was asked for every hot row at the end, after three power cuts and a wiped disk | Held |
-| One serial order, in real time, across tables, ranges, indexes and counts | 149,814 commits, with 1,970,279 sightings of a row or of its absence | Held |
-| `db.transact` commits only if all that it read still holds | 88,429 of those commits. The function ran again in 35,225 calls | Held |
-| A function's exception is passed on only if its reads were true together | 22,116 exceptions, each matched to one moment within its call | Held |
-| A read on any node is current, and a stale read is true of its version | 47,298 reads and 16,392 stale reads, each bound to one node | Held |
+| Disk writes last | At the end, every seat and the replica was asked for every hot row. Every acknowledged keyed write to disk was looked for, and so were 2,132 other rows that had to be there | Held |
+| One serial order, in real time, across tables, ranges, indexes and counts | 154,859 commits were replayed, beside 52,141 reads, most of them bound to one node | Held |
 | Memory tables are whole or empty; a reset comes when a majority is lost, and only then | The replay, and the runner's log of faults: 2 losses, 2 resets | Held |
-| All or nothing, at most once; `not_applied` and `erased` leave nothing | 12,603 mixed commits and 27 erased calls. No call ended as `unknown` | Held |
-| Old locks never commit | Only by its effects: each attempt wrote its own tokens, and none of an abandoned attempt was seen | Held |
-| Watches are complete, ordered and free of repeats, with true old rows | 414,825 changes on six watches | Held |
-| A keyed request runs at most once, and gets its first answer from any node | 37,900 keys, with 129,492 results. After resets, 160 that wrote only memory ran again, and 6 that wrote to disk got only `unknown_outcome`. The manual allows both | Held |
-| No row expires early, each goes in the end, and a put with no TTL keeps its row | 24,856 watched expiries, 19,538 reads just before the time, and 4,884 rewritten rows | Held |
-| An added column has its default on every node, and transactions and watches go on | 142 columns, added to the hot tables | Held |
-| No client ID is live twice once things settle, and no device is dropped without a later rival | 154,212 admissions and 136,011 displacements. The 7,918 live connections equalled the table | Held |
-| Leases last their TTL, and then only their own rows go | The runner's checker alone | Held |
-| Nodes hold the same rows | `verify` on 4,730,076 rows and index entries | Held |
-| Progress | Commits resumed after each fault, with no command | Held, but for the open seed below |
-| Memory is bounded | | Not checked |
+| All or nothing, at most once; `not_applied` and `erased` leave nothing | 13,303 mixed commits. Of 566 calls that ended as `unknown`, none did so before its deadline. The 282 writes in doubt that were seen were whole, and seen once | Held |
+| Old locks never commit | Only by its effects: none of the tokens of 7,081 abandoned attempts was seen | Held |
+| Memory is bounded, and churn does not pause disk commits | In the churn, no node had more than 1,938 MiB resident. The five that never restarted peaked at 1,675 to 1,872 MiB in the first ten minutes, and 1,770 to 1,869 in the last. Disk commits paused for over 0.3 s only at the ten freezes, and for at most 0.63 s | Held |
+| `db.transact` commits only if all that it read still holds | 44,286 calls that committed | Held |
+| A function's exception or a failed condition was true at one moment of its call | 10,383 exceptions, 10,775 `row_exists` and 22,872 `unique_violation`. No commit should have failed | Held |
+| A stale read is true of its version, and a replica answers as a seat does | 18,528 stale reads. The replica served 5,948 reads of both kinds, three watches and two mirrors | Held |
+| Watches are complete, ordered and free of repeats, with true old rows and causes | 1,253,591 changes on 13 watches. One went over HTTP, and resumed on another node every few seconds | Held |
+| A mirror holds all that is older than its age, and never goes back | 135,423 look-ups | Held |
+| A lease lasts its TTL; then nothing commits under it, and only its own rows go | 1,053 leases. Away from outages they ended 83 ms late at the median, and 3.8 s at most | Held |
+| No row expires early, each goes in the end, and a put with no TTL keeps its row | 25,777 expiries. Away from outages the watcher saw them 0.21 s late at the median. The p99 was 0.31 s in memory and 0.42 s on disk, and the most was 2.0 s | Held. "Normally within 0.3 s" is true of a calm cluster |
+| A keyed request runs at most once, and gets its first answer from any node, even a failed condition | 3,932 keys, with 11,764 answers. Three that wrote only memory ran again after a reset, as the manual says | Held |
+| Columns are added, renamed and dropped while a table is in use, and dropped values never return | 70 rounds on the hot tables, and 1,476 comparisons of other tables with a model | Held |
+| No client ID stays live twice, and no device is dropped without a later rival | 103,540 admissions and 51,723 displacements. An ID was live twice for 3 ms at the median, and for at most 18 s, which is the length of the longest outage. The 3,228 live connections equalled the tables | Held |
+| A dead broker's IDs and rows go after its TTL of 3 s | 22 brokers were killed and 10 were paused. Away from outages the IDs were free within 3.6 s, and in the churn within 6.6 s | Held |
+| A backup shows one moment, with all that was acknowledged before it began | 14 backups were restored to a new node, and compared with the replay. Three more were refused, since their node was down | Held |
+| A credential has only its rights, and a retired token stops working | 7,484 forbidden calls, and 9,464 refusals of a missing, wrong or retired token. None was served. Two clients went on through 18 changes of their token | Held |
+| A rolling upgrade keeps the epoch and every row, and the old client works | The replay runs across it. The wave of 0.3.0 ran at 2,000 a second, with no failed call or wrong answer | Held |
+| Seats change under load | Three changes, of which two met a failure of the lock manager | Held |
+| Nodes hold the same rows | `verify` on 3,244,954 rows and index entries | Held |
+| Progress; a wait says what it waits for, and one command ends it | Commits resumed after each fault. The one planned wait ended with `seats lost`, at the second try, as the first came while the nodes were starting | Held, but slowly |
 
 ### Findings in 0.4.0
 
 | finding | seen | state |
 | --- | --- | --- |
-| After a reset, the retry of a keyed disk write got another version than its first answer, at position 2<sup>62</sup>. It ran once | Twice on real nodes | Fixed in `ae631019`. Not seen in the 7 resets since |
-| A closed broker's admission had failed, but ran later and displaced a newer connection | 6 seeds, such as 7118000981 on `ea582f32` | Fixed in `7da3b861` |
-| A client's call was never answered while removed nodes kept running | 2 seeds, such as 7113000388 on `ea582f32` | Fixed in `be8db1df` |
-| A founder that lost its disk during the founding founded a second cluster | 2 seeds, such as 7117004596 on `ea582f32` | Fixed in `f3991156` |
-| A broker put its rows back for ever, and a replica never caught up | 2 seeds, such as 7212007133 on `7b294134` | Fixed in `295d0687` |
-| Seed 7313014308 makes no progress. The seats shrink to three, one of those reboots at once, and then another loses power. The rebooted node waits for two removed seats, and names `twinlog seats lost` for them. The simulated operator declares only the third seat lost | 1 seed, on `63cb58b6` and `295d0687` | The wait is right: the node cannot prove that those seats did not come back and commit with it. But the command that it names was refused, since it took only present seats. Both that and the simulated operator are fixed |
-| Under both loads, the wave stays below its rate for 10 to 20 s after a failover. On `295d0687` its calls waited up to about 16 s, and longer after a reset | Every run | [Three causes were removed later](after-a-failover.md), and this load was not run again. `f7506c63` may be why the last run had no late call, but one run cannot show that. With the wave alone, in one run each, a failover cost about 9 s on `63cb58b6` and 7 s on 0.3.0 |
+| Under both loads on four cores, the wave stays below its rate for up to 30 s after a failover, and the backlog takes a minute or more to drain. If another fault comes meanwhile, calls pass their deadline | The full and short plans; less in the churn. The full plan's late calls came when the upgrade had four lock managers in 42 s, and after the last power cut | **Open.** Both plans passed on earlier commits and failed on `082acf45`. The short plan was worse still on `23bfb898`, where the wave never caught up after the first kill. Each is one run, the full plan had grown, and the machines vary, so a regression is possible but not shown. [Without the second recorder](after-a-failover.md) the slump was not seen |
+| `twinlog backup` exited with 1, and not with 4, when the lock manager did not answer | Twice | Fixed in `9402f133` |
+| It still exits with 1 if every node goes down while it runs, and then names each address twice | Once. Another exit with 1, on `23bfb898`, was not traced | Open |
+| A node that became the lock manager logged `Bad file descriptor`, with a stack trace. The drill's end is the likely cause | On `009fb6f6` and `d18b79ce` | Not seen since `7e979501` |
+| If `seats lost` leaves out a removed seat that a rebooted node still lists, the command says only that the disk log has no leader. The log names the seat | Once | Not checked again |
+| A removed seat that keeps running calls a newer token unknown. That error is not retryable | Only on reads that were bound to it | Open. The manual says this of a node that is cut off |
 
-Seeds with the same message are counted together, and not all were traced.
+Earlier checks of this release, from `ea582f32` to `295d0687`, found six faults that are now fixed.
+
+| finding | seen | fixed in |
+| --- | --- | --- |
+| After a reset, the retry of a keyed disk write got another version than its first answer. It ran once | Twice on real nodes | `ae631019` |
+| A closed broker's admission had failed, but ran later and displaced a newer connection | 6 seeds, such as 7118000981 on `ea582f32` | `7da3b861` |
+| A client's call was never answered while removed nodes kept running | 2 seeds, such as 7113000388 on `ea582f32` | `be8db1df` |
+| A founder that lost its disk during the founding founded a second cluster | 2 seeds, such as 7117004596 on `ea582f32` | `f3991156` |
+| A broker put its rows back for ever, and a replica never caught up | 2 seeds, such as 7212007133 on `7b294134` | `295d0687` |
+| A rebooted node waited for removed seats, and the command that it named refused them | Seed 7313014308 on `295d0687` | `77e5d2ee` |
+
+### Tests that were changed
+
+Every existing test that changed between `326e222e` and `23bfb898` was read. None was removed. Those not named here are as strict as before, or stricter.
+
+| change | verdict |
+| --- | --- |
+| `1993df14` lowers `HardInputsTest`'s least room for tables from 1,250 to 1,175 MiB | **Loosened without right.** The figure was a requirement, and not a record of the code. Keeping the process within its memory rightly came first, and the target is now [listed as missed](targets-0.4.md) |
+| `679d1de2` raised the Artemis test's timeout from 5 to 60 s, with no reason given | Undone in `c178466c` |
+| `679d1de2` also replaces a test of `RegistryTest` | It checks more cases, but with one seed instead of four. It no longer asserts that a closed broker's admission fails within its timeout |
+| `8cb4e537` lets the simulator's model accept `unknown` once a node has dropped records for lack of room | Looser, with right: the limits of 0.3.0 already said so. It is wider than it need be, since one drop excuses every client for the rest of that run |
+| `77e5d2ee` lets the simulated operator declare removed seats lost | Right. The operator now does what the status asks for |
+| `599aa024` adds a case to `FlowTest`, and `5c42f7dc` makes the crowd wait for its callers | Neither weakens an assertion |
 
 ### Not checked in 0.4.0
 
-- The memory bound, the limits, overload rules, and that no call begins after its deadline.
-- On real machines: seat changes and `seats lost`; old, damaged, full or hung disks; middleboxes; clock jumps; read replicas.
-- The upgrade from 0.3.0, its client, backups, TLS and rights, 40 GB of disk tables, embedding and the Artemis plugin.
-- By the second recorder: unique indexes, leases, mirrors, dropped or renamed columns, keyed requests that fail or change the schema, a broker that dies, and the registry's `check`, `rows` and `cleanUp`.
-- No watch of the second recorder had a `gap`. The registry was judged only at the end, though most IDs had by then been left alone since their fault. Expiry was judged for being early, not for its 0.3 s.
-- An erased write may excuse one difference in each of its rows, and the counts of its rows until the reset.
+- The limits and the rules of overload, full memory tables, and that no call begins after its deadline.
+- On separate machines: hung disks, middleboxes, clock jumps, the renewal of certificates, `--disk-restored` and `recover`.
+- Disk tables of 40 GB, a real LAN, embedding and the Artemis plugin.
+- A restore to several seats, or under faults. Each backup was restored to one node with no credentials, and only two of its disk tables were compared.
+- By the second recorder: keyed requests that change the schema, index builds under load, listings of many pages, and leases that renew themselves, other than the brokers'. None of its watches had a `gap`.
+- The registry's tables were compared with the live connections only at the end.
+- A write in doubt that no watch saw may excuse an answer about its own rows. That happened to 7 answers in the full plan, and to at most 119 in a storm.
 
 ## Release 0.3.0
 
