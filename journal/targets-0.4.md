@@ -2,14 +2,14 @@
 
 **Result.** Blocking code now carries the wave, and a failure at peak costs callers far less. The wave did not double, and Aeron Cluster is still twice as fast.
 
-*Final* figures are of 786e1ba3 and release 0.3.0 (b43f1ae), timed alternately, three runs each, with nine nodes and the driver on 32 AMD EPYC cores.
+*Final* figures are of 082acf45 and release 0.3.0 (b43f1ae), timed alternately, three runs each, with nine nodes and the driver on 32 AMD EPYC cores.
 In those no answer was wrong and no call failed. The others come from the entry that is linked, and were taken on earlier builds, mostly once.
 
 ## Blocking code and overload
 
 | target | verdict | figure | how |
 | --- | --- | --- | --- |
-| Admissions as blocking code: 150,000 a second with p99 within 25 ms | Met earlier; borderline since | 15.2 to 20.0 ms in six runs of six; later 28.7 and 21.8 ms in one run, and 44 to 1,528 ms in three | Final, with a touched heap. The [later runs](waiting-in-the-client.md#admissions-at-150000-a-second) had a changed client, and those three a busy host and a heap that could grow |
+| Admissions as blocking code: 150,000 a second with p99 within 25 ms | Met in two runs of six | 22.3 to 29.9 ms. Release 0.3.0 is swamped at 60,000. An earlier build had 15 to 20 ms on another day, before the client [held transactions back](waiting-in-the-client.md#admissions-at-150000-a-second) | Final, with a touched heap |
 | The whole wave as blocking code, with TLS and 40 brokers: 60,000 with p99 within 15 ms | Met on a quiet host | 11.5 and 11.1 ms; on a busy host 14.6 ms, 20.4 ms and 3.4 s | Final, one run, and [four later ones](waiting-in-the-client.md#the-roofline-of-a-blocking-transaction). The driver has six carriers |
 | 40,000 open transactions keep 90% of the rate of 2,000 | Nearly met | 87%, 88% and 95%; 0.3.0 kept 33 to 38% | [Three nodes, three alternating runs](waiting-in-the-client.md#everyday-transactions) |
 | At five times the peak, 90% is in time: interactive transactions | Met in two runs of three while the cluster is the limit; missed when the client is | 0.93, 0.82 and 1.05 for large transactions; 0.08 to 0.15 for small ones | [Three nodes, 10 s, at 2.9 to 5.6 times](waiting-in-the-client.md#storms-of-transactions) |
@@ -17,18 +17,18 @@ In those no answer was wrong and no call failed. The others come from the entry 
 | The same for cold reads | Met in one run of three | 0.92, 0.80 and 0.57 | The same, at 4.3 to 4.9 times |
 | A stampede keeps 70% of the calm rate, with no change of lock manager | Met in three runs of four | 73%, 73%, 68% and 73%, with no change | [Nine nodes on 32 cores](waiting-in-the-client.md#the-stampede) |
 | 1,000 threads on one row are no slower than on 0.3.0 | Met | 3,437, 3,234 and 3,342 a second against 2,241, 2,821 and 2,127 | [Three alternating runs](waiting-in-the-client.md#hot-rows) |
-| The prepared wave is no slower than on 0.3.0 | Unclear: faster flat out, but with worse single seconds | [Below](#the-final-runs) | Final |
+| The prepared wave is no slower than on 0.3.0 | Met | 797,000 to 874,000 flat out, against 735,000 to 757,000 | Final |
 
 ## Speed
 
 | target | verdict | figure | how |
 | --- | --- | --- | --- |
-| The wave holds twice the rate of 0.3.0 | Missed | 920,000 against 700,000. Alone, 980,000 held for 20 s | [One cluster each, in turn, runs of 6 s](wave-limits.md#the-final-figures) |
+| The wave holds twice the rate of 0.3.0 | Missed | At least 900,000 twice and 700,000 once, against 800,000, 800,000 and 600,000. [Another pair](wave-limits.md#the-final-figures) gave 920,000 against 700,000 | Final |
 | The rate that holds for five minutes | Not found | At 880,000, 277 seconds of 297 had a p99 within 10 ms, but the whole run's was 376 ms | [One run](wave-limits.md#the-final-figures) |
 | The prepared wave with TLS | Measured | 570,000 with p99 within 10 ms; 690,000 flat out | The same, on a busier host |
-| No shape is slower than on 0.3.0 | Missed in a new cluster's first half minute; otherwise unclear | The first shape ran at 0.39 to 1.04 times; the others at 0.66 to 1.24, within the noise | [Three nodes on eight cores, three runs each](wave-limits.md#the-final-figures) |
+| No shape is slower than on 0.3.0 | Unclear | The first shape of a new cluster is [level again](after-a-failover.md#the-drill-waits-for-a-machine-with-room). The others ran at 0.66 to 1.24, within the noise | [Three nodes on eight cores, three runs each](wave-limits.md#the-final-figures) |
 | Claims flat out, ahead of Aeron Cluster | Missed | 645,000 against 1,332,000, or 0.48 | Final, one run of 5 s |
-| 6.5 CPU-seconds for 100,000 at 60,000 tx/s, with no worse a median or p99 | Missed | 9.2 to 9.5 against 11.9 to 12.5. The latencies are alike | Final |
+| 6.5 CPU-seconds for 100,000 at 60,000 tx/s, with no worse a median or p99 | Missed | 8.9 to 9.7 against 11.4 to 11.9. The p99 was 1.9 to 2.6 ms against 2.0 to 2.2 | Final; [the profile](light-load.md) |
 | Nine separate machines reach a million a second or the network's limit, with no follower left behind | Missed | 579,000, and none was left behind. The limit was not established | [One run of 20 s](appliers.md) |
 | 1,000 clients keep 70% of the rate of nine | Missed | 33 to 40% | [Three runs of 6 s](transaction-cost.md) |
 | One secondary index keeps two thirds of the rate | Missed | 985,000 against 1,900,000, or 0.52 | [One run](appliers.md) |
@@ -39,9 +39,9 @@ In those no answer was wrong and no call failed. The others come from the entry 
 
 | target | verdict | figure | how |
 | --- | --- | --- | --- |
-| Killed at 350,000 tx/s: the slowest call takes 300 ms | Met in two later runs | 215 and 268 ms; 98 to 209 ms flat out. Before the drill had sockets and hand-overs, 171, 472 and 333 ms | [Up to a million devices](after-a-failover.md#the-floors). The first two had a JVM flag that is now off |
-| Frozen: 800 ms | Met | 539, 571 and 668 ms | [500,000 devices](after-a-failover.md#the-floors) |
-| p99 is back within 10 ms a second later | Met after a kill; met in one run of three after a freeze | 2.8 and 4.7 ms; 13, 9.9 and 230 ms | The same runs, from one to two seconds after the fault |
+| Killed at 350,000 tx/s: the slowest call takes 300 ms | Met | 299, 192 and 260 ms, against 903 to 1,145 | Final |
+| Frozen: 800 ms | Met in two runs of three | 945, 784 and 672 ms, against 1,422 to 1,773 | Final |
+| p99 is back within 10 ms a second later | Met after a kill; met in one run of three after a freeze | 2.8 and 4.7 ms; 13, 9.9 and 230 ms | [Up to a million devices](after-a-failover.md#the-floors), from one to two seconds after the fault |
 | The new lock manager's first second has 80% of the rate, flat out | Met in one run of three | 70, 80 and 76%, with the gap of 70 ms in that second. Mixed commits kept 95% in one run | [500,000 devices](after-a-failover.md#the-floors) |
 | No call takes over 50 ms in a planned hand-over | Missed | 106, 114 and 110 ms | [500,000 devices](after-a-failover.md#not-done) |
 | A slow minority has no effect on callers | Nearly met | None with one slow follower. With four, one second had a p99 of 228 ms | [Nine machines, one run each](one-controller.md) |
@@ -69,6 +69,21 @@ In those no answer was wrong and no call failed. The others come from the entry 
 | Memory tables can have 1,250 MiB of `2g` | Missed | 1,175 MiB. Release 0.3.0 allowed 1,251, but a busy node could then pass its setting | [24 runs of the crowd](counted-budget.md#the-share-was-too-small) |
 
 ## The final runs
+
+The rows are in the order in which they ran. Each is `scripts/ladder`, `failover` and `freeze` at 350,000 tx/s, and the blocking admissions. The host wait is the time that all cores waited for the host's.
+
+| build | host wait, s | flat out, thousands | p99 in ms at each rate, in thousands | at 60,000: p50, p99, CPU-s | slowest call when killed; frozen, ms | blocking, p99 at 150,000 |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0.3.0 | 43 | 744 | 600: 5.6; 700: 5.5; 800: 8.6; 900: 1,022 | 1.13, 2.04, 11.4 | 903; 1,773 | Swamped |
+| new | 36 | 842 | 600: 5.8; 700: 9.5; 800: 6.2; 900: 5.9 | 1.11, 1.94, 8.9 | 299; 945 | 28.5, 22.7 |
+| 0.3.0 | 9 | 757 | 600: 5.6; 700: 5.9; 800: 8.3; 900: 1,390 | 1.16, 2.10, 11.7 | 984; 1,422 | Swamped |
+| new | 41 | 874 | 600: 5.2; 700: 5.4; 800: 6.2; 900: 7.0 | 1.26, 2.56, 9.7 | 192; 784 | 22.3, 27.6 |
+| 0.3.0 | 13 | 735 | 600: 8.9; 700: 12.8 | 1.18, 2.24, 11.9 | 1,145; 1,659 | Swamped |
+| new | 97 | 797 | 600: 7.4; 700: 7.4; 800: 15.4 | 1.23, 2.63, 9.6 | 260; 672 | 28.0, 29.9 |
+
+Two changes came after that commit: the drill waits while its machine is full, and the client guards its open transactions with a monitor again.
+
+## Earlier runs, of 786e1ba3
 
 The rows are in the order in which they ran. Each is `scripts/ladder` and then `failover --rate 350000`. The host wait is the time that all cores waited for the host's, over both.
 
