@@ -48,7 +48,7 @@ The slump of 10 to 20 s in [the final check](final-check.md) had a second record
 
 The drill costs more than it did. On four cores it takes 12 to 30 s instead of 7 to 10, and small machines that hold several nodes are slower meanwhile. The largest of three small nodes also had 16 to 42 MiB more resident at its peak, in three pairs of runs. That was with the trap limit, and other changes lie between the builds.
 
-### The drill waits for a machine with room
+### Should the drill wait for a machine with room?
 
 [A new cluster on one small machine was slow](wave-limits.md#the-final-figures) for half a minute. The cause was first put down to the number of compilers. A build without the drill showed that it was the drill alone.
 These are runs of `bench measure shapes --nodes 3 --seconds 6 --shape plain`, in turn, on six machines of eight cores.
@@ -59,9 +59,11 @@ These are runs of `bench measure shapes --nodes 3 --seconds 6 --shape plain`, in
 | 082acf45 | 18 | 732 | 350 to 1,058 |
 | The same with no drill | 18 | 1,131 | 854 to 1,284 |
 | 0.3.0 again | 12 | 1,174 | 910 to 1,392 |
-| **The drill waits until the machine has been under 80% busy for 2 s** | 12 | 1,190 | 1,010 to 1,348 |
+| The drill waits until the machine has been under 80% busy for 2 s (23bfb898) | 12 | 1,190 | 1,010 to 1,348 |
 
-At 60,000 tx/s on those machines the drill still ran, and the wave's p99 over 25 s that included it was 14 to 19 ms. The price is that an heir whose machine has always been full stays cold.
+At 60,000 tx/s on those machines the drill still ran, and the wave's p99 over 25 s that included it was 14 to 19 ms. The price is that an heir whose machine has always been full stays cold, and I guessed that such heirs would be rare.
+Then [the final check](final-check.md) ran its faults at 120,000 tx/s on nine machines of four cores. With the wait, 9.8 million calls missed their deadline; without it, 109,000. That is one run of each, and nobody confirmed that the successor was cold.
+But a collapse after a failover is far worse than a slow first half minute, so **the wait was removed**, and the drill begins at once. A wait with a limit would only move the slow half minute.
 
 ## The JVM's flags
 

@@ -26,7 +26,7 @@ In those no answer was wrong and no call failed. The others come from the entry 
 | The wave holds twice the rate of 0.3.0 | Missed | At least 900,000 twice and 700,000 once, against 800,000, 800,000 and 600,000. [Another pair](wave-limits.md#the-final-figures) gave 920,000 against 700,000 | Final |
 | The rate that holds for five minutes | Not found | At 880,000, 277 seconds of 297 had a p99 within 10 ms, but the whole run's was 376 ms | [One run](wave-limits.md#the-final-figures) |
 | The prepared wave with TLS | Measured | 570,000 with p99 within 10 ms; 690,000 flat out | The same, on a busier host |
-| No shape is slower than on 0.3.0 | Unclear | The first shape of a new cluster is [level again](after-a-failover.md#the-drill-waits-for-a-machine-with-room). The others ran at 0.66 to 1.24, within the noise | [Three nodes on eight cores, three runs each](wave-limits.md#the-final-figures) |
+| No shape is slower than on 0.3.0 | Missed in a new cluster's first half minute on a small machine; otherwise unclear | The first shape runs at 0.68 [while the heirs drill](after-a-failover.md#should-the-drill-wait-for-a-machine-with-room). The others ran at 0.66 to 1.24, within the noise | [Three nodes on eight cores](wave-limits.md#the-final-figures) |
 | Claims flat out, ahead of Aeron Cluster | Missed | 645,000 against 1,332,000, or 0.48 | Final, one run of 5 s |
 | 6.5 CPU-seconds for 100,000 at 60,000 tx/s, with no worse a median or p99 | Missed | 8.9 to 9.7 against 11.4 to 11.9. The p99 was 1.9 to 2.6 ms against 2.0 to 2.2 | Final; [the profile](light-load.md) |
 | Nine separate machines reach a million a second or the network's limit, with no follower left behind | Missed | 579,000, and none was left behind. The limit was not established | [One run of 20 s](appliers.md) |
@@ -81,7 +81,7 @@ The rows are in the order in which they ran. Each is `scripts/ladder`, `failover
 | 0.3.0 | 13 | 735 | 600: 8.9; 700: 12.8 | 1.18, 2.24, 11.9 | 1,145; 1,659 | Swamped |
 | new | 97 | 797 | 600: 7.4; 700: 7.4; 800: 15.4 | 1.23, 2.63, 9.6 | 260; 672 | 28.0, 29.9 |
 
-Two changes came after that commit: the drill waits while its machine is full, and the client guards its open transactions with a monitor again.
+The product has changed once since that commit: the client guards its open transactions with a monitor again.
 
 ## Earlier runs, of 786e1ba3
 
@@ -110,11 +110,13 @@ It ran 5 s at each rate, from 10,000 a second upwards. At 60,000 the new build's
 
 ## What is weak
 
-- The host's load moved the top rate more than the release did. One new run had a p99 of 108 ms at 600,000 on a fairly quiet host. At 700,000, every new run had one second with a p99 of 47 to 104 ms, on a quiet host too, and twice it was the fifteenth. A [full collection](wave-limits.md#the-bad-second) is the likely cause.
-- A transaction flat out costs about as much CPU as in 0.3.0, and a tenth more in a new cluster's first 20 s on a quiet host.
-- One simulator seed, 7313014308, [still fails](final-check.md): a rebooted node waits for seats that were removed.
+- **On nine machines of four cores with TLS, the fault runner failed two of [the final check's](final-check.md) three runs**, because calls missed their deadline of 30 s after failovers and a power cut. At 60,000 tx/s that was 1.4% of the calls. No answer was wrong. Earlier builds had passed lighter plans, so a regression is possible.
+- Near the top rate, single seconds have a p99 of 50 ms or more. A [full collection](wave-limits.md#the-bad-second) is the likely cause.
+- A transaction flat out costs the nodes about as much CPU as in 0.3.0.
+- Under the worst crowd an heir came within [20 MiB](counted-budget.md#the-share-was-too-small) of its memory setting. `CrowdTest` [can fail](sick-machines.md#large-writes-passed-for-a-stalled-disk) on a disk that stalls.
+- `twinlog backup` exits with 1 and not 4 if all nodes go down meanwhile. A removed seat that keeps running refuses newer tokens with an error that is not retryable.
 - On machines of four cores the heir's drill [takes up to 30 s](after-a-failover.md), and a failover before it ends is slow for about 10 s.
-- The main source grew by about 8,700 lines, where it was meant to shrink.
+- The main source, with the test tools, grew from 92,900 lines to 102,700, where it was meant to shrink.
 - A failover is quick only if the heir has drilled. After a reset the lock manager may be cold.
 - A storm of small transactions collapses a client that has no processor time left for the refusals. The stampede loses over a quarter of the rate.
 - One row serves few blocking writers, and the wave's hottest client ID [can fall behind](checked-reads.md#hot-rows).

@@ -119,7 +119,7 @@ Twenty named shapes and five drawn from seed 60127731 ran on three nodes with th
 | **0.39, 0.55, 0.78 and 1.04**, on four machines | `plain`, which runs first |
 
 So **a new cluster on one small machine is slower than 0.3.0 for its first half minute**. The followers drill then, and the compilers take 2.5 to 4.5 of the eight cores. Afterwards the same shape went from 404,000 to 891,000.
-Neither three compilers instead of seven nor the JVM's own trap limit cured it, in twelve runs each. [The drill was the cause](after-a-failover.md#the-drill-waits-for-a-machine-with-room), and it now waits while the machine is full. `cold-read`, the mixed counters and `thousand-clients` were not run.
+Neither three compilers instead of seven nor the JVM's own trap limit cured it, in twelve runs each. [The drill is the cause](after-a-failover.md#should-the-drill-wait-for-a-machine-with-room), and putting it off cost more than it gained. `cold-read`, the mixed counters and `thousand-clients` were not run.
 
 ## Wrong guesses
 

@@ -1,11 +1,9 @@
 package io.twinlog.server.rehearsal;
 
-import com.sun.management.OperatingSystemMXBean;
 import io.twinlog.core.engine.EngineStatus;
 import io.twinlog.core.node.Node;
 import io.twinlog.core.port.Clock;
 import io.twinlog.core.port.NodeLog;
-import java.lang.management.ManagementFactory;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -35,9 +33,6 @@ public final class Understudy implements AutoCloseable {
     private static final long EARNEST_TABLE_BYTES = 32 << 20;
     private static final long EARNEST_TRANSACTIONS = 100_000;
 
-    /** On a machine that is busier than this, the drill would take its cores from the cluster's real work. */
-    private static final double BUSIEST_LOAD = 0.8;
-
     /** A larger heap is an application's, which must not be stopped for this. */
     private static final long QUICKLY_COLLECTED_BYTES = 384 << 20;
 
@@ -46,31 +41,22 @@ public final class Understudy implements AutoCloseable {
     private final ScheduledExecutorService threads = Executors.newScheduledThreadPool(
             2, Thread.ofPlatform().name("understudy").daemon().factory());
 
-    private volatile boolean awaitsDrill;
-    private int quietLooksAsHeir;
+    private int looksAsHeir;
     private volatile boolean leads;
 
     public Understudy(Node node, Executor loop, Supplier<Clock> clocks) {
         this.node = node;
         this.clocks = clocks;
-        Runnable look = () -> {
-            boolean busy = awaitsDrill && machineLoad() > BUSIEST_LOAD;
-            loop.execute(() -> look(busy));
-        };
-        var _ = threads.scheduleWithFixedDelay(look, LOOK_MILLIS, LOOK_MILLIS, TimeUnit.MILLISECONDS);
-    }
-
-    /** The share of all cores that was in use since the last call. It reads files, so it is kept off the loop. */
-    private static double machineLoad() {
-        return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getCpuLoad();
+        var _ = threads.scheduleWithFixedDelay(
+                () -> loop.execute(this::look), LOOK_MILLIS, LOOK_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     /** Call this on the node's loop. */
-    private void look(boolean machineIsBusy) {
+    private void look() {
         leads = node.cluster().leadership() != 0;
-        awaitsDrill = node.isHeir() && !DRILLED.get();
-        quietLooksAsHeir = awaitsDrill && !machineIsBusy ? quietLooksAsHeir + 1 : 0;
-        if (quietLooksAsHeir >= LOOKS_BEFORE_DRILL
+        looksAsHeir = node.isHeir() ? looksAsHeir + 1 : 0;
+        if (looksAsHeir >= LOOKS_BEFORE_DRILL
+                && !DRILLED.get()
                 // On a small machine the drill slows this node, and with it every commit that needs its vote.
                 && node.cluster().status().mayLoseOne()
                 && isInEarnestUse(node.engine().status())
