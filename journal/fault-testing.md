@@ -170,8 +170,12 @@ At 295d0687, nine nodes on a quiet machine of 32 cores took the wave at 60,000 a
 **`all-lossy` failed.** The runner makes the nine machines lossy one after another, over three seconds. The lead left the fourth machine under two seconds after its own loss began, for one that had just
 become as lossy. That cost 90 ms with no commit. From reading `Checkup.loss`: the stalls must be spread over four slices of time, and must be towards most followers, but not both at once. So the first three followers' losses supplied the
 time, and the leader's own supplied the majority. The followers' reports still covered mostly healthy seconds. Since e72431ba a loss counts only from when most followers have seen it.
-The scenario has passed in every run since, on nine nodes on eight cores, and `lossy-network` moved the lead after about 3 s.
+The scenario then passed in every run on nine nodes on eight cores, and `lossy-network` moved the lead after about 3 s.
 
+At 082acf45 all 56 scenarios ran on the same machine, and 55 passed. In 78 million calls and 14 resets no answer was wrong and no call failed, and the history had no anomaly.
+**`all-lossy` failed again**, so the first fix was not enough. The lead left the third machine 3.8 s after its own loss began, at a cost of 38 ms. Most followers had by then been lossy for under 3 s.
+At 2% loss a path stalls less than once a second, so their best paths could still look clean by chance. Now, if any follower reports a stall among its own paths, the leader's loss must last twice as long.
+The simulator did not reproduce the failure in 54 tries, so the cause is reasoned and not shown, and a rare failure cannot be ruled out by a few passes.
 
 ## The tests as built in 0.4.0
 

@@ -7,7 +7,7 @@ An independent check of each promise against what clients sent and got back whil
 The code checked in full is `082acf45`. **No run gave a wrong answer or lost data, and no node passed its 2 GiB.**
 The runner nevertheless **failed two of the three runs** on that commit, because calls of the wave waited for more than their 30 s. See [the findings](#findings-in-040).
 
-Two changes of the product came later: the client guards its open transactions with a monitor again (`9b5083db`), and the drill waits while the machine is busy (`23bfb898`). Only the short plan ran with them, by compiling those two classes into the build of `082acf45`.
+Two changes of the product came later: the client guards its open transactions with a monitor again (`9b5083db`), and the drill waits while the machine is busy (`23bfb898`). Only the short plan ran with them, by compiling those two classes into the build of `082acf45`. The drill's wait was [then removed](after-a-failover.md#should-the-drill-wait-for-a-machine-with-room). A [longer wait before a hand-over for packet loss](fault-testing.md#the-run-on-040) came after this check.
 It gave no wrong answer either, but **far more calls were late**. Its faults began about a minute later than in the other short runs.
 
 ### How 0.4.0 was checked

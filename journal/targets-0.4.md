@@ -81,7 +81,7 @@ The rows are in the order in which they ran. Each is `scripts/ladder`, `failover
 | 0.3.0 | 13 | 735 | 600: 8.9; 700: 12.8 | 1.18, 2.24, 11.9 | 1,145; 1,659 | Swamped |
 | new | 97 | 797 | 600: 7.4; 700: 7.4; 800: 15.4 | 1.23, 2.63, 9.6 | 260; 672 | 28.0, 29.9 |
 
-The product has changed once since that commit: the client guards its open transactions with a monitor again.
+The product has changed twice since that commit. The client guards its open transactions with a monitor again, and a leader waits longer before it leaves for packet loss that its followers also see.
 
 ## Earlier runs, of 786e1ba3
 
@@ -111,6 +111,7 @@ It ran 5 s at each rate, from 10,000 a second upwards. At 60,000 the new build's
 ## What is weak
 
 - **On nine machines of four cores with TLS, the fault runner failed two of [the final check's](final-check.md) three runs**, because calls missed their deadline of 30 s after failovers and a power cut. At 60,000 tx/s that was 1.4% of the calls. No answer was wrong. Earlier builds had passed lighter plans, so a regression is possible.
+- The scenario `all-lossy` [failed once more](fault-testing.md#the-run-on-040), and its second fix is unproven.
 - Near the top rate, single seconds have a p99 of 50 ms or more. A [full collection](wave-limits.md#the-bad-second) is the likely cause.
 - A transaction flat out costs the nodes about as much CPU as in 0.3.0.
 - Under the worst crowd an heir came within [20 MiB](counted-budget.md#the-share-was-too-small) of its memory setting. `CrowdTest` [can fail](sick-machines.md#large-writes-passed-for-a-stalled-disk) on a disk that stalls.

@@ -233,7 +233,11 @@ final class Checkup {
                 .flatMap(List::stream)
                 .map(at -> (now - at) / pace.slice())
                 .toList();
-        boolean lasting = now - began >= (SLICES - 1) * pace.slice()
+        // Stalls are few, so followers whose own loss began a little later need time to show it.
+        boolean mayBeSpreading = followers.stream()
+                .map(peer -> peer.path.vitals())
+                .anyMatch(vitals -> vitals != null && vitals.stallsPerThousand() > 0);
+        boolean lasting = now - began >= (mayBeSpreading ? 2 : 1) * (SLICES - 1) * pace.slice()
                 && slices.size() >= LEAST_STALLS
                 && slices.contains(0L)
                 && slices.stream().distinct().count() >= SLICES;
