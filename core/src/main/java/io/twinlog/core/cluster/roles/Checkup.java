@@ -237,7 +237,7 @@ final class Checkup {
         boolean mayBeSpreading = followers.stream()
                 .map(peer -> peer.path.vitals())
                 .anyMatch(vitals -> vitals != null && vitals.stallsPerThousand() > 0);
-        boolean lasting = now - began >= (mayBeSpreading ? 2 : 1) * (SLICES - 1) * pace.slice()
+        boolean lasting = now - began >= (mayBeSpreading ? 2L : 1L) * (SLICES - 1) * pace.slice()
                 && slices.size() >= LEAST_STALLS
                 && slices.contains(0L)
                 && slices.stream().distinct().count() >= SLICES;
