@@ -27,7 +27,7 @@ In those no answer was wrong and no call failed. The others come from the entry 
 | The rate that holds for five minutes | Not found | At 880,000, 277 seconds of 297 had a p99 within 10 ms, but the whole run's was 376 ms | [One run](wave-limits.md#the-final-figures) |
 | The prepared wave with TLS | Measured | 570,000 with p99 within 10 ms; 690,000 flat out | The same, on a busier host |
 | No shape is slower than on 0.3.0 | Missed in a new cluster's first half minute on a small machine; otherwise unclear | The first shape runs at 0.68 [while the heirs drill](after-a-failover.md#should-the-drill-wait-for-a-machine-with-room). The others ran at 0.66 to 1.24, within the noise | [Three nodes on eight cores](wave-limits.md#the-final-figures) |
-| Claims flat out, ahead of Aeron Cluster | Missed | 645,000 against 1,332,000, or 0.48 | Final, one run of 5 s |
+| Claims flat out, ahead of Aeron Cluster | Missed | 878,000 against 1,830,000, or 0.48 | Final, one run of 5 s |
 | 6.5 CPU-seconds for 100,000 at 60,000 tx/s, with no worse a median or p99 | Missed | 8.9 to 9.7 against 11.4 to 11.9. The p99 was 1.9 to 2.6 ms against 2.0 to 2.2 | Final; [the profile](light-load.md) |
 | Nine separate machines reach a million a second or the network's limit, with no follower left behind | Missed | 579,000, and none was left behind. The limit was not established | [One run of 20 s](appliers.md) |
 | 1,000 clients keep 70% of the rate of nine | Missed | 33 to 40% | [Three runs of 6 s](transaction-cost.md) |
