@@ -10,7 +10,7 @@ In those no answer was wrong and no call failed. The others come from the entry 
 | target | verdict | figure | how |
 | --- | --- | --- | --- |
 | Admissions as blocking code: 150,000 a second with p99 within 25 ms | Met in two runs of six | 22.3 to 29.9 ms. Release 0.3.0 is swamped at 60,000. An earlier build had 15 to 20 ms on another day, before the client [held transactions back](waiting-in-the-client.md#admissions-at-150000-a-second) | Final, with a touched heap |
-| The whole wave as blocking code, with TLS and 40 brokers: 60,000 with p99 within 15 ms | Met on a quiet host | 11.5 and 11.1 ms; on a busy host 14.6 ms, 20.4 ms and 3.4 s | Final, one run, and [four later ones](waiting-in-the-client.md#the-roofline-of-a-blocking-transaction). The driver has six carriers |
+| The whole wave as blocking code, with TLS and 40 brokers: 60,000 with p99 within 15 ms | Met in two runs of three | 12.8 and 12.0 ms. On a busy host 19.7 ms, and one call took 7 s | Final. The driver has six carriers. [Earlier runs](waiting-in-the-client.md#the-roofline-of-a-blocking-transaction) |
 | 40,000 open transactions keep 90% of the rate of 2,000 | Nearly met | 87%, 88% and 95%; 0.3.0 kept 33 to 38% | [Three nodes, three alternating runs](waiting-in-the-client.md#everyday-transactions) |
 | At five times the peak, 90% is in time: interactive transactions | Met in two runs of three while the cluster is the limit; missed when the client is | 0.93, 0.82 and 1.05 for large transactions; 0.08 to 0.15 for small ones | [Three nodes, 10 s, at 2.9 to 5.6 times](waiting-in-the-client.md#storms-of-transactions) |
 | The same for disk writes | Met in two runs of three | 0.67, 0.90 and 1.03 | The same, at 4.6, 2.9 and 5.2 times |
@@ -28,7 +28,7 @@ In those no answer was wrong and no call failed. The others come from the entry 
 | The prepared wave with TLS | Measured | 570,000 with p99 within 10 ms; 690,000 flat out | The same, on a busier host |
 | No shape is slower than on 0.3.0 | Missed in a new cluster's first half minute on a small machine; otherwise unclear | The first shape runs at 0.68 [while the heirs drill](after-a-failover.md#should-the-drill-wait-for-a-machine-with-room). The others ran at 0.66 to 1.24, within the noise | [Three nodes on eight cores](wave-limits.md#the-final-figures) |
 | Claims flat out, ahead of Aeron Cluster | Missed | 878,000 against 1,830,000, or 0.48 | Final, one run of 5 s |
-| 6.5 CPU-seconds for 100,000 at 60,000 tx/s, with no worse a median or p99 | Missed | 8.9 to 9.7 against 11.4 to 11.9. The p99 was 1.9 to 2.6 ms against 2.0 to 2.2 | Final; [the profile](light-load.md) |
+| 6.5 CPU-seconds for 100,000 at 60,000 tx/s, with no worse a median or p99 | Missed on both counts | After 45 s of warm-up, 8.6 to 8.7 against 10.8 to 11.2. The median was 1.25 ms against 1.13, and p99 2.4 to 2.6 against 2.1 to 2.4 | Final; [the profile](light-load.md) |
 | Nine separate machines reach a million a second or the network's limit, with no follower left behind | Missed | 579,000, and none was left behind. The limit was not established | [One run of 20 s](appliers.md) |
 | 1,000 clients keep 70% of the rate of nine | Missed | 33 to 40% | [Three runs of 6 s](transaction-cost.md) |
 | One secondary index keeps two thirds of the rate | Missed | 985,000 against 1,900,000, or 0.52 | [One run](appliers.md) |
@@ -43,7 +43,7 @@ In those no answer was wrong and no call failed. The others come from the entry 
 | Frozen: 800 ms | Met in two runs of three | 945, 784 and 672 ms, against 1,422 to 1,773 | Final |
 | p99 is back within 10 ms a second later | Met after a kill; met in one run of three after a freeze | 2.8 and 4.7 ms; 13, 9.9 and 230 ms | [Up to a million devices](after-a-failover.md#the-floors), from one to two seconds after the fault |
 | The new lock manager's first second has 80% of the rate, flat out | Met in one run of three | 70, 80 and 76%, with the gap of 70 ms in that second. Mixed commits kept 95% in one run | [500,000 devices](after-a-failover.md#the-floors) |
-| No call takes over 50 ms in a planned hand-over | Missed | 106, 114 and 110 ms | [500,000 devices](after-a-failover.md#not-done) |
+| No call takes over 50 ms in a planned hand-over | Missed | 249, 270 and 203 ms, against 1,070 to 1,311. With [500,000 devices](after-a-failover.md#not-done), about 110 ms | Final |
 | A slow minority has no effect on callers | Nearly met | None with one slow follower. With four, one second had a p99 of 228 ms | [Nine machines, one run each](one-controller.md) |
 | Full links carry 85% of what they can, with no hand-over | Met once settled | 63,000 to 70,000 of 70,000 offered at 150 Mbit/s, after up to 8 s at 37,000 or more. At 500 Mbit/s, 49 to 50 MB/s of log, which is about 80% of the raw link | [Nine machines, three runs](one-controller.md); 90 to 94% in the simulator |
 | A restarted node is up in 5 s at 60,000 tx/s; in 15 s at 250,000 | Missed; met | 6.1 s; 9.3 s. On four cores, 6 to 10 s at 60,000 | [Nine machines, one run each](one-controller.md) |
