@@ -71,7 +71,7 @@ But a collapse after a failover is far worse than a slow first half minute, so *
 | --- | --- | --- | --- |
 | `-XX:PerMethodTrapLimit=1` | It halves the median above. On 32 cores it changed little | Flat out, 0.95 of the rate: the median of 25 alternating pairs of one node on small machines, which ranged from 0.72 to 1.24. On 32 cores, medians of 809,000 against 828,000 | Off. It was on from d26acdcc to cc057530 |
 | `-XX:SweeperThreshold=100` (42ea89c4) | With 15, three small nodes had three or four full collections of 44 to 203 ms between them around a failover, in each of five runs. With 100 they had none in three | Old code stays in the code cache for longer | On |
-| An ahead-of-time cache for nodes, with method profiles | A rejoin took 6.4 to 8.7 s against 7.3 to 9.5, in five alternating pairs | 55 MB, a training run for each build and JDK, and that run failed on one machine of ten. Its cost to the steady wave was not measured | Dropped before it was committed |
+| An ahead-of-time cache for nodes, with method profiles | A rejoin took 6.4 to 8.7 s against 7.3 to 9.5, in five alternating pairs | 55 MB, a training run for each build and JDK, and that run failed on one machine of ten. Its cost to the steady wave was not measured | Dropped |
 
 ## A rejoin
 

@@ -175,7 +175,7 @@ The scenario then passed in every run on nine nodes on eight cores, and `lossy-n
 At 082acf45 all 56 scenarios ran on the same machine, and 55 passed. In 78 million calls and 14 resets no answer was wrong and no call failed, and the history had no anomaly.
 **`all-lossy` failed again**, so the first fix was not enough. The lead left the third machine 3.8 s after its own loss began, at a cost of 38 ms. Most followers had by then been lossy for under 3 s.
 At 2% loss a path stalls less than once a second, so their best paths could still look clean by chance. Now, if any follower reports a stall among its own paths, the leader's loss must last twice as long.
-The simulator did not reproduce the failure in 54 tries, so the cause is reasoned and not shown, and a rare failure cannot be ruled out by a few passes.
+The simulator did not reproduce the failure in 54 tries, so the cause is reasoned and not shown. The scenario then passed three times in three, which cannot rule out a rare failure. `lossy-network` moved the lead after 3.8 s.
 
 ## The tests as built in 0.4.0
 
