@@ -118,6 +118,7 @@ The driver's heap was free to grow in them, which was a mistake. The clients fro
 They took the same processor time. In the last two turns of each run on the two quieter machines, p99 was 13 to 71 ms before and 16 to 21 ms after.
 The profile did show callers queueing for the monitor of `OpenTransactions`, so 1515f65a let them pass a lock while no transaction waited. That made no clear difference on 8 cores, and the client's core may not use such locks, so it was removed.
 One last run, with nine nodes on 32 cores and a fixed heap, had a p99 of 8.6 ms at 60,000, 18.8 at 120,000, and 28.7 and 21.8 in its two turns at 150,000.
+On a second machine of 32 cores, the two ran in turn at 150,000: p99 was 35, 31, 29 and 24 ms with the lock, and 30, 27, 28 and 25 ms with the monitor. One earlier run there with the monitor had 50 and 44 ms.
 
 ## Everyday transactions
 
