@@ -3,11 +3,12 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.twinlog</groupId>
   <artifactId>twinlog</artifactId>
-  <version>0.4.0</version>
+  <version>0.5.0</version>
   <packaging>pom</packaging>
   <description>A clustered transactional table store with disk tables and memory tables</description>
 
   <modules>
+    <module>testing/bugs</module>
     <module>protocol</module>
     <module>client</module>
     <module>registry</module>
@@ -93,6 +94,11 @@
       <dependency>
         <groupId>io.twinlog</groupId>
         <artifactId>twinlog-command</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.twinlog</groupId>
+        <artifactId>twinlog-bugs</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

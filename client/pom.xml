@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.twinlog</groupId>
     <artifactId>twinlog</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>twinlog-client</artifactId>
   <description>The Java client</description>
@@ -17,6 +17,11 @@
     <dependency>
       <groupId>io.twinlog</groupId>
       <artifactId>twinlog-protocol</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.twinlog</groupId>
+      <artifactId>twinlog-bugs</artifactId>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 

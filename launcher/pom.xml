@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.twinlog</groupId>
     <artifactId>twinlog</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>twinlog-launcher</artifactId>
   <description>Runs a cluster as processes on one machine</description>
@@ -13,6 +13,11 @@
     <dependency>
       <groupId>io.twinlog</groupId>
       <artifactId>twinlog-command</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.twinlog</groupId>
+      <artifactId>twinlog-bugs</artifactId>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.twinlog</groupId>
     <artifactId>twinlog</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>twinlog-protocol</artifactId>
   <description>Wire messages, rows, transaction programs and errors</description>
@@ -23,4 +23,12 @@
       </plugin>
     </plugins>
   </build>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.twinlog</groupId>
+      <artifactId>twinlog-bugs</artifactId>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
 </project>

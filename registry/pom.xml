@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.twinlog</groupId>
     <artifactId>twinlog</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>twinlog-registry</artifactId>
   <description>Gives each client ID to one connection in a cluster of brokers</description>
@@ -17,6 +17,11 @@
     <dependency>
       <groupId>io.twinlog</groupId>
       <artifactId>twinlog-client</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.twinlog</groupId>
+      <artifactId>twinlog-bugs</artifactId>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 

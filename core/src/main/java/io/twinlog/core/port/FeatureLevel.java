@@ -11,8 +11,11 @@ public final class FeatureLevel {
     /** All that release 0.4 adds. */
     public static final int RELEASE_0_4 = 3;
 
+    /** All that release 0.5 adds. */
+    public static final int RELEASE_0_5 = 4;
+
     public static final int LOWEST = RELEASE_0_3;
-    public static final int HIGHEST = RELEASE_0_4;
+    public static final int HIGHEST = RELEASE_0_5;
 
     private FeatureLevel() {}
 }

@@ -38,6 +38,7 @@ class ModulesTest {
             Map.entry("bench", List.of("launcher")),
             Map.entry("cli", List.of("bench", "registry")),
             Map.entry("artemis", List.of("registry")),
+            Map.entry("testing/bugs", List.of()),
             Map.entry("testing/checker", List.of()),
             Map.entry("testing/workload", List.of("client", "testing/checker")),
             Map.entry("testing/simulation", List.of("core", "registry", "testing/workload")),
