@@ -35,6 +35,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
 /**
@@ -97,7 +98,7 @@ public final class Engine implements MemoryMachine, Desk, AutoCloseable {
                 counters);
         applier = new Applier(context, this::announce, onMark, watches);
         watchStarts = new WatchStarts(applier, watches, this::whenCurrent);
-        roles = new Roles(logs, disk, applier, links);
+        roles = new Roles(logs, disk, applier, links, this::askWallClock);
         shares = new MemoryShares(settings, logs, applier, diskRows, watches);
     }
 
@@ -307,11 +308,17 @@ public final class Engine implements MemoryMachine, Desk, AutoCloseable {
         calls.onMessage(fromAddress, message);
     }
 
+    private void askWallClock(String address, LongConsumer onMillis) {
+        calls.ask(address, PeerCalls.Question.WALL_CLOCK, new byte[0], answer -> onMillis.accept(answer.readLong()));
+    }
+
     private void answerPeer(PeerCalls.Question question, ByteSource argument, Consumer<byte[]> reply) {
         if (question == PeerCalls.Question.DISK_ROWS) {
             diskSource.answerPeer(argument, reply);
         } else if (question == PeerCalls.Question.CACHED_KEYS) {
             reply.accept(cacheCopier.answerPeer(argument));
+        } else if (question == PeerCalls.Question.WALL_CLOCK) {
+            reply.accept(new ByteSink().writeLong(clock.wallMillis()).toByteArray());
         } else if (roles.current() instanceof Role.Leading leading) {
             // Answer with the tail's position, since another follower may already have shown a reader more than is
             // applied here.

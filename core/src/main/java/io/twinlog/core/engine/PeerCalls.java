@@ -27,7 +27,9 @@ final class PeerCalls {
         /** From a read replica or the lock manager: rows of the table store. A limit on their bytes may follow. */
         DISK_ROWS(Lane.BULK),
         /** From an heir, at feature level 3: a page of the keys in the cache of disk rows. */
-        CACHED_KEYS(Lane.BULK);
+        CACHED_KEYS(Lane.BULK),
+        /** From the lock manager, at feature level 4: what the node's wall clock says. */
+        WALL_CLOCK(Lane.CONTROL);
 
         private final Lane lane;
 

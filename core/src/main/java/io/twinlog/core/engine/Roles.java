@@ -3,6 +3,7 @@ package io.twinlog.core.engine;
 import io.twinlog.core.cluster.Logs;
 import io.twinlog.core.manager.Link;
 import io.twinlog.core.manager.LockManager;
+import io.twinlog.core.manager.WallClocks;
 import io.twinlog.core.port.NodeLog;
 import io.twinlog.core.state.DiskState;
 import io.twinlog.protocol.Reply;
@@ -17,14 +18,16 @@ final class Roles {
     private final DiskState disk;
     private final Applier applier;
     private final Links links;
+    private final WallClocks.Asker clockAsker;
     private Role role = new Role.Following();
     private String leaderAddressSent = "";
 
-    Roles(Logs logs, DiskState disk, Applier applier, Links links) {
+    Roles(Logs logs, DiskState disk, Applier applier, Links links, WallClocks.Asker clockAsker) {
         this.logs = logs;
         this.disk = disk;
         this.applier = applier;
         this.links = links;
+        this.clockAsker = clockAsker;
     }
 
     /** The role now. A lock manager that has been deposed is stopped first, so that it never acts again. */
@@ -83,7 +86,7 @@ final class Roles {
                 "This node is the lock manager, with registration {} in epoch {}",
                 registration,
                 applier.memory().epoch());
-        LockManager manager = new LockManager(applier.context(), registration);
+        LockManager manager = new LockManager(applier.context(), registration, clockAsker);
         links.onRegistered(manager.sessions()::attach, detached());
         return new Role.Leading(registrar, manager);
     }

@@ -8,6 +8,8 @@ import io.twinlog.core.transactions.SchemaChanges;
 import io.twinlog.core.worker.OwnCalls;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.KeyedRequests;
+import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.Table;
 import java.util.HashMap;
 import java.util.Map;
@@ -18,10 +20,7 @@ import java.util.concurrent.TimeUnit;
 final class Expirer {
     private static final long PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-    /** What the schema says of the clock may be off by this much before it is corrected. */
-    private static final long TOLERANCE_MILLIS = 100;
-
-    /** Rows go this much late, which covers that tolerance and the time that a write takes to commit. */
+    /** Rows go this much late, which covers {@link TimeKeeper#TOLERANCE_MILLIS} and the time that a write takes to commit. */
     private static final long MARGIN_MILLIS = 150;
 
     /** Short enough for a worker that its other calls hardly notice. */
@@ -34,7 +33,7 @@ final class Expirer {
     private static final int DISK_ROWS = 2048;
 
     private final EngineContext context;
-    private final long registration;
+    private final TimeKeeper time;
     private final Sequencer sequencer;
     private final OwnCalls ownCalls;
     private final ExpiryClock clock;
@@ -45,24 +44,29 @@ final class Expirer {
     private boolean hasNoted;
     private boolean changingSchema;
 
-    Expirer(EngineContext context, long registration, Sequencer sequencer, OwnCalls ownCalls) {
+    Expirer(EngineContext context, TimeKeeper time, Sequencer sequencer, OwnCalls ownCalls) {
         this.context = context;
-        this.registration = registration;
+        this.time = time;
         this.sequencer = sequencer;
         this.ownCalls = ownCalls;
         clock = context.memory().expiryClock();
-        clock.start(context.clock());
         // The next lock manager must not go by an earlier one's time once a row has been written by this one's.
-        if (!clock.tables().isEmpty()) {
+        if (clock.isRunning() && !clock.tables().isEmpty()) {
             noteTime();
         }
     }
 
     /** Returns the nanoseconds until it has more to do. */
     long poll(long nowNanos) {
+        long wait = time.poll(nowNanos);
+        return clock.isRunning() ? Math.min(wait, tendAll(nowNanos)) : wait;
+    }
+
+    private long tendAll(long nowNanos) {
         Set<Integer> awaiting = context.memory().awaitingExpiry();
         if (!changingSchema && !awaiting.isEmpty()) {
             noteTime();
+            time.store();
             setClockLead(awaiting.iterator().next());
         }
         if (clock.tables().isEmpty()) {
@@ -78,7 +82,7 @@ final class Expirer {
 
     private void noteTime() {
         ByteSink writes = new ByteSink();
-        Writes.append(writes, TableRef.NOTES, ExpiryClock.NOTE, clock.newNote(registration), null);
+        Writes.append(writes, TableRef.NOTES, ExpiryClock.NOTE, time.newNote(), null);
         if (!hasNoted) {
             ExpireRows.NOTES.forEach(key -> Writes.append(writes, TableRef.NOTES, key, ExpireRows.note(0), null));
             hasNoted = true;
@@ -87,14 +91,22 @@ final class Expirer {
     }
 
     private void tend(Table table) {
-        if (!changingSchema && Math.abs(table.clockLeadMillis() - clockLeadMillis()) > TOLERANCE_MILLIS) {
+        if (time.isKeptInSchema()
+                && !changingSchema
+                && Math.abs(table.clockLeadMillis() - clockLeadMillis()) > TimeKeeper.TOLERANCE_MILLIS) {
             setClockLead(table.id());
         }
-        if (!sweeps.containsKey(table.id())) {
+        if (!sweeps.containsKey(table.id()) && !isSpared(table)) {
             Sweep sweep = new Sweep(table);
             sweeps.put(table.id(), sweep);
             sweep.send();
         }
+    }
+
+    /** Wall clocks may have moved the time on at a reset, and the records of keyed requests must not depend on those. */
+    private boolean isSpared(Table table) {
+        return table.name().equals(KeyedRequests.ON_DISK.name())
+                && clock.nowMillis() - clock.startMillis() < Limits.REQUEST_KEY_TTL_MS;
     }
 
     private long clockLeadMillis() {

@@ -37,7 +37,7 @@ public final class LockManager {
     private final List<Supplier<Runnable>> tailReaders = new ArrayList<>();
 
     /** Publishes what earlier registrations committed on disk and left unpublished, before it grants any lock. */
-    public LockManager(EngineContext context, long registration) {
+    public LockManager(EngineContext context, long registration, WallClocks.Asker clockAsker) {
         this.context = context;
         this.registration = registration;
         context.gate().shut();
@@ -55,7 +55,7 @@ public final class LockManager {
         leases = new LeaseKeeper(context, sequencer, ownCalls);
         leaseCalls = new LeaseCalls(context, sequencer, locks, leases);
         indexes = new IndexBuilder(context, sequencer, ownCalls);
-        expirer = new Expirer(context, registration, sequencer, ownCalls);
+        expirer = new Expirer(context, new TimeKeeper(context, registration, clockAsker), sequencer, ownCalls);
     }
 
     public long registration() {

@@ -12,6 +12,7 @@ public sealed interface DiskCommand {
     int REGISTER = 0;
     int COMMIT = 1;
     int SETTLE = 2;
+    int TIME = 3;
 
     long registration();
 
@@ -44,6 +45,9 @@ public sealed interface DiskCommand {
     record Settle(long registration, List<Long> positions, List<CallId> confirmed, List<CallId> abandoned)
             implements DiskCommand {}
 
+    /** From feature level 4. */
+    record Time(long registration, StoredTime time) implements DiskCommand {}
+
     default byte[] encode() {
         int bytes = this instanceof Commit commit ? commit.result().length : 0;
         ByteSink out = new ByteSink(bytes + 64).writeByte(FORMAT).writeVarLong(registration());
@@ -54,6 +58,7 @@ public sealed interface DiskCommand {
                 SchemaChange.write(commit.schemaChange(), out.writeBytes(commit.result()));
                 return out.writeVarLong(commit.writes().length).toByteArrayWith(commit.writes());
             }
+            case Time stored -> stored.time().write(out.writeByte(TIME));
             case Settle settle ->
                 out.writeByte(SETTLE)
                         .writeList(settle.positions(), (position, to) -> to.writeVarLong(position))
@@ -75,6 +80,7 @@ public sealed interface DiskCommand {
             case REGISTER -> new Register(registration);
             case COMMIT ->
                 new Commit(registration, CallId.read(in), in.readBytes(), SchemaChange.read(in), in.readBytes());
+            case TIME -> new Time(registration, StoredTime.read(in));
             case SETTLE ->
                 new Settle(
                         registration,

@@ -12,6 +12,7 @@ public final class DiskKeys {
     static final byte TABLE = 't';
     static final byte OUTBOX = 'b';
     static final byte OUTCOME = 'o';
+    static final byte TIME = 'w';
 
     private static final int ROW_PREFIX = 1 + Integer.BYTES;
 

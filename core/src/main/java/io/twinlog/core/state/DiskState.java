@@ -20,6 +20,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All that the disk log has built. A commit waits in the outbox until a later entry <i>settles</i> it, by noting that
@@ -54,6 +55,7 @@ public final class DiskState implements DiskMachine {
     private long settledBytes;
     private long writtenBytes;
     private StoredSchema schema = new StoredSchema();
+    private @Nullable StoredTime time;
 
     public boolean isLoaded() {
         return loaded;
@@ -113,6 +115,11 @@ public final class DiskState implements DiskMachine {
         return schema.get();
     }
 
+    /** Null until a lock manager has stored one. */
+    public @Nullable StoredTime time() {
+        return time;
+    }
+
     public NavigableMap<Long, DiskCommand.Commit> outbox() {
         return Collections.unmodifiableNavigableMap(outbox);
     }
@@ -145,6 +152,7 @@ public final class DiskState implements DiskMachine {
         settledThrough = writtenThrough = abandonedThrough = memoryTableDroppedAt = 0;
         outcomeBytes = outboxBytes = settledBytes = writtenBytes = 0;
         schema = new StoredSchema();
+        time = null;
     }
 
     @Override
@@ -157,6 +165,7 @@ public final class DiskState implements DiskMachine {
                 case DiskKeys.HEAD -> readHead(value);
                 case DiskKeys.SCHEMA -> schema.load(value);
                 case DiskKeys.TABLE -> schema.loadTable(value);
+                case DiskKeys.TIME -> time = StoredTime.read(value);
                 case DiskKeys.OUTBOX -> enqueue(key.readLong(), (DiskCommand.Commit) DiskCommand.decode(row.value()));
                 case DiskKeys.OUTCOME ->
                     remember(
@@ -197,6 +206,13 @@ public final class DiskState implements DiskMachine {
                         .forEach(call -> abandonedThrough = Math.max(abandonedThrough, forget(call, effects)));
                 settle.positions().forEach(position -> settleOldest(position, effects));
                 writeHead(effects);
+            }
+            case DiskCommand.Time stored
+            when current -> {
+                time = stored.time();
+                effects.put(
+                        DiskKeys.state(DiskKeys.TIME).toByteArray(),
+                        time.write(new ByteSink()).toByteArray());
             }
             default -> {}
         }

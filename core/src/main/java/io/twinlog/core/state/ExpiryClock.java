@@ -5,6 +5,7 @@ import io.twinlog.core.memory.RowKey;
 import io.twinlog.core.port.Clock;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
+import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Keys;
 import io.twinlog.protocol.Table;
 import io.twinlog.protocol.Value;
@@ -13,14 +14,13 @@ import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The cluster's time, by which rows expire. It runs on the lock manager's steady clock, and the lock manager notes it in the log.
  * Followers compare those notes with their own steady clocks, so the next lock manager carries on from no later than the truth,
- * whatever any wall clock says. Only a new epoch, which has no note, starts from the wall clock.
+ * whatever any wall clock says. A new epoch has no note, and starts from a {@link StoredTime}.
  */
 public final class ExpiryClock {
     /** Its row of {@link TableRef#NOTES}. */
@@ -38,6 +38,7 @@ public final class ExpiryClock {
 
     private long sampledRegistration;
     private long sampledMillis;
+    private long startMillis;
     private long nextLookNanos;
     private long checkedRevision = -1;
     private List<Table> expiring = List.of();
@@ -70,12 +71,17 @@ public final class ExpiryClock {
         return nextLookNanos - nowNanos;
     }
 
-    private void look(long nowNanos) {
+    /** Returns whether there is a note. */
+    private boolean look(long nowNanos) {
         ByteSink row = new ByteSink();
-        if (memory.tables().owned(TableRef.NOTES.id()).get(new RowKey(NOTE), row) != MemoryTable.ABSENT) {
-            ByteSource note = new ByteSource(row.array(), 1, row.size() - 1);
-            sample(note.readLong(), note.readLong(), nowNanos);
+        if (memory.tables().owned(TableRef.NOTES.id()).get(new RowKey(NOTE), row) == MemoryTable.ABSENT) {
+            return false;
         }
+        ByteSource note = new ByteSource(row.array(), 1, row.size() - 1);
+        sample(note.readLong(), note.readLong(), nowNanos);
+        // A lock manager of release 0.4 leaves this out.
+        startMillis = note.hasRemaining() ? note.readLong() : sampledMillis;
+        return true;
     }
 
     private void sample(long registration, long millis, long nowNanos) {
@@ -93,19 +99,34 @@ public final class ExpiryClock {
         sampledMillis = millis;
     }
 
-    /** This node has become the lock manager. */
-    public void start(Clock clock) {
-        long nowNanos = clock.nowNanos();
-        look(nowNanos);
-        OptionalLong aheadOfWall =
-                tables().stream().mapToLong(Table::clockLeadMillis).min();
-        long byWall = clock.wallMillis() + aheadOfWall.orElse(0) - TimeUnit.NANOSECONDS.toMillis(nowNanos);
-        running = new Running(clock, leads.isEmpty() ? byWall : Collections.max(leads));
+    /** This node has become the lock manager. Returns false, with the time stopped, if this epoch has none yet. */
+    public boolean resume(Clock clock) {
+        running = look(clock.nowNanos()) ? new Running(clock, Collections.max(leads)) : null;
+        return isRunning();
     }
 
-    /** Any thread of the lock manager may ask. */
+    /** Gives this epoch its time. */
+    public void start(Clock clock, long millis) {
+        startMillis = millis;
+        running = new Running(clock, millis - TimeUnit.NANOSECONDS.toMillis(clock.nowNanos()));
+    }
+
+    public boolean isRunning() {
+        return running != null;
+    }
+
+    /** The time has run on steady clocks alone since this moment. */
+    public long startMillis() {
+        return startMillis;
+    }
+
+    /** Any thread of the lock manager may ask. Throws a {@link io.twinlog.protocol.Failure} until the time runs. */
     public long nowMillis() {
-        Running now = Objects.requireNonNull(running);
+        Running now = running;
+        if (now == null) {
+            throw ErrorCode.UNAVAILABLE.failure(
+                    "a time to live cannot begin until the seats' clocks have been compared");
+        }
         return now.leadMillis() + TimeUnit.NANOSECONDS.toMillis(now.steady().nowNanos());
     }
 
@@ -117,6 +138,7 @@ public final class ExpiryClock {
                 .writeByte(0)
                 .writeLong(registration)
                 .writeLong(millis)
+                .writeLong(startMillis)
                 .toByteArray();
     }
 }

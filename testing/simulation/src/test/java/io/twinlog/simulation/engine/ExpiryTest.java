@@ -107,6 +107,49 @@ class ExpiryTest extends EngineScenario {
     }
 
     @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void oneClockThatComesBackAYearAheadChangesNothing(int wrong) {
+        long due = putFor(DISK, "a", 30);
+        cluster.runFor(SECOND);
+        cluster.nodes().forEach(SimulatedNode::kill);
+        cluster.nodes().get(wrong).host().jumpWallClock(YEAR_MILLIS);
+        cluster.runFor(10 * SECOND);
+        reset();
+        assertGoesWithinASecondOf(due, DISK, "a");
+    }
+
+    @Test
+    void rowsThatWereWrittenUnderASlowClockLastWhenItComesBackRight() {
+        SimulatedNode slow = manager();
+        slow.host().jumpWallClock(-YEAR_MILLIS);
+        long due = putFor(DISK, "a", 30);
+        cluster.runFor(SECOND);
+        slow.host().jumpWallClock(YEAR_MILLIS);
+        reset();
+        assertGoesWithinASecondOf(due, DISK, "a");
+    }
+
+    @Test
+    void clocksThatDisagreeMakeRowsLateAndTheTimeLeftOutIsNotCountedLater() {
+        putFor(DISK, "old", 20);
+        cluster.runFor(SECOND);
+        cluster.nodes().forEach(SimulatedNode::kill);
+        cluster.runFor(100 * SECOND);
+        cluster.nodes().get(0).host().jumpWallClock(YEAR_MILLIS);
+        cluster.nodes().get(1).host().jumpWallClock(2 * YEAR_MILLIS);
+        reset();
+        long due = putFor(DISK, "new", 40);
+        assertThat(count(DISK, "old")).isOne();
+
+        cluster.nodes().get(0).host().jumpWallClock(-YEAR_MILLIS);
+        cluster.nodes().get(1).host().jumpWallClock(-2 * YEAR_MILLIS);
+        cluster.runFor(SECOND);
+        reset();
+        assertGoesWithinASecondOf(due, DISK, "new");
+        assertThat(count(DISK, "old")).isZero();
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {MEMORY, DISK})
     void manyRowsAndVeryLargeOnesAllGo(String table) {
         Duration ttl = Duration.ofSeconds(5);

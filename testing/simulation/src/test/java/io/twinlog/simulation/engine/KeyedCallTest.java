@@ -182,6 +182,19 @@ class KeyedCallTest extends EngineScenario {
     }
 
     @Test
+    void aDiskRecordLastsFiveSteadyMinutesAfterAResetWhateverTheClocksSay() {
+        Result first = await(claim(db, DISK, 1));
+        cluster.nodes().forEach(node -> node.host().jumpWallClock(2L * Limits.REQUEST_KEY_TTL_MS));
+        reset();
+        cluster.runFor(100 * SECOND);
+        failOver();
+        cluster.runFor(190 * SECOND);
+        assertSame(await(claim(db, DISK, 1)), first);
+        cluster.runFor(20 * SECOND);
+        assertThat(list(Scan.of(KeyedRequests.ON_DISK.name()))).isEmpty();
+    }
+
+    @Test
     void otherWorkRunsOnceAndACopyThatComesMeanwhileWaitsForItsAnswer() {
         AtomicInteger runs = new AtomicInteger();
         CompletableFuture<String> work = new CompletableFuture<>();
