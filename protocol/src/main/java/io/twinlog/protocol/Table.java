@@ -3,6 +3,7 @@ package io.twinlog.protocol;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -28,6 +29,8 @@ public final class Table {
     /** A table arrives in both logs, in copies and on every connection. The process keeps it once, while it is in use. */
     private static final Map<Label, WeakReference<Table>> IN_USE = new WeakHashMap<>();
 
+    private static final byte[] ENCODED_NULL = {Values.NULL};
+
     private record Label(int id, String name) {}
 
     private final int id;
@@ -39,6 +42,10 @@ public final class Table {
     private final List<Index> indexes;
     private final List<Column> slots = new ArrayList<>();
     private final Map<String, Integer> slotsByName;
+    private final BitSet dropped = new BitSet(0);
+
+    /** The default of each added column, which all programs and indexes share. */
+    private final byte[][] encodedDefaults;
 
     public Table(int id, TableDefinition definition, List<Index> indexes) {
         this(id, definition, Layout.of(definition), indexes);
@@ -60,6 +67,13 @@ public final class Table {
         slots.forEach(column -> byName.put(column.name(), byName.size()));
         // An immutable map takes a fifth of the room, and a schema can have a quarter of a million columns.
         slotsByName = Map.copyOf(byName);
+        for (int slot = 0; slot < slots.size(); slot++) {
+            String name = slots.get(slot).name();
+            dropped.set(slot, name.startsWith(Layout.HIDDEN) && name.equals(Layout.HIDDEN + slot));
+        }
+        encodedDefaults = layout.defaults().stream()
+                .map(value -> value.equals(Value.NULL) ? ENCODED_NULL : Values.encode(List.of(value)))
+                .toArray(byte[][]::new);
         List<Index> carried = new ArrayList<>(indexes);
         if (!layout.equals(Layout.of(created))) {
             carried.add(layout.toCarrier());
@@ -189,11 +203,16 @@ public final class Table {
     }
 
     public boolean isDropped(int slot) {
-        return columnAt(slot).name().equals(Layout.HIDDEN + slot);
+        return dropped.get(slot);
     }
 
     public Value defaultAt(int slot) {
         return isAdded(slot) ? layout.defaults().get(slot - created.columns().size()) : Value.NULL;
+    }
+
+    /** The array is shared, and must not be changed. */
+    public byte[] encodedDefaultAt(int slot) {
+        return isAdded(slot) ? encodedDefaults[slot - created.columns().size()] : ENCODED_NULL;
     }
 
     /** One of a row's {@linkplain StoredRow#columns columns}. */

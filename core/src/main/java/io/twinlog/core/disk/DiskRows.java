@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -293,6 +294,10 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
             access.prefetch();
         }
 
+        public void forgetNeeds() {
+            access.forgetNeeds();
+        }
+
         /** Appends the row and returns its length, or {@link Writes#NONE} if there is none or it has to be fetched. */
         public int get(int tableId, RowKey key, @Nullable Fetched fetched, List<Wanted> missed, ByteSink out) {
             int length = cache.get(access, tableId, key, out);
@@ -327,6 +332,7 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
          * The rows of a range that is not empty. The scan stops short if some have to be fetched.
          *
          * @param rows about how many the consumer will take
+         * @param onDeleted gets the key's length of each recently deleted row that the scan meets, and may throw
          */
         public RowChanges.Source range(
                 int tableId,
@@ -334,16 +340,25 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
                 byte @Nullable [] to,
                 int rows,
                 @Nullable Fetched fetched,
-                List<Wanted> missed) {
+                List<Wanted> missed,
+                IntConsumer onDeleted) {
             RowChanges.Source cached = PrefixCache.isPrefix(from, to) ? prefixes.get(access, tableId, from) : null;
             if (cached != null) {
                 return cached;
             }
             byte[] start = DiskKeys.row(tableId, from);
             byte[] end = to == null ? DiskKeys.tableStart(tableId + 1) : DiskKeys.row(tableId, to);
+            RowChanges.Cursor changes = recent.between(access, start, end);
+            RowChanges.Cursor counted = after -> {
+                RowChanges.Change next = changes.after(after);
+                if (next != null && next.value() == null) {
+                    onDeleted.accept(next.key().length);
+                }
+                return next;
+            };
             return consumer -> RowChanges.scan(
                     stored -> scanFetched(new Wanted(start, end, rows), end, fetched, missed, stored),
-                    recent.between(access, start, end),
+                    counted,
                     row -> consumer.test(new StoredRow(DiskKeys.keyOf(row.key()), row.value())));
         }
 
@@ -354,7 +369,7 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
                 List<Wanted> missed,
                 Predicate<StoredRow> consumer) {
             for (Wanted wanted = first; ; ) {
-                Found found = fetched == null ? null : fetched.range(wanted.from(), end);
+                Found found = fetched == null ? null : fetched.range(wanted);
                 if (found == null || !isUsable(found)) {
                     missed.add(wanted);
                     return false;
@@ -387,7 +402,7 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
             }
             if (isRow || PrefixCache.canKeep(found)) {
                 toCache.add(found);
-                toCacheBytes += found.bytes() + found.wanted().from().length;
+                toCacheBytes += found.bytes();
             }
         }
         return usable;

@@ -1,6 +1,5 @@
 package io.twinlog.core.disk;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
@@ -10,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** What has been fetched for one request. It keeps this itself, because the cache may not. */
 public final class Fetched implements DiskReader.Asker {
     private final NavigableMap<byte[], Found> rows = new TreeMap<>(Arrays::compareUnsigned);
-    private final NavigableMap<byte[], List<Found>> ranges = new TreeMap<>(Arrays::compareUnsigned);
+    private final NavigableMap<Wanted, Found> ranges = new TreeMap<>(Wanted.BY_KEYS);
     // The loop reads these two while a worker owns the rest.
     private volatile long bytes;
     private volatile boolean abandoned;
@@ -30,14 +29,7 @@ public final class Fetched implements DiskReader.Asker {
     /** Returns what it replaces. */
     private @Nullable Found add(Found found) {
         Wanted wanted = found.wanted();
-        if (wanted.to() == null) {
-            return rows.put(wanted.from(), found);
-        }
-        Found replaced = range(wanted.from(), wanted.to());
-        List<Found> sameStart = ranges.computeIfAbsent(wanted.from(), _ -> new ArrayList<>());
-        sameStart.remove(replaced);
-        sameStart.add(found);
-        return replaced;
+        return wanted.to() == null ? rows.put(wanted.from(), found) : ranges.put(wanted, found);
     }
 
     /** The request is over. A fetch may still be queued for it, which must then cost neither memory nor disk. */
@@ -73,12 +65,7 @@ public final class Fetched implements DiskReader.Asker {
     }
 
     @Nullable
-    Found range(byte[] from, byte[] to) {
-        for (Found found : ranges.getOrDefault(from, List.of())) {
-            if (Arrays.equals(found.wanted().to(), to)) {
-                return found;
-            }
-        }
-        return null;
+    Found range(Wanted wanted) {
+        return ranges.get(wanted);
     }
 }

@@ -13,8 +13,10 @@ import java.util.List;
 public record Found(Wanted wanted, Store.Page page, long oldest, long newest) {
     private static final int ROW_OVERHEAD = 64;
 
+    /** About what it takes of the heap, even if it found nothing. */
     public long bytes() {
-        long bytes = 0;
+        // A single row has the key that was wanted, which is counted once.
+        long bytes = wanted.bytes() - (wanted.to() == null && !page.rows().isEmpty() ? wanted.from().length : 0);
         for (StoredRow row : page.rows()) {
             bytes += ROW_OVERHEAD + row.key().length + row.value().length;
         }

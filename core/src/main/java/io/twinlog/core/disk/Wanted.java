@@ -11,10 +11,18 @@ import org.jspecify.annotations.Nullable;
  * keys are the store's.
  */
 public record Wanted(byte[] from, byte @Nullable [] to, int rows) {
+    static final Comparator<Wanted> BY_KEYS = Comparator.comparing(Wanted::from, Arrays::compareUnsigned)
+            .thenComparing(Wanted::to, Arrays::compareUnsigned);
+
     /** Two that ask for the same compare as equal. */
-    public static final Comparator<Wanted> ORDER = Comparator.comparing(Wanted::from, Arrays::compareUnsigned)
-            .thenComparing(Wanted::to, Arrays::compareUnsigned)
-            .thenComparingInt(Wanted::rows);
+    public static final Comparator<Wanted> ORDER = BY_KEYS.thenComparingInt(Wanted::rows);
+
+    private static final int OVERHEAD = 128;
+
+    /** About what it takes of the heap, in a queue or with its answer. */
+    public long bytes() {
+        return (long) OVERHEAD + from.length + (to == null ? 0 : to.length);
+    }
 
     public void write(ByteSink out) {
         out.writeBytes(from).writeOptionalBytes(to).writeVarLong(rows);

@@ -4,6 +4,8 @@ import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Limits;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLong;
@@ -35,7 +37,14 @@ public final class LockTable {
     private static final int ANY_KEY = 1;
 
     /** A lock that a run needs. */
-    public record Need(int tableId, Span span, boolean exclusive) {}
+    public record Need(int tableId, Span span, boolean exclusive) {
+        /** Two needs of the same lock compare as equal. */
+        public static final Comparator<Need> ORDER = Comparator.comparingInt(Need::tableId)
+                .thenComparing(Need::exclusive)
+                .thenComparing(need -> need.span.isPrefix())
+                .thenComparing(need -> need.span.from(), Arrays::compareUnsigned)
+                .thenComparing(need -> need.span.end(), Arrays::compareUnsigned);
+    }
 
     /**
      * Counts the locks by a hash of their table, and again by one of their table and first key column. So a write to a

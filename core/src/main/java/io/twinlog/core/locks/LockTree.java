@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The locks on the keys that start with some columns; at the root, on a table. A lock sits at the longest prefix that
  * all its keys share, so those that overlap it are above it, beside it or below it, and a row's are found with one hash
- * lookup for each key column. Shared locks are kept apart, because a reader of a hot row need not look at the others.
+ * lookup for each key column. A node exists only where locks sit or keys part, so there are at most two for each lock,
+ * however many columns it has. Shared locks are kept apart, because a reader of a hot row need not look at the others.
  */
 final class LockTree {
     private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
@@ -51,27 +52,34 @@ final class LockTree {
         }
     }
 
-    private final @Nullable LockTree parent;
-    private final @Nullable Column column;
+    /** The node's columns are the start of this key, up to {@link #end}. */
+    private final byte[] key;
+
+    private final int end;
+    private @Nullable LockTree parent;
+
+    /** Its first column after its parent's, by which that knows it. */
+    private @Nullable Column column;
+
     private @Nullable Map<Column, LockTree> children;
     private @Nullable Lock firstExclusive;
     private @Nullable Lock firstShared;
 
     LockTree() {
-        this(null, null);
+        this(Span.TABLE.from(), 0);
     }
 
-    private LockTree(@Nullable LockTree parent, @Nullable Column column) {
-        this.parent = parent;
-        this.column = column;
+    private LockTree(byte[] key, int end) {
+        this.key = key;
+        this.end = end;
     }
 
     static int hashOfFirstColumn(byte[] key) {
         return Column.at(key, 0).hash;
     }
 
-    private boolean isEmpty() {
-        return !hasLocks() && (children == null || children.isEmpty());
+    private int childCount() {
+        return children == null ? 0 : children.size();
     }
 
     private boolean hasLocks() {
@@ -88,14 +96,52 @@ final class LockTree {
      */
     LockTree nodeFor(Span span) {
         LockTree node = this;
-        for (int at = 0, end = span.sharedPrefixLength(); at < end; ) {
-            Column next = Column.at(span.from(), at);
-            LockTree above = node;
-            above.children = above.children != null ? above.children : new LinkedHashMap<>(4);
-            node = above.children.computeIfAbsent(next, _ -> new LockTree(above, next));
-            at = next.end;
+        byte[] from = span.from();
+        for (int length = span.sharedPrefixLength(); node.end < length; ) {
+            Column next = Column.at(from, node.end);
+            LockTree child = node.children == null ? null : node.children.get(next);
+            if (child == null) {
+                return node.adopt(new LockTree(from, length), next);
+            }
+            int common = child.commonLength(from, next.end, length);
+            if (common < child.end) {
+                child.detach();
+                node = node.adopt(new LockTree(child.key, common));
+                node.adopt(child);
+            } else {
+                node = child;
+            }
         }
         return node;
+    }
+
+    /** Where the whole columns end that it has in common with a key, given that those before {@code start} are equal. */
+    private int commonLength(byte[] other, int start, int otherEnd) {
+        int mismatch = Arrays.mismatch(key, start, end, other, start, otherEnd);
+        if (mismatch < 0 || start + mismatch == end) {
+            return end;
+        }
+        int common = start;
+        while (Keys.columnEnd(key, common) <= start + mismatch) {
+            common = Keys.columnEnd(key, common);
+        }
+        return common;
+    }
+
+    private LockTree adopt(LockTree child) {
+        return adopt(child, Column.at(child.key, end));
+    }
+
+    private LockTree adopt(LockTree child, Column first) {
+        child.parent = this;
+        child.column = first;
+        children = children != null ? children : new LinkedHashMap<>(4);
+        children.put(first, child);
+        return child;
+    }
+
+    private void detach() {
+        Objects.requireNonNull(Objects.requireNonNull(parent).children).remove(column);
     }
 
     void add(Lock lock) {
@@ -120,13 +166,16 @@ final class LockTree {
         lock.next = null;
     }
 
-    /** Takes this node and those above it out of the tree, as far as they are empty. Returns whether the root is. */
+    /** Takes this node and those above it out of the tree, as far as they are needless. Returns whether the root is empty. */
     boolean prune() {
         LockTree node = this;
-        for (; node.parent != null && node.isEmpty(); node = node.parent) {
-            Objects.requireNonNull(node.parent.children).remove(node.column);
+        for (; node.parent != null && !node.hasLocks() && node.childCount() < 2; node = node.parent) {
+            node.detach();
+            if (node.children != null) {
+                node.children.values().forEach(node.parent::adopt);
+            }
         }
-        return node.isEmpty();
+        return node.parent == null && !node.hasLocks() && node.childCount() == 0;
     }
 
     private void setFirst(boolean exclusive, @Nullable Lock lock) {
@@ -147,23 +196,22 @@ final class LockTree {
     }
 
     /** Adds the locks on a row, starting from the root, since a row has no node unless it is locked. */
-    int findOnRow(byte[] key, int keyLength, List<Lock> found) {
+    int findOnRow(byte[] rowKey, int keyLength, List<Lock> found) {
         LockTree node = this;
         boolean anyLocks = hasLocks();
-        for (int at = 0; at < keyLength && node.children != null; ) {
-            Column next = Column.at(key, at);
+        while (node.end < keyLength && node.children != null) {
+            Column next = Column.at(rowKey, node.end);
             LockTree child = node.children.get(next);
-            if (child == null) {
+            if (child == null || child.commonLength(rowKey, next.end, keyLength) < child.end) {
                 break;
             }
             node = child;
             anyLocks |= node.hasLocks();
-            at = next.end;
         }
         if (!anyLocks) {
             return 0;
         }
-        Span row = Span.prefix(Arrays.copyOf(key, keyLength));
+        Span row = Span.prefix(Arrays.copyOf(rowKey, keyLength));
         int looked = 0;
         for (; node != null; node = node.parent) {
             looked += node.findHere(row, true, found);

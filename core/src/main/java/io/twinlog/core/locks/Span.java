@@ -26,7 +26,11 @@ public record Span(byte[] from, byte @Nullable [] end, boolean isPrefix) {
 
     /** What a lock on it takes of the heap. */
     public long lockBytes() {
-        return 256L + 2L * from.length + (end == null ? 0 : end.length);
+        return 256L + from.length + keyBytes();
+    }
+
+    public long keyBytes() {
+        return (long) from.length + (end == null ? 0 : end.length);
     }
 
     /** The length of the leading whole columns that all its keys have in common. */

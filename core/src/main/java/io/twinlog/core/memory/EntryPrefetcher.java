@@ -8,7 +8,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the index entries that some coming writes will change. It needs the old rows, so it runs once those are in the cache. */
 final class EntryPrefetcher {
-    private static final int KEPT_BYTES = 64 << 10;
+    /** Past this many bytes of entries, the rest are not loaded ahead. */
+    private static final int MOST_BYTES = 64 << 10;
+
+    private static final int KEPT_BYTES = 2 * MOST_BYTES;
     private static final byte[] NOTHING = {};
 
     private static final class Write {
@@ -59,9 +62,17 @@ final class EntryPrefetcher {
         }
         entryBytes.truncate(0);
         entryCount = 0;
-        for (int i = 0; i < writeCount; i++) {
+        for (int i = 0; i < writeCount && entryBytes.size() < MOST_BYTES; i++) {
             Write write = writes.get(i);
             noteEntries(Objects.requireNonNull(write.table), write);
+        }
+        oldValue.clear(KEPT_BYTES);
+        clear();
+    }
+
+    void clear() {
+        for (int i = 0; i < writeCount; i++) {
+            Write write = writes.get(i);
             write.key.set(NOTHING, 0, 0, RowKey.UNHASHED);
             write.value = NOTHING;
         }

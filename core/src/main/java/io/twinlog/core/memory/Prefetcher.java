@@ -88,7 +88,12 @@ final class Prefetcher {
             halveTies();
         }
         warmer.load();
+        clear();
+    }
+
+    void clear() {
         Arrays.fill(keys, 0, count, null);
+        amongTies.count = 0;
         inBuckets.count = 0;
         inTrees.count = 0;
         count = 0;

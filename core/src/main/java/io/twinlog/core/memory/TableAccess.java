@@ -272,6 +272,12 @@ public final class TableAccess implements AutoCloseable {
         }
     }
 
+    /** Forgets what was noted for the next {@link #prefetch}. */
+    public void forgetNeeds() {
+        prefetcher.clear();
+        entryPrefetcher.clear();
+    }
+
     public void releaseLatches() {
         if (latches.mine != 0 && !closed && !set.isClosed()) {
             latches.releaseAll();

@@ -7,25 +7,20 @@ import io.twinlog.protocol.Keys;
 import io.twinlog.protocol.StoredRow;
 import io.twinlog.protocol.Table;
 import io.twinlog.protocol.Values;
-import java.util.Arrays;
-import java.util.List;
 
 /** The columns of a row that one index is sorted by. An entry's key is these, encoded as a key, and then the row's key. */
 public final class IndexedColumns implements IndexColumns {
     private final int[] slots;
     private final int keyColumns;
     private final boolean leavesOutNulls;
-    /** The default of each slot. */
-    private final byte[][] defaults;
+    private final Table table;
 
     public IndexedColumns(Table table, Index index) {
         this.slots =
                 index.definition().columns().stream().mapToInt(table::slotOf).toArray();
         this.keyColumns = table.keyColumns();
         this.leavesOutNulls = index.isForExpiry();
-        this.defaults = Arrays.stream(slots)
-                .mapToObj(slot -> Values.encode(List.of(table.defaultAt(slot))))
-                .toArray(byte[][]::new);
+        this.table = table;
     }
 
     /** Appends the columns of the row whose key and value start at these offsets. */
@@ -39,7 +34,7 @@ public final class IndexedColumns implements IndexColumns {
             } else {
                 int at = StoredRow.columnStartIfAny(value, valueOffset, valueLength, slot - keyColumns);
                 if (!leavesOutNulls || (at >= 0 && value[at] != Values.NULL)) {
-                    Keys.append(at < 0 ? defaults[i] : value, Math.max(at, 0), out);
+                    Keys.append(at < 0 ? table.encodedDefaultAt(slot) : value, Math.max(at, 0), out);
                 }
             }
         }

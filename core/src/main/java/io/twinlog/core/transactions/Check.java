@@ -3,6 +3,7 @@ package io.twinlog.core.transactions;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Values;
 import io.twinlog.protocol.program.Condition;
+import java.math.BigDecimal;
 import java.util.Arrays;
 
 /** A compiled {@link Condition}. */
@@ -35,9 +36,11 @@ interface Check {
             return Long.compare(Values.bits(array, a), Values.bits(array, b));
         }
         if (isNumber(aTag) && isNumber(bTag)) {
-            return Double.compare(Operand.Sum.toDouble(frame, a) + 0.0, Operand.Sum.toDouble(frame, b) + 0.0);
+            int rounded = Double.compare(Operand.Sum.toDouble(frame, a) + 0.0, Operand.Sum.toDouble(frame, b) + 0.0);
+            return rounded != 0 || aTag == bTag ? rounded : exactly(array, a).compareTo(exactly(array, b));
         }
-        if (aTag != bTag) {
+        boolean emptyBytes = (a == Frame.EMPTY && bTag == Values.BYTES) || (b == Frame.EMPTY && aTag == Values.BYTES);
+        if (aTag != bTag && !emptyBytes) {
             throw ErrorCode.WRONG_TYPE.failure(
                     "cannot compare " + Values.typeName(aTag) + " with " + Values.typeName(bTag));
         }
@@ -54,5 +57,11 @@ interface Check {
 
     private static boolean isNumber(int tag) {
         return tag == Values.INT64 || tag == Values.DOUBLE;
+    }
+
+    /** Above 2^53 many an int64 rounds to the same double. */
+    private static BigDecimal exactly(byte[] array, int offset) {
+        long bits = Values.bits(array, offset);
+        return array[offset] == Values.INT64 ? BigDecimal.valueOf(bits) : new BigDecimal(Double.longBitsToDouble(bits));
     }
 }

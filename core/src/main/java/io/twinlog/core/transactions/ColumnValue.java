@@ -31,11 +31,23 @@ final class ColumnValue {
         int found = frame.tag(offset);
         if (found == tag) {
             return offset;
+        } else if (offset == Frame.EMPTY && tag == Values.BYTES) {
+            return frame.addEmptyBytes();
         }
         checkType(found);
         return found == Values.NULL
                 ? offset
                 : frame.addNumber(tag, Double.doubleToLongBits(Operand.Sum.toDouble(frame, offset)));
+    }
+
+    /** Like {@link #evaluate}, but for a comparison, which an int64 enters as it is and not as the nearest double. */
+    int evaluateExactly(Frame frame) {
+        if (tag != Values.DOUBLE) {
+            return evaluate(frame);
+        }
+        int offset = operand.evaluate(frame);
+        checkType(frame.tag(offset));
+        return offset;
     }
 
     private void checkType(int found) {

@@ -23,13 +23,16 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Turns a program's names into tables and slots, and reports all that is wrong with it whatever its arguments. */
 final class Compiler {
     private static final Key NO_COLUMNS = new Key(new ColumnValue[0], null, false, Frame.NO_MEMO);
 
-    private static final Operand NULL = new Operand.Literal(new byte[] {Values.NULL});
+    // What a plan takes of the heap for an index of one of its tables, or for a hint. Neither shows in the program.
+    private static final int INDEX_BYTES = 192;
+    private static final int HINT_BYTES = 128;
 
     private final MemoryState state;
     private final Schema schema;
@@ -41,14 +44,15 @@ final class Compiler {
     private final List<KeyHints.Hint> hints = new ArrayList<>();
     private final List<Key> memoized = new ArrayList<>();
     private final Map<Integer, Indexes> indexes = new HashMap<>();
-    private final Map<Integer, @Nullable AddedColumns> addedColumns = new HashMap<>();
 
     /** Steps from this number on cannot be referred to by what is being compiled. */
     private int visibleSteps;
 
     private int mostSteps;
+    private long schemaBytes;
 
     // After a check, steps and arguments are numbered from zero again.
+    private int checks;
     private int firstArgument;
     private int highestArgument = -1;
     private int firstMemo;
@@ -75,7 +79,7 @@ final class Compiler {
                 compiler.mostSteps,
                 earlyKeys,
                 KeyHints.of(compiler.hints),
-                ProgramWeight.ofSteps(program.steps()));
+                ProgramWeight.ofSteps(program.steps()) + compiler.schemaBytes);
     }
 
     private Action[] actions(List<Step> steps) {
@@ -91,6 +95,7 @@ final class Compiler {
         }
         Action action = new CheckAction(firstArgument + check.arguments(), rowTables.size());
         rowTables.clear();
+        checks++;
         firstArgument += check.arguments() + 1;
         highestArgument = -1;
         firstMemo = memoized.size();
@@ -144,7 +149,7 @@ final class Compiler {
         ColumnValue[] keyColumns = new ColumnValue[table.keyColumns()];
         Arrays.setAll(keyColumns, slot -> required(table, table.columnAt(slot).name(), step.values(), "the key"));
         Key key = key(table, keyColumns);
-        hints.add(new KeyHints.Hint(number, rows, key, dropsEntries(table, step)));
+        hint(number, rows, key, takesHints() && dropsEntries(table, step));
         Step.RowOperation operation = step.operation();
         boolean setsColumns = step.writes() && operation != Step.RowOperation.DELETE;
         if (step.lease() != null && (!setsColumns || rows.onDisk())) {
@@ -159,23 +164,27 @@ final class Compiler {
             if (slot >= key.length() && !setsColumns) {
                 throw bad(number, "column " + name + " is not part of the key of table " + table.name());
             } else if (slot >= key.length()) {
-                Operand given = operand(expression);
+                Operand value = operand(expression);
                 columns[slot - key.length()] =
-                        new ColumnValue(table, slot, name.equals(Table.TTL) ? new Operand.Expiry(given) : given);
+                        new ColumnValue(table, slot, name.equals(Table.TTL) ? new Operand.Expiry(value) : value);
             }
         });
-        for (int slot = key.length(); setsColumns && slot < table.slotCount(); slot++) {
-            if (table.isDropped(slot)) {
-                columns[slot - key.length()] = new ColumnValue(table, slot, NULL);
-            }
-        }
-        AddedColumns added = addedColumns.computeIfAbsent(table.id(), _ -> AddedColumns.of(table));
-        NewRow newRow = setsColumns ? new NewRow(number, columns, lease, added) : null;
-        if (setsColumns && !rows.onDisk()) {
+        ColumnValue[] given = Arrays.stream(columns).filter(Objects::nonNull).toArray(ColumnValue[]::new);
+        NewRow newRow = setsColumns ? new NewRow(number, table, given, lease) : null;
+        if (setsColumns && !rows.onDisk() && takesHints()) {
             hintNewEntries(table, keyColumns, columns);
         }
         return new RowAction(
-                number, operation, table, rows, indexesOf(table), added, key, newRow, expect, step.quiet());
+                number,
+                operation,
+                table,
+                rows,
+                indexesOf(table),
+                AddedColumns.of(table),
+                key,
+                newRow,
+                expect,
+                step.quiet());
     }
 
     /** The refusal is one that clients retry by themselves, and the table is ready a disk commit later. */
@@ -198,7 +207,21 @@ final class Compiler {
     }
 
     private Indexes indexesOf(Table table) {
-        return indexes.computeIfAbsent(table.id(), _ -> new Indexes(table));
+        return indexes.computeIfAbsent(table.id(), _ -> {
+            schemaBytes += (long) INDEX_BYTES * table.indexes().size();
+            return new Indexes(table);
+        });
+    }
+
+    private boolean takesHints() {
+        return hints.size() < KeyHints.MOST;
+    }
+
+    private void hint(int step, TableRef table, Key key, boolean dropsEntries) {
+        if (takesHints()) {
+            hints.add(new KeyHints.Hint(checks, step, table, key, dropsEntries));
+            schemaBytes += step == KeyHints.NO_STEP ? HINT_BYTES : 0;
+        }
     }
 
     /** An entry can be foreseen if the step gives all of its columns. */
@@ -215,10 +238,11 @@ final class Compiler {
             }
             if (entry.size() == names.size() && index.state() != Index.State.FAILED && !index.isForExpiry()) {
                 entry.addAll(List.of(keyColumns));
-                hints.add(new KeyHints.Hint(
+                hint(
                         KeyHints.NO_STEP,
                         TableRef.of(table, index),
-                        key(entry.toArray(ColumnValue[]::new), null, false)));
+                        key(entry.toArray(ColumnValue[]::new), null, false),
+                        false);
             }
         }
     }
@@ -244,8 +268,9 @@ final class Compiler {
         Key start = bounds.after().length() > 0 ? after : bounds.from().length() > 0 ? bounds.from() : bounds.prefix();
         TableRef scanned = index == null ? TableRef.of(table) : TableRef.of(table, index);
         if (start.length() > 0 && !scanned.onDisk()) {
-            hints.add(new KeyHints.Hint(number, scanned, start));
+            hint(number, scanned, start, false);
         }
+        schemaBytes += index == null ? 0 : INDEX_BYTES;
         IndexedColumns indexed = index == null ? null : new IndexedColumns(table, index);
         return new ScanAction(
                 number,
@@ -270,7 +295,7 @@ final class Compiler {
         Table table = schema.table(step.table());
         Key prefix = leading(table, table.definition().key(), step.prefix(), Map.of());
         if (prefix.length() > 0) {
-            hints.add(new KeyHints.Hint(number, TableRef.of(table), prefix));
+            hint(number, TableRef.of(table), prefix, false);
         }
         Bounds bounds = new Bounds(table, table.definition().ordered(), prefix, NO_COLUMNS, NO_COLUMNS, NO_COLUMNS);
         return new DeletePrefixAction(number, TableRef.of(table), indexesOf(table), bounds, step.quiet());

@@ -26,6 +26,9 @@ public final class Frame implements Operation {
     /** The offset of a null. */
     static final int NULL = 0;
 
+    /** The offset of what two nulls give when they are joined. It is an empty string, and passes for empty bytes too. */
+    static final int EMPTY = 1;
+
     static final int NO_MEMO = -1;
 
     /** The keys of one program that can be remembered. */
@@ -69,12 +72,13 @@ public final class Frame implements Operation {
     /** Makes ready to run a call whose arguments have been checked. If its program is at fault, the run says so. */
     public void load(ProgramSource program, Workspace workspace, byte[] array, int offset, int length, String caller) {
         memory.truncate(0);
-        memory.writeByte(Values.NULL).writeRaw(array, offset, length);
+        memory.writeByte(Values.NULL).writeByte(Values.STRING).writeVarLong(0);
+        argumentsEnd = memory.size();
+        memory.writeRaw(array, offset, length);
         principal = caller;
         builtKeys = 0;
         compiledBytes = 0;
         argumentCount = 0;
-        argumentsEnd = 1;
         plan = null;
         problem = null;
         try {
@@ -120,6 +124,11 @@ public final class Frame implements Operation {
             rowKeys = new byte[FIRST_STEPS][];
             rowValues = new int[FIRST_STEPS];
         }
+    }
+
+    /** About what its plan takes of the heap. */
+    public long planBytes() {
+        return plan == null ? 0 : plan.heapBytes();
     }
 
     /** Null if the program is at fault. */
@@ -210,7 +219,7 @@ public final class Frame implements Operation {
     void found(int step, RowKey rowKey, int valueOffset) {
         rowValues[step] = valueOffset;
         rowKeys[step] = rowKey.array();
-        examinedBytes += rowKey.length();
+        examine(rowKey.length());
     }
 
     void forgetRows(int steps) {
@@ -294,6 +303,12 @@ public final class Frame implements Operation {
     int addNumber(int tag, long bits) {
         int offset = memory.size();
         memory.writeByte(tag).writeLong(bits);
+        return checked(offset);
+    }
+
+    int addEmptyBytes() {
+        int offset = memory.size();
+        memory.writeByte(Values.BYTES).writeVarLong(0);
         return checked(offset);
     }
 

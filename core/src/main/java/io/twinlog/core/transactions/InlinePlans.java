@@ -66,7 +66,9 @@ final class InlinePlans {
             return null;
         }
         // A literal of the wrong type must fail the call even if its step never runs, which an argument would not.
-        var _ = Compiler.compile(asSent, workspace);
+        if (Compiler.compile(asSent, workspace).heapBytes() > MAX_PROGRAM_BYTES) {
+            return null;
+        }
         Plan plan = Compiler.compile(EncodedProgram.decode(shape.program()), workspace);
         plans.put(shape, plan);
         return plan;

@@ -24,18 +24,15 @@ record KeyHints(Hint[] early, Hint[] sources, Hint[] dependent) {
      * The most keys that are loaded ahead for one program. A longer one gains little from overlapping its misses with
      * other calls'.
      */
-    private static final int MAX_HINTS = 16;
+    static final int MOST = 16;
 
     /**
      * The key of a row step, the prefix of a step on many rows, or a new index entry.
      *
+     * @param part how many checks come before its step. Steps are numbered from zero in each part.
      * @param dropsEntries whether the step is likely to delete index entries of the row that it finds
      */
-    record Hint(int step, TableRef table, Key key, boolean dropsEntries) {
-        Hint(int step, TableRef table, Key key) {
-            this(step, table, key, false);
-        }
-
+    record Hint(int part, int step, TableRef table, Key key, boolean dropsEntries) {
         List<Operand> operands() {
             return Arrays.stream(key.columns()).map(column -> column.operand).toList();
         }
@@ -46,7 +43,7 @@ record KeyHints(Hint[] early, Hint[] sources, Hint[] dependent) {
         List<Hint> early = new ArrayList<>();
         Set<Hint> sources = new LinkedHashSet<>();
         List<Hint> dependent = new ArrayList<>();
-        for (Hint hint : all.subList(0, Math.min(all.size(), MAX_HINTS))) {
+        for (Hint hint : all) {
             List<Operand> late = hint.operands().stream()
                     .filter(operand -> !operand.isKnownEarly())
                     .toList();
@@ -61,9 +58,10 @@ record KeyHints(Hint[] early, Hint[] sources, Hint[] dependent) {
                     .map(operand -> operand instanceof Operand.ColumnOf column && !column.added()
                             ? earlySteps.get(column.step())
                             : null)
-                    .filter(source -> source != null && !source.table.onDisk())
+                    .filter(source -> source != null && source.part == hint.part && !source.table.onDisk())
                     .toList();
-            if (needed.size() == late.size()) {
+            // A frame has one place for each step's number, so it can hold the sources of only one part.
+            if (needed.size() == late.size() && (dependent.isEmpty() || dependent.getFirst().part == hint.part)) {
                 sources.addAll(needed);
                 addIfNew(dependent, hint);
             }

@@ -9,7 +9,6 @@ import java.util.Arrays;
 /** The keys that a step has found and has yet to read or delete. They lie in one array, which serves step after step. */
 final class KeyList {
     private static final int PREFETCHED = 64;
-    private static final int KEPT_BYTES = 64 << 10;
 
     private final RowKey current = new RowKey();
     private final ByteSink currentBytes = new ByteSink(0);
@@ -26,13 +25,20 @@ final class KeyList {
     }
 
     void clear() {
-        if (bytes.array().length > KEPT_BYTES) {
+        bytes.truncate(0);
+        size = 0;
+    }
+
+    /** Lets go of its arrays if the keys took more than this. */
+    void shrink(int keptBytes) {
+        if (bytes.array().length > keptBytes) {
             bytes = new ByteSink(0);
             bounds = new int[1];
             ahead = new RowKey[0];
+            currentBytes.clear(0);
+            current.set(currentBytes.array(), 0, 0, RowKey.UNHASHED);
+            size = 0;
         }
-        bytes.truncate(0);
-        size = 0;
     }
 
     void add(byte[] array, int from, int to) {

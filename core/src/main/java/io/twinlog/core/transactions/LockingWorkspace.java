@@ -14,6 +14,7 @@ import io.twinlog.core.state.Writes;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.Keys;
+import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.StoredRow;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -21,7 +22,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -37,9 +40,18 @@ public final class LockingWorkspace extends WritingWorkspace {
             byte[] key,
             @Nullable Pending earlier) {}
 
-    private final List<LockTable.Need> needs = new ArrayList<>();
+    // What a needed lock, and a private write, take of the heap beside their keys and values.
+    private static final int NEED_BYTES = 64;
+    private static final int WRITE_BYTES = 160;
+
+    /** A run may need one lock many times. The repeats are looked for only once its needs take this much. */
+    private static final int UNSIFTED_BYTES = 512 << 10;
+
+    private final ArrayList<LockTable.Need> needs = new ArrayList<>();
+    private long neededBytes;
+    private long siftAtBytes;
     private final Map<TableRef, NavigableMap<byte[], Pending>> pending = new LinkedHashMap<>();
-    private final List<Overwritten> undoOfRun = new ArrayList<>();
+    private final ArrayList<Overwritten> undoOfRun = new ArrayList<>();
     private @Nullable SchemaChange schemaChange;
     /** The lease that this run last found open, and has locked, and whose it is. */
     private long openLease;
@@ -81,7 +93,7 @@ public final class LockingWorkspace extends WritingWorkspace {
             return locks.acquire(owner, needs, nowNanos, deadlineNanos);
         } finally {
             locksSearched = owner.searched();
-            needs.clear();
+            forgetNeeds();
         }
     }
 
@@ -89,8 +101,14 @@ public final class LockingWorkspace extends WritingWorkspace {
     void begin() {
         super.begin();
         needs.clear();
+        neededBytes = 0;
+        siftAtBytes = UNSIFTED_BYTES;
         undoOfRun.clear();
         openLease = 0;
+        noteTotals();
+    }
+
+    private void noteTotals() {
         earlierRanWriteStep = ranWriteStep;
         earlierWriteCount = writeCount;
         earlierWriteBytes = writeBytes;
@@ -109,11 +127,42 @@ public final class LockingWorkspace extends WritingWorkspace {
         writeBytes = earlierWriteBytes;
         growthBytes = earlierGrowthBytes;
         schemaChange = null;
+        forgetNeeds();
+        undoOfRun.trimToSize();
+    }
+
+    private void forgetNeeds() {
         needs.clear();
+        needs.trimToSize();
+    }
+
+    /** The last run's writes can no longer be discarded. */
+    public void keepWrites() {
+        undoOfRun.clear();
+        undoOfRun.trimToSize();
+        noteTotals();
+    }
+
+    /** About what its private rows take of the heap between runs. */
+    public long heapBytes() {
+        return writeBytes + (long) WRITE_BYTES * writeCount;
     }
 
     private void lock(TableRef table, Span span, boolean exclusive) {
-        needs.add(new LockTable.Need(table.id(), span, exclusive));
+        LockTable.Need need = new LockTable.Need(table.id(), span, exclusive);
+        needs.add(need);
+        neededBytes += bytesOf(need);
+        if (neededBytes > siftAtBytes) {
+            Set<LockTable.Need> seen = new TreeSet<>(LockTable.Need.ORDER);
+            needs.removeIf(one -> !seen.add(one));
+            neededBytes = needs.stream().mapToLong(LockingWorkspace::bytesOf).sum();
+            siftAtBytes = neededBytes + Math.max(UNSIFTED_BYTES, neededBytes / 2);
+            checkSize(neededBytes, Limits.LOCK_BYTES_PER_TRANSACTION, "bytes of locks in a transaction");
+        }
+    }
+
+    private static long bytesOf(LockTable.Need need) {
+        return NEED_BYTES + need.span().keyBytes();
     }
 
     @Override

@@ -4,9 +4,11 @@ import io.twinlog.core.disk.DiskRows;
 import io.twinlog.core.memory.MemoryTable;
 import io.twinlog.core.memory.RowKey;
 import io.twinlog.core.memory.TableAccess;
+import io.twinlog.core.port.NodeLog;
 import io.twinlog.core.state.MemoryState;
 import io.twinlog.core.state.MemoryTables;
 import io.twinlog.protocol.Failure;
+import org.slf4j.Logger;
 
 /**
  * Brings the rows that a batch of programs will need into the processor's cache, all together, before any of them runs.
@@ -14,12 +16,15 @@ import io.twinlog.protocol.Failure;
  * wrong. The keys that it builds from the arguments are kept for the runs.
  */
 public final class Lookahead {
+    private static final Logger LOG = NodeLog.of(Lookahead.class);
+
     /** Building a key ahead of its run may use at most this many bytes, so a wasted guess is cheap. */
     private static final long ALLOWANCE = 64 << 10;
 
     private final MemoryTables tables;
     private final TableAccess access;
     private final DiskRows.Reader diskRows;
+    private boolean broken;
 
     public Lookahead(MemoryState state, TableAccess access, DiskRows.Reader diskRows) {
         this.tables = state.tables();
@@ -29,9 +34,16 @@ public final class Lookahead {
 
     public void warm(Frame[] frames, int count) {
         // Loading ahead pays only when the cache misses of several calls can overlap.
-        if (count > 1) {
-            noteAll(frames, count, false);
-            noteAll(frames, count, true);
+        if (count > 1 && !broken) {
+            try {
+                noteAll(frames, count, false);
+                noteAll(frames, count, true);
+            } catch (RuntimeException bug) {
+                LOG.error("Loading rows ahead failed unexpectedly, so this worker goes on without it", bug);
+                broken = true;
+                access.forgetNeeds();
+                diskRows.forgetNeeds();
+            }
         }
     }
 

@@ -1,22 +1,22 @@
 package io.twinlog.core.transactions;
 
-import io.twinlog.core.state.AddedColumns;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Limits;
+import io.twinlog.protocol.Table;
 import io.twinlog.protocol.Values;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The compiled value of the row that a step writes.
  *
- * @param columns the values given for the columns outside the key, by slot after the key's; null where none is given
+ * @param columns the values given for columns outside the key, in the order of their slots
  */
 record NewRow(
         int step,
-        @Nullable ColumnValue[] columns,
-        @Nullable Operand lease,
-        @Nullable AddedColumns added) {
+        Table table,
+        ColumnValue[] columns,
+        @Nullable Operand lease) {
     /**
      * Builds it in the workspace's one sink for new rows. A column that is not given keeps its value if this step has
      * found a row by now, and gets its default otherwise.
@@ -28,13 +28,13 @@ record NewRow(
         value.clear();
         value.writeVarLong(leaseNumber);
         int kept = frame.hasFound(step) ? frame.firstColumn(step) : Frame.NULL;
-        for (int column = 0; column < columns.length; column++) {
-            ColumnValue given = columns[column];
-            if (added != null && given == null && kept == Frame.NULL) {
-                value.writeRaw(added.defaultOf(column));
+        for (int slot = table.keyColumns(), next = 0; slot < table.slotCount(); slot++) {
+            ColumnValue given = next < columns.length && columns[next].slot == slot ? columns[next++] : null;
+            if (given == null && kept == Frame.NULL && !table.isDropped(slot)) {
+                value.writeRaw(table.encodedDefaultAt(slot));
                 continue;
             }
-            int offset = given != null ? given.evaluate(frame) : kept;
+            int offset = given != null ? given.evaluate(frame) : table.isDropped(slot) ? Frame.NULL : kept;
             byte[] memory = frame.memory.array();
             kept = kept == Frame.NULL ? kept : Values.end(memory, kept);
             value.writeRaw(memory, offset, Values.end(memory, offset) - offset);

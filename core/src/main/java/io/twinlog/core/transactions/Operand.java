@@ -119,8 +119,8 @@ sealed interface Operand {
     record Concat(Operand left, Operand right) implements Operand {
         @Override
         public int evaluate(Frame frame) {
-            int a = left.evaluate(frame);
-            int b = right.evaluate(frame);
+            int a = part(left, frame);
+            int b = part(right, frame);
             int tag = Math.max(frame.tag(a), frame.tag(b));
             int other = Math.min(frame.tag(a), frame.tag(b));
             if (tag > Values.BYTES || (other != tag && other != Values.NULL)) {
@@ -128,7 +128,7 @@ sealed interface Operand {
                         "cannot join " + Values.typeName(frame.tag(a)) + " and " + Values.typeName(frame.tag(b)));
             }
             if (tag == Values.NULL) {
-                return Frame.NULL;
+                return Frame.EMPTY;
             }
             byte[] array = frame.memory.array();
             int aStart = Values.contentStart(array, a);
@@ -140,6 +140,11 @@ sealed interface Operand {
             frame.memory.writeByte(tag).writeVarLong((long) aLength + bLength);
             frame.memory.writeRaw(array, aStart, aLength).writeRaw(array, bStart, bLength);
             return frame.checked(offset);
+        }
+
+        private static int part(Operand operand, Frame frame) {
+            int offset = operand.evaluate(frame);
+            return offset == Frame.EMPTY ? Frame.NULL : offset;
         }
     }
 }

@@ -89,7 +89,8 @@ record RowAction(
             throw failure(ErrorCode.CONDITION_FAILED, rowKey, "does not exist");
         }
         for (ColumnValue expected : expect) {
-            if (Check.order(frame, frame.column(step, expected.slot, key.length()), expected.evaluate(frame)) != 0) {
+            if (Check.order(frame, frame.column(step, expected.slot, key.length()), expected.evaluateExactly(frame))
+                    != 0) {
                 throw failure(ErrorCode.CONDITION_FAILED, rowKey, "has another value in column " + expected.name());
             }
         }

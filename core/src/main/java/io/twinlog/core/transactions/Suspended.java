@@ -9,6 +9,9 @@ final class Suspended extends RuntimeException {
     static final Suspended NEEDS_LOCKS = new Suspended(Workspace.Obstacle.NEEDS_LOCKS);
     static final Suspended TOO_LARGE = new Suspended(Workspace.Obstacle.TOO_LARGE);
 
+    /** Nothing is in its way, but it has missed as much as one fetch should ask for. */
+    static final Suspended ENOUGH_MISSED = new Suspended(Workspace.Obstacle.NONE);
+
     final Workspace.Obstacle obstacle;
 
     private Suspended(Workspace.Obstacle obstacle) {

@@ -48,6 +48,14 @@ public class Workspace {
     /** What a row that was read may take of the heap beside its bytes. */
     private static final int READ_ROW_BYTES = 64;
 
+    /** A run stops once the keys that it has missed take this much. The next one finds the rest. */
+    private static final int MISSED_BYTES = 1 << 20;
+
+    /** Rows that were just deleted from a disk table, which scans must step over. A long key counts for more. */
+    private static final int MOST_DELETED_ROWS = 250_000;
+
+    private static final int KEPT_SCRATCH_BYTES = 128 << 10;
+
     private static final byte[] UNREAD = {};
     /** Copying this many bytes takes about as long as finding a row. */
     static final int BYTES_PER_ROW_OF_WORK = 256;
@@ -66,7 +74,10 @@ public class Workspace {
     final ByteSink newEntry = new ByteSink(0);
     final KeyList foundKeys = new KeyList();
 
-    private final List<Wanted> missed = new ArrayList<>();
+    private List<Wanted> missed = new ArrayList<>();
+    private int missesCounted;
+    private long missedBytes;
+    private int deletedRows;
     private @Nullable Fetched fetched;
     private int rowsRead;
     private long bytesRead;
@@ -127,7 +138,8 @@ public class Workspace {
     public final @Nullable Failure run(
             Operation operation, long epoch, @Nullable Fetched fetchedSoFar, ByteSink result) {
         fetched = fetchedSoFar;
-        missed.clear();
+        forgetMisses();
+        deletedRows = 0;
         rowsRead = 0;
         bytesRead = 0;
         otherBytes = 0;
@@ -147,10 +159,20 @@ public class Workspace {
         } catch (Failure failure) {
             return failure;
         } finally {
-            // Otherwise every worker would keep a megabyte after one large row.
-            newRow.clear();
-            foundRow.clear();
+            fetched = null;
+            shrinkScratch();
         }
+    }
+
+    /** No pool pays for the scratch, so one large row or long scan may not leave it large. */
+    private void shrinkScratch() {
+        // There is a workspace with private writes for each open transaction, and of the others one for each worker.
+        int keptBytes = keepsWritesPrivate() ? 0 : KEPT_SCRATCH_BYTES;
+        newRow.clear(keptBytes);
+        foundRow.clear(keptBytes);
+        oldEntry.clear(keptBytes);
+        newEntry.clear(keptBytes);
+        foundKeys.shrink(keptBytes);
     }
 
     void begin() {}
@@ -177,7 +199,7 @@ public class Workspace {
 
     /** About how long the last run took, counted in rows read. */
     public long work() {
-        return rowsRead + (bytesRead + otherBytes) / BYTES_PER_ROW_OF_WORK;
+        return (long) rowsRead + deletedRows + (bytesRead + otherBytes) / BYTES_PER_ROW_OF_WORK;
     }
 
     final void spendBytes(long bytes) {
@@ -189,12 +211,40 @@ public class Workspace {
         return missed;
     }
 
+    /** Leaves what the last run missed to whoever has taken it. */
+    public final void forgetMisses() {
+        if (!missed.isEmpty()) {
+            missed = new ArrayList<>();
+            missesCounted = 0;
+            missedBytes = 0;
+        }
+    }
+
+    /** Runs before each look-up. */
+    private void countKeys(int bytes) {
+        otherBytes += bytes;
+        for (; missesCounted < missed.size(); missesCounted++) {
+            missedBytes += missed.get(missesCounted).bytes();
+        }
+        if (missedBytes > MISSED_BYTES) {
+            throw Suspended.ENOUGH_MISSED;
+        }
+    }
+
+    private void countDeleted(int keyLength) {
+        deletedRows += 1 + keyLength / BYTES_PER_ROW_OF_WORK;
+        if (deletedRows > MOST_DELETED_ROWS) {
+            throw ErrorCode.OVERLOADED.failure("the request's scans cross too many disk rows that were just deleted");
+        }
+    }
+
     public final Schema schema() {
         return state.schema();
     }
 
     /** Appends the row's value and returns its length, or {@link Writes#NONE}. */
     int get(TableRef table, RowKey key, boolean forWrite, ByteSink out) {
+        countKeys(key.length());
         int length = table.onDisk()
                 ? diskRows.get(table.id(), key, fetched, missed, out)
                 : unlatched(access.get(tables.table(table.id()), key, forWrite, out));
@@ -261,8 +311,9 @@ public class Workspace {
     }
 
     final RowChanges.Source source(TableRef table, KeyRange range, int rows, boolean forWrite) {
+        countKeys(range.from().length);
         RowChanges.Source source = table.onDisk()
-                ? diskRows.range(table.id(), range.from(), range.to(), rows, fetched, missed)
+                ? diskRows.range(table.id(), range.from(), range.to(), rows, fetched, missed, this::countDeleted)
                 : consumer -> scanMemory(table, range, forWrite, consumer);
         return consumer -> source.scan(row -> {
             countRead(row.key().length + row.value().length);

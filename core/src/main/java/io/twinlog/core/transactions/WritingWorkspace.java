@@ -48,11 +48,6 @@ public abstract sealed class WritingWorkspace extends Workspace permits DirectWo
         return this instanceof LockingWorkspace;
     }
 
-    /** Old and new rows together. */
-    public final long writtenBytes() {
-        return writeBytes;
-    }
-
     public final boolean hasWritten() {
         return writeCount > 0 || ranWriteStep;
     }

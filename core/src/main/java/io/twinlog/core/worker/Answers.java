@@ -35,6 +35,10 @@ final class Answers implements Batch.Holder {
     private final long[] sequences = new long[Runner.CALLS];
     private final long[] positions = new long[Runner.CALLS];
     private final int[] resultEnds = new int[Runner.CALLS];
+
+    /** What each answer and those before it take, the reasons of failures too. */
+    private final long[] chargeEnds = new long[Runner.CALLS];
+
     private final ByteSink results = new ByteSink(1 << 10);
     /** The locks of the transactions that have committed since the last {@link #place}. */
     private final List<Runnable> afterPlacing = new ArrayList<>();
@@ -99,10 +103,15 @@ final class Answers implements Batch.Holder {
         if (call.binding == null) {
             reads[count] = call;
             call.leaveLines();
+            call.dropDecoded();
         } else {
             worker.recycle(call);
         }
-        resultEnds[count++] = results.size();
+        resultEnds[count] = results.size();
+        long reasonBytes =
+                failure == null ? 0 : 2L * String.valueOf(failure.getMessage()).length();
+        chargeEnds[count] = chargeAt(count) + resultLength(count) + reasonBytes;
+        count++;
     }
 
     /** Gives the answers since the last call their positions. The latches of their calls must still be held. */
@@ -133,7 +142,7 @@ final class Answers implements Batch.Holder {
     }
 
     long bytes() {
-        return (long) results.size() + batch.records().size() + batch.undo().size();
+        return chargeAt(count) + batch.records().size() + batch.undo().size();
     }
 
     @Override
@@ -178,6 +187,10 @@ final class Answers implements Batch.Holder {
         return answer == 0 ? 0 : resultEnds[answer - 1];
     }
 
+    private long chargeAt(int answer) {
+        return answer == 0 ? 0 : chargeEnds[answer - 1];
+    }
+
     private int resultLength(int answer) {
         return resultEnds[answer] - resultAt(answer);
     }
@@ -187,7 +200,7 @@ final class Answers implements Batch.Holder {
         for (int from = 0, last = 0; last < count; last++) {
             Session session = Objects.requireNonNull(sessions[last]);
             if (last + 1 == count || !session.equals(sessions[last + 1])) {
-                session.answers.add((long) sign * (resultEnds[last] - resultAt(from)));
+                session.answers.add(sign * (chargeEnds[last] - chargeAt(from)));
                 from = last + 1;
             }
         }

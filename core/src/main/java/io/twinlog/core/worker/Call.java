@@ -22,6 +22,9 @@ final class Call {
     /** A longer message may decode to many megabytes, and needs its turn for a large run. */
     static final int SMALL_BYTES = 64 << 10;
 
+    /** A call that has met locks this often takes locks itself, and with them a place in line. */
+    private static final int MOST_BLOCKS = 8;
+
     final EncodedCall encoded = new EncodedCall();
 
     Session session;
@@ -51,6 +54,9 @@ final class Call {
 
     @Nullable
     Fetched fetched;
+
+    /** What the keys of the fetch that it waits for take of the heap. */
+    long wantedBytes;
 
     /** Whether it runs with private writes and takes locks, whatever its program suggests. */
     boolean takesLocks;
@@ -103,6 +109,7 @@ final class Call {
     boolean chargeForWaiting(boolean briefly) {
         dropDecoded();
         long bytes = WAITING_BYTES
+                + wantedBytes
                 + (fetched == null ? 0 : fetched.bytes())
                 + (transaction == null ? 0 : transaction.heapBytes());
         Holding payer = room;
@@ -146,6 +153,15 @@ final class Call {
         return !isPart() || encoded.ending() == Command.Ending.COMMIT;
     }
 
+    boolean hasMetLocksOften() {
+        return timesBlocked > MOST_BLOCKS;
+    }
+
+    /** Whether it takes locks even if it writes no disk table. */
+    boolean alwaysLocks() {
+        return isPart() || (takesLocks && (operation != null || hasMetLocksOften()));
+    }
+
     /** Whether others may be waiting behind it. */
     boolean holdsAPlace() {
         return transaction != null || runPass != null || answerPass != null || diskPass != null;
@@ -171,6 +187,10 @@ final class Call {
     /** Gives up all that it can get again. An interactive transaction's locks have time limits instead. */
     void standAside() {
         leaveLines();
+        dropOneShotLocks();
+    }
+
+    void dropOneShotLocks() {
         if (transaction != null && !isPart()) {
             transaction.end();
             transaction = null;
@@ -198,7 +218,7 @@ final class Call {
             transaction = null;
         }
         encoded.clear();
-        age = timesBlocked = 0;
+        age = wantedBytes = timesBlocked = 0;
         operation = null;
         binding = null;
         program = null;

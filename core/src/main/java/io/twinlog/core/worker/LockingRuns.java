@@ -54,8 +54,13 @@ final class LockingRuns {
         if (call.commits()) {
             manager.room().checkCommit(run, call.record(), result.size());
         }
-        boolean goesOn = (!onDisk || hasRoomOnDisk(call, run, result.size()))
-                && (!(onDisk || call.takesLocks || call.transaction != null) || hasLocks(call, run, nowNanos));
+        boolean locks = onDisk || call.alwaysLocks();
+        if (!locks) {
+            // An earlier run may have asked for locks, on the guess that it would write a disk table.
+            call.dropOneShotLocks();
+        }
+        boolean goesOn =
+                (!onDisk || hasRoomOnDisk(call, run, result.size())) && (!locks || hasLocks(call, run, nowNanos));
         if (!goesOn) {
             return true;
         } else if (call.encoded.ending() == Command.Ending.CONTINUE) {

@@ -31,9 +31,6 @@ final class ParkedCalls {
     private static final Failure LATE_READ =
             ErrorCode.UNAVAILABLE.failure("this node could not reach a confirmed state, or its disk, in time");
 
-    /** A call that has met locks this often takes locks itself, and with them a place in line. */
-    private static final int MOST_BLOCKS = 8;
-
     /** One wait of one call. A wake-up that comes after it has ended does nothing. */
     private final class Ticket {
         final Call call;
@@ -148,7 +145,8 @@ final class ParkedCalls {
 
     void awaitRelease(Call call, LockOwner holder) {
         Ticket ticket = new Ticket(call, "a lock");
-        if (call.transaction == null && ++call.timesBlocked > MOST_BLOCKS) {
+        call.timesBlocked += call.transaction == null ? 1 : 0;
+        if (call.transaction == null && call.hasMetLocksOften()) {
             call.takesLocks = true;
             call.session.intake.wake(call);
         } else if (park(ticket, false)) {
@@ -163,17 +161,18 @@ final class ParkedCalls {
         }
         Fetched fetched = call.fetched != null ? call.fetched : new Fetched();
         call.fetched = fetched;
+        call.wantedBytes = missed.stream().mapToLong(Wanted::bytes).sum();
         Ticket ticket = new Ticket(call, "a disk read");
         if (park(ticket, true)) {
-            List<Wanted> wanted = List.copyOf(missed);
             Consumer<List<Found>> done = found -> worker.execute(() -> onRows(ticket, fetched, found));
-            place.threads.onLoop(() -> worker.desk.fetch(wanted, fetched, done));
+            place.threads.onLoop(() -> worker.desk.fetch(missed, fetched, done));
         }
     }
 
     private void onRows(Ticket ticket, Fetched fetched, List<Found> found) {
         if (!ticket.isVoid()) {
             fetched.addAll(found);
+            ticket.call.wantedBytes = 0;
             end(ticket, ticket.call.chargeForWaiting(true) ? null : NO_ROOM);
         }
     }

@@ -35,6 +35,9 @@ final class Runner {
     /** So many calls are loaded together. Their cache misses overlap, and their frames still stay in the cache. */
     private static final int FRAMES = 16;
 
+    /** No more calls are loaded once their plans take this much, since nothing else pays for a plan that is in use. */
+    private static final long LOADED_PLAN_BYTES = 512 << 10;
+
     /** Fewer would make the workers contend for the tail, and more for each other's latches. */
     private static final int GROUP_CALLS = 8;
 
@@ -174,8 +177,10 @@ final class Runner {
 
     /** Gives the first calls their frames, or leaves the gate if none of the rest can run. */
     private void loadNext(@Nullable Bench tools) {
-        while (loading.size() < FRAMES && !calls.isEmpty()) {
+        for (long planBytes = 0; loading.size() < FRAMES && planBytes < LOADED_PLAN_BYTES && !calls.isEmpty(); ) {
+            Frame frame = frames[loading.size()];
             load(calls.removeFirst(), tools);
+            planBytes += frame.planBytes();
         }
         nextFrame = 0;
         loadedFrames = loading.size();
@@ -243,7 +248,9 @@ final class Runner {
             groupWork += work;
             batchWork += work;
         }
-        if (!settle(call, frame, tools, workspace, failure)) {
+        boolean settled = settle(call, frame, tools, workspace, failure);
+        workspace.forgetMisses();
+        if (!settled) {
             calls.addFirst(call);
             nextFrame--;
             return false;

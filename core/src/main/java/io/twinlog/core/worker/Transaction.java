@@ -64,13 +64,14 @@ final class Transaction {
 
     /** What its locks and its private rows take. */
     long heapBytes() {
-        return Call.WAITING_BYTES + owner.heapBytes() + (workspace == null ? 0 : workspace.writtenBytes());
+        return Call.WAITING_BYTES + owner.heapBytes() + (workspace == null ? 0 : workspace.heapBytes());
     }
 
     void awaitNextPart(long nowNanos) {
         if (!room.resize(session.waiting, heapBytes())) {
             throw ErrorCode.OVERLOADED.failure("too many transactions are waiting, or holding locks");
         }
+        Objects.requireNonNull(workspace).keepWrites();
         idleEndNanos = nowNanos + TimeUnit.MILLISECONDS.toNanos(Limits.TRANSACTION_IDLE_MS);
         session.worker.transactions.idle.add(this);
         if (call != null) {

@@ -6,7 +6,10 @@ import io.twinlog.protocol.Keys;
 import io.twinlog.protocol.Value;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -93,6 +96,32 @@ class LockTableTest {
                 assertThat(held.covers(wanted)).isEqualTo(boundsWithin(wanted, held));
             }
         }
+    }
+
+    @Test
+    void locksOnKeysOfManyColumnsAreFoundAsTheyComeAndGo() {
+        Random random = new Random(1);
+        Map<LockOwner, Span> held = new LinkedHashMap<>();
+        for (int step = 0; step < 5000; step++) {
+            if (held.size() > random.nextInt(12)) {
+                LockOwner leaving = List.copyOf(held.keySet()).get(random.nextInt(held.size()));
+                locks.release(leaving);
+                held.remove(leaving);
+            }
+            Span span = prefix(random.longs(1 + random.nextInt(6), 0, 3).toArray());
+            boolean overlaps = held.values().stream().anyMatch(other -> other.covers(span) || span.covers(other));
+            LockOwner writer = owner(2L * step + 1);
+            assertThat(acquire(locks, writer, TABLE, span, true) != null).isEqualTo(overlaps);
+            locks.release(writer);
+            LockOwner reader = owner(2L * step + 2);
+            acquire(locks, reader, TABLE, span, false);
+            held.put(reader, span);
+            byte[] row = key(random.longs(6, 0, 3).toArray());
+            assertThat(locks.newProbe().holderOf(TABLE, row, row.length) != null)
+                    .isEqualTo(held.values().stream().anyMatch(other -> contains(other, row)));
+        }
+        held.keySet().forEach(locks::release);
+        assertThat(locks.list(1)).isEmpty();
     }
 
     private static boolean shareAKey(Span a, Span b) {

@@ -203,7 +203,7 @@ final class Model {
             case Expression.Concat concat -> {
                 Value left = evaluate(concat.left());
                 Value right = evaluate(concat.right());
-                yield left.equals(Value.NULL) ? right : Value.of(text(left) + text(right));
+                yield Value.of(text(left) + text(right));
             }
         };
     }
