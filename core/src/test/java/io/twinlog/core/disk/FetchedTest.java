@@ -33,6 +33,7 @@ class FetchedTest {
     void rangesWithOneStartAreFiledAboutAsFastAsOthers() {
         long apart = nanosToFile(number -> new Wanted(key(number), key(number + 1), 1));
 
-        assertThat(nanosToFile(number -> new Wanted(key(0), key(number + 1), 1))).isLessThan(30 * apart);
+        assertThat(nanosToFile(number -> new Wanted(key(0), key(number + 1), 1)))
+                .isLessThan(30 * apart);
     }
 }
