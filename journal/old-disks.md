@@ -123,7 +123,7 @@ come back meanwhile, committed with that one survivor, and gone again. If its fo
 ## What is left
 
 - The rule is argued and simulated, not modelled.
-- Several unflagged old disks after reboots, and a machine rolled back with its process, when no witness is in reach.
+- A machine rolled back with its process, when no witness is in reach.
 - A fork above what a node knows to be committed, or behind the start of the leader's log, is overwritten without notice.
 - If the lost side of a fork changed the roster more often than the other, gossip spreads its roster. The other side then changes none until it is restarted without those nodes.
 - A node gives up its vote when only its tables are damaged, although its log could have kept it. One path for both was simpler.
@@ -194,6 +194,7 @@ The fence costs one election.
 - **Seats that changed.** The voters are those of the newest log among the answers, and a joint configuration needs the overlap in both sets. Any later
   change was committed by a majority of those voters, so one of the answers would show it.
 - **A power cut.** Disks in doubt are witnesses for each other. That is safe with one old disk, since all the others are then intact.
+  With two it [lost commits](bugs/h1-old-disks-vouch-for-each-other.md), so 0.5.0 counts only confirmed disks, and [seldom needs the fence](bugs/f1-rebooted-followers-depose-the-leader.md).
 - **A folder that moved.** A witness counts only once it has flushed the boot. So if the first machine starts again on the folder that
   it kept, any majority exposes it, although its own tally agrees with it.
 

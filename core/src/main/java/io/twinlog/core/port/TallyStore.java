@@ -1,5 +1,7 @@
 package io.twinlog.core.port;
 
+import java.util.List;
+
 /**
  * A few bytes that belong to one data folder but are kept outside it. They outlive the process where the machine allows,
  * and never outlive the machine's memory, so no snapshot of a disk holds them. Neither call waits for a disk.
@@ -12,6 +14,11 @@ public interface TallyStore {
 
     /** Replaces the bytes whole, even if the process is killed meanwhile. */
     void write(byte[] content);
+
+    /** The bytes that this machine keeps for its other data folders. One of those may be a later state of this one. */
+    default List<byte[]> ofOtherFolders() {
+        return List.of();
+    }
 
     /** Makes a store that lasts as long as the object does. */
     static TallyStore inMemory() {

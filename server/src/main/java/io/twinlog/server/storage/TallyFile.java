@@ -9,6 +9,7 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermission;
@@ -42,7 +43,10 @@ public final class TallyFile implements TallyStore, AutoCloseable {
     /** A length and the content. It is always written whole, in one call, to a page that the file already has. */
     private final byte[] record;
 
-    private TallyFile(@Nullable RandomAccessFile file, byte[] record) {
+    private final List<byte[]> others;
+
+    private TallyFile(@Nullable RandomAccessFile file, byte[] record, List<byte[]> others) {
+        this.others = others;
         this.file = file;
         this.record = record;
     }
@@ -61,7 +65,7 @@ public final class TallyFile implements TallyStore, AutoCloseable {
                 removeAbandoned(folder);
                 Files.deleteIfExists(folder.resolve(name + LINK));
                 Files.createSymbolicLink(folder.resolve(name + LINK), data.toRealPath());
-                return open(folder.resolve(name));
+                return open(folder.resolve(name), readOthers(folder, name));
             } catch (IOException unusable) {
                 problems.add(place + " (" + unusable + ")");
             }
@@ -69,7 +73,7 @@ public final class TallyFile implements TallyStore, AutoCloseable {
         LOG.warn(
                 "After each restart this node needs more than a bare majority to vouch for its disk, because it cannot keep its count of flushes in {}",
                 String.join(" or ", problems));
-        return new TallyFile(null, new byte[1 + MAX_BYTES]);
+        return new TallyFile(null, new byte[1 + MAX_BYTES], List.of());
     }
 
     /**
@@ -89,7 +93,24 @@ public final class TallyFile implements TallyStore, AutoCloseable {
         }
     }
 
-    private static TallyFile open(Path path) throws IOException {
+    private static List<byte[]> readOthers(Path folder, String own) throws IOException {
+        List<byte[]> others = new ArrayList<>();
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(folder)) {
+            for (Path count : files) {
+                String name = count.getFileName().toString();
+                if (!name.equals(own) && !name.endsWith(LINK)) {
+                    try {
+                        others.add(contentOf(Arrays.copyOf(Files.readAllBytes(count), 1 + MAX_BYTES)));
+                    } catch (NoSuchFileException abandoned) {
+                        // Another node has just removed it.
+                    }
+                }
+            }
+        }
+        return others;
+    }
+
+    private static TallyFile open(Path path, List<byte[]> others) throws IOException {
         RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw");
         try {
             byte[] record = new byte[1 + MAX_BYTES];
@@ -99,7 +120,7 @@ public final class TallyFile implements TallyStore, AutoCloseable {
                 file.setLength(0);
                 file.write(record);
             }
-            return new TallyFile(file, record);
+            return new TallyFile(file, record, others);
         } catch (IOException e) {
             file.close();
             throw e;
@@ -131,6 +152,15 @@ public final class TallyFile implements TallyStore, AutoCloseable {
 
     @Override
     public byte[] read() {
+        return contentOf(record);
+    }
+
+    @Override
+    public List<byte[]> ofOtherFolders() {
+        return others;
+    }
+
+    private static byte[] contentOf(byte[] record) {
         return Arrays.copyOfRange(record, 1, 1 + Math.clamp(record[0], 0, MAX_BYTES));
     }
 

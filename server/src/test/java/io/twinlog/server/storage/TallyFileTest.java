@@ -47,6 +47,14 @@ class TallyFileTest {
     }
 
     @Test
+    void isShownToTheMachinesOtherFolders() throws IOException {
+        write(List.of(place));
+        try (TallyFile moved = TallyFile.open(List.of(place), Files.createDirectory(data.resolve("copy")), "n1")) {
+            assertThat(moved.ofOtherFolders()).containsExactly(COUNT);
+        }
+    }
+
+    @Test
     void turnsToTheNextPlace() throws IOException {
         write(List.of(place.resolve("missing"), place));
         assertThat(read(List.of(place), data, "n1")).isEqualTo(COUNT);

@@ -144,17 +144,21 @@ class OldDiskTest {
     }
 
     @Test
-    void afterAPowerCutOneMoreThanAMajorityIsEnough() {
+    void afterAPowerCutOfAMajorityEverySeatIsNeeded() {
         start(9);
         commit();
         all.forEach(SimulatedNode::cutPower);
         all.subList(0, 5).forEach(SimulatedNode::start);
         cluster.runFor(5 * SECOND);
         assertThat(status(old).awaitedSeats()).isEqualTo(names(knowing));
-        assertThat(status(old).waitingFor()).contains("any one of n6, n7, n8, n9", "loses nothing unless");
+        assertThat(status(old).waitingFor()).contains("Bringing back n6, n7, n8, n9", "loses nothing unless");
         assertThat(cluster.world().trace().counts().keySet()).anyMatch(line -> line.contains("The cluster waits"));
 
-        knowing.getFirst().start();
+        all.subList(5, 8).forEach(SimulatedNode::start);
+        cluster.runFor(5 * SECOND);
+        assertThat(status(old).awaitedSeats()).containsExactly("n9");
+
+        knowing.getLast().start();
 
         cluster.await("the disk log has a leader", () -> status(old).disk().leader() != null);
     }

@@ -1,10 +1,12 @@
 package io.twinlog.core.cluster.disk;
 
+import io.twinlog.core.cluster.Seat;
 import io.twinlog.core.cluster.membership.Context;
 import io.twinlog.core.cluster.membership.Peer;
 import io.twinlog.core.cluster.membership.Peers;
 import io.twinlog.core.cluster.messages.Boots;
 import io.twinlog.core.cluster.messages.DiskReport;
+import io.twinlog.core.cluster.messages.Roster;
 import io.twinlog.core.cluster.messages.Sighting;
 import io.twinlog.raft.Configuration;
 import io.twinlog.raft.Member;
@@ -21,16 +23,32 @@ final class BootCheck {
 
     final Member disk;
     final long begunAt;
+    /**
+     * Whether most seats in the settings are unknown to this voter's folder. It may then be the folder of another,
+     * smaller cluster, or of this one before it grew, and only those seats can tell.
+     */
+    final boolean amongStrangers;
+
     private final Context context;
     private final Peers peers;
     private final Boots boots;
 
-    BootCheck(Context context, Peers peers, Member disk, Boots boots) {
+    BootCheck(Context context, Peers peers, Identity booted, Configuration voters, List<Sighting> sightings) {
         this.context = context;
         this.peers = peers;
-        this.disk = disk;
-        this.boots = boots;
+        this.disk = new Member(context.name(), booted.diskId());
+        this.boots = booted.boots();
         this.begunAt = context.now();
+        List<String> known = Stream.of(
+                        peers.seatsAndForeseen().stream(),
+                        Objects.requireNonNull(booted.charter()).seats().stream()
+                                .map(Seat::name),
+                        voters.members().stream().map(Member::seat),
+                        sightings.stream().map(seen -> seen.disk().seat()))
+                .flatMap(seats -> seats)
+                .toList();
+        this.amongStrangers =
+                voters.contains(disk) && !Roster.first(context.settings.seats()).hasMajority(known::contains);
     }
 
     /** Why the disk must be an old copy, or null. A node that was out of reach at the start may tell much later. */
@@ -74,13 +92,13 @@ final class BootCheck {
                         .isPresent();
     }
 
-    /** Starts a new era of boots, numbered above any boot of this disk that a node in reach has seen. */
-    Boots nextEra() {
+    /** Starts a new era of boots, numbered above any boot of this disk that its machine or a node in reach has seen. */
+    Boots nextEra(long seenByMachine) {
         return Boots.ofEraAfter(witnesses().stream()
                 .flatMap(peer -> peer.report().disk().sightings().stream())
                 .filter(seen -> seen.disk().equals(disk))
                 .mapToLong(Sighting::bootCount)
-                .reduce(boots.count(), Math::max));
+                .reduce(Math.max(boots.count(), seenByMachine), Math::max));
     }
 
     /**

@@ -10,6 +10,7 @@ import io.twinlog.core.cluster.messages.DiskTestimony;
 import io.twinlog.core.cluster.messages.PeerMessage.CheckpointPart;
 import io.twinlog.core.cluster.messages.PeerMessage.CheckpointPull;
 import io.twinlog.core.cluster.messages.RaftCodec;
+import io.twinlog.core.cluster.messages.Vouching;
 import io.twinlog.core.port.NodeLog;
 import io.twinlog.core.port.Store;
 import io.twinlog.core.port.WriteBatch;
@@ -91,6 +92,10 @@ public final class DiskSide {
             return trust.testimony(member.group.raft.durableTerm());
         }
         return trust.testimony(image == null ? 0 : image.ballot().term());
+    }
+
+    public Vouching vouching() {
+        return new Vouching(member != null && !trust.inDoubt() && !trust.barred(), trust.wantedEntry());
     }
 
     public boolean healthy() {
@@ -245,7 +250,7 @@ public final class DiskSide {
             case RESUME -> {
                 trust.resume();
                 endBoot();
-                store(own.with(check.nextEra()), this::open);
+                store(own.with(check.nextEra(trust.tally.highestBoot(own))), this::open);
             }
         }
     }
@@ -330,9 +335,9 @@ public final class DiskSide {
         store(booted, () -> {
             identity = booted;
             image = loaded;
-            trust.onBoot(booted, loaded);
             checkedLog = loaded.log(charter);
-            bootCheck = new BootCheck(context, peers, new Member(context.name(), booted.diskId()), booted.boots());
+            bootCheck = new BootCheck(context, peers, booted, checkedLog.configuration(), loaded.sightings());
+            trust.onBoot(booted, loaded, bootCheck);
             enter(DiskPhase.CHECKING);
         });
     }

@@ -5,6 +5,7 @@ import io.twinlog.core.cluster.membership.Peer;
 import io.twinlog.core.cluster.membership.Peers;
 import io.twinlog.core.cluster.messages.DiskTestimony;
 import io.twinlog.core.cluster.messages.DiskTestimony.Trust;
+import io.twinlog.core.cluster.messages.Report;
 import io.twinlog.core.port.NodeLog;
 import io.twinlog.raft.Position;
 import io.twinlog.raft.Raft;
@@ -80,6 +81,10 @@ public final class DiskTrust {
         return doubt == null || doubt.mayTakePart();
     }
 
+    long wantedEntry() {
+        return doubt == null ? 0 : doubt.wantedEntry();
+    }
+
     DiskTestimony testimony(long flushedTerm) {
         return new DiskTestimony(flushedTerm, trust, doubt == null ? 0 : doubt.fence(), awaited, declaredLost.get());
     }
@@ -109,7 +114,7 @@ public final class DiskTrust {
     }
 
     /** Judges a disk whose new boot has been flushed. */
-    void onBoot(Identity booted, DiskImage image) {
+    void onBoot(Identity booted, DiskImage image, BootCheck boot) {
         doubt = null;
         awaited = List.of();
         pardoned = false;
@@ -123,7 +128,7 @@ public final class DiskTrust {
             barAsOld(booted, "the operator says that it was restored");
         } else if (verdict == Tally.Verdict.OLD) {
             barAsOld(booted, "it is an old copy: this machine has seen a later state of it");
-        } else if (verdict == Tally.Verdict.CURRENT) {
+        } else if (verdict == Tally.Verdict.CURRENT && !boot.amongStrangers) {
             tally.vouchFor(booted, image.flushCount());
         } else {
             LOG.info("This machine cannot vouch for the disk, so the other seats are asked");
@@ -179,9 +184,7 @@ public final class DiskTrust {
     /** Helps other disks out of their doubts, and this one out of its own. */
     void reviewMember(BootCheck boot, Identity disk, DiskMember member) {
         Raft raft = member.group.raft;
-        peers.heard().stream()
-                .filter(Peer::inOurCluster)
-                .forEach(peer -> raft.advanceTerm(peer.report().diskTestimony().fence()));
+        peers.heard().stream().filter(Peer::inOurCluster).forEach(peer -> help(peer.report(), raft));
         if (doubt != null) {
             doubt.review(hear(boot, raft.log()), raft);
             awaited = doubt.awaited();
@@ -194,6 +197,15 @@ public final class DiskTrust {
             }
         }
         member.group.touch();
+    }
+
+    private static void help(Report doubting, Raft raft) {
+        raft.advanceTerm(doubting.diskTestimony().fence());
+        if (raft.isLeader()
+                && !raft.isHandingOver()
+                && doubting.vouching().wantedEntry() == raft.log().lastIndex() + 1) {
+            raft.proposeNothing();
+        }
     }
 
     private Hearing hear(BootCheck boot, RaftLog log) {

@@ -16,6 +16,8 @@ final class Doubt {
     private static final Logger LOG = NodeLog.of(Doubt.class);
     private static final Position NO_FLOOR = new Position(Long.MAX_VALUE, Long.MAX_VALUE);
 
+    private static final int PATIENCES_FOR_MARKER = 3;
+
     private final Context context;
     /** Whether the disk is known to be old. Others may be too, so no overlap is enough. */
     private final boolean needsEveryone;
@@ -26,6 +28,9 @@ final class Doubt {
 
     private boolean restsOnOperatorsWord;
     private long fence;
+    /** The entry that a working leader has yet to append. It serves as a fence, and costs no election. */
+    private Position marker = Position.START;
+
     private long stuckSince = Long.MAX_VALUE;
     private List<String> awaited = List.of();
 
@@ -47,6 +52,10 @@ final class Doubt {
         return fence;
     }
 
+    long wantedEntry() {
+        return mayTakePart() ? 0 : marker.index();
+    }
+
     List<String> awaited() {
         return awaited;
     }
@@ -60,8 +69,11 @@ final class Doubt {
             restsOnOperatorsWord |= hearing.anyoneDeclaredLost();
             lowerFloor(found);
         });
-        boolean stuck = context.now() - stuckSince > (mayTakePart() ? context.pace.patience() : context.pace.silence());
-        if (stuck && fence == 0 && !needsEveryone && hearing.floorFromOverlap(0).isPresent()) {
+        boolean overlap = !needsEveryone && hearing.floorFromOverlap(0).isPresent();
+        if (overlap && !mayTakePart()) {
+            followMarker(hearing);
+        }
+        if (overlap && fence == 0 && isStuckFor(timeBeforeFence(hearing))) {
             // A candidate needs a majority in the term before its own, so this disk cannot have voted in any term
             // beyond the fence.
             fence = Math.max(raft.term(), hearing.highestTerm()) + 1;
@@ -73,7 +85,36 @@ final class Doubt {
         }
         restrain(raft);
         List<String> unheard = hearing.unheard();
+        boolean stuck = isStuckFor(mayTakePart() ? context.pace.patience() : context.pace.silence());
         awaited = !stuck ? List.of() : unheard.isEmpty() ? hearing.stalledAhead() : unheard;
+    }
+
+    /**
+     * A candidate that holds a forgotten vote stood before this boot. It lacks the marker, so it cannot be elected once
+     * witnesses who overlap every majority have stored that.
+     */
+    private void followMarker(Hearing hearing) {
+        hearing.leadersLast()
+                .filter(last -> last.term() > marker.term())
+                .ifPresent(last -> marker = new Position(last.index() + 1, last.term()));
+        if (marker.index() > 0) {
+            hearing.floorFromMarker(marker).ifPresent(found -> {
+                spentTerm = Math.max(spentTerm, marker.term());
+                lowerFloor(found);
+            });
+        }
+    }
+
+    /** A fence deposes the leader, so one that works is given time to be heard, and to spread the marker. */
+    private long timeBeforeFence(Hearing hearing) {
+        if (!mayTakePart() && hearing.leadersLast().isPresent()) {
+            return PATIENCES_FOR_MARKER * context.pace.patience();
+        }
+        return mayTakePart() || hearing.anyoneLed() ? context.pace.patience() : context.pace.silence();
+    }
+
+    private boolean isStuckFor(long nanos) {
+        return context.now() - stuckSince > nanos;
     }
 
     /** Call this for each new member, before it does anything. */

@@ -64,8 +64,10 @@ final class Founding {
         return theirs != null
                 && (peers.seated().contains(peer)
                         || peer.report().roster().allSeats().contains(context.name()))
-                // A restored folder must not be drawn into the cluster that it is meant to replace.
-                && (identity.restoredFrom() == 0 || identity.restoredFrom() == theirs.restoredFrom());
+                // A restored folder must not be drawn into the cluster that it is meant to replace, which may have
+                // begun with the same backup.
+                && (identity.restoredFrom() == 0
+                        || theirs.founders().contains(new Member(context.name(), identity.diskId())));
     }
 
     /** What stands in the way of founding a cluster; empty if nothing does. */
@@ -83,7 +85,10 @@ final class Founding {
         }
         for (Peer peer : others) {
             if (peer.standing().diskPhase() != DiskPhase.BLANK || peer.report().charter() != null) {
-                return "no cluster can be founded, because " + peer.seat + " has belonged to one";
+                return "no cluster can be founded, because " + peer.seat + " has belonged to one"
+                        + (identity.restoredFrom() == 0
+                                ? ""
+                                : ". Restore its folder too, or start this node on an empty folder to join it");
             }
             if (!peer.report().roster().allSeats().equals(context.roster().allSeats())) {
                 return "no cluster can be founded, because " + peer.seat + " was started with other seats";

@@ -7,6 +7,7 @@ import io.twinlog.core.cluster.membership.Peers;
 import io.twinlog.core.cluster.messages.DiskPhase;
 import io.twinlog.core.cluster.messages.DiskReport;
 import io.twinlog.core.cluster.messages.DiskTestimony.Trust;
+import io.twinlog.core.cluster.messages.Report;
 import io.twinlog.core.cluster.messages.Roster;
 import io.twinlog.raft.Configuration;
 import io.twinlog.raft.Member;
@@ -41,6 +42,7 @@ final class Hearing {
     private final Context context;
     private final List<String> seats;
     private final Log own;
+    private final boolean amongStrangers;
     private final Predicate<Peer> knowsOurBoot;
     private final List<String> declaredLost;
     /** The peers that have read their disks, and have answered since every process that we hear was started. */
@@ -52,6 +54,7 @@ final class Hearing {
         this.context = context;
         this.seats = peers.seatsNotRemoved();
         this.own = new Log(boot.disk, log.last(), log.configuration(), trust, false);
+        this.amongStrangers = boot.amongStrangers;
         this.knowsOurBoot = peer -> trust != Trust.SOUND || boot.isFlushedBy(peer);
         // A leader that has restarted may have committed, after an earlier answer, an entry that it no longer holds.
         long since = peers.heard().stream().mapToLong(Peer::firstHeardAt).reduce(boot.begunAt, Math::max);
@@ -87,14 +90,24 @@ final class Hearing {
                 .orElse(0);
     }
 
+    /** Where the log of the newest leader among the answers ends. */
+    Optional<Position> leadersLast() {
+        return witnesses.stream().map(Log::of).filter(Log::leads).map(Log::last).max(Comparator.naturalOrder());
+    }
+
+    boolean anyoneLed() {
+        return witnesses.stream().anyMatch(peer -> peer.report().memoryLed());
+    }
+
     /** The seats that could still know more, and are not declared lost. A seat with a blank disk knows nothing. */
     List<String> unheard() {
         Configuration voters = newest(sources()).voters();
         // With so few witnesses the cluster may have grown unknown to all of them, and only the settings can tell.
-        List<String> listed =
-                overlapsEveryMajority(witnesses.stream().map(Peer::disk).toList(), voters.voters())
-                        ? List.of()
-                        : Seat.names(context.settings.seats());
+        List<String> listed = !amongStrangers
+                        && overlapsEveryMajority(
+                                witnesses.stream().map(Peer::disk).toList(), voters.voters())
+                ? List.of()
+                : Seat.names(context.settings.seats());
         List<String> heard = answering.stream()
                 .filter(peer -> !witnesses.contains(peer) || stalled(peer) || knowsOurBoot.test(peer))
                 .map(peer -> peer.seat)
@@ -129,17 +142,30 @@ final class Hearing {
                 .orElse(Position.START));
     }
 
-    /**
-     * The lowest floor that is shown by witnesses who overlap every majority, even one that this disk was part of.
-     *
-     * @param fence the term that a witness must have flushed, so that no earlier leader can commit with its help
-     */
+    /** @param fence the term that a witness must have flushed, so that no earlier leader can commit with its help */
     Optional<Position> floorFromOverlap(long fence) {
+        return floorFromOverlap(report -> report.diskTestimony().term() >= fence);
+    }
+
+    /** @param marker an entry that its leader appended after this boot, and that a witness must have stored in its term */
+    Optional<Position> floorFromMarker(Position marker) {
+        return floorFromOverlap(report -> report.diskTestimony().term() == marker.term()
+                && report.disk().last().term() == marker.term()
+                && report.disk().acknowledged() >= marker.index());
+    }
+
+    /**
+     * The lowest floor that is shown by witnesses who overlap every majority, even one that this disk was part of. A disk
+     * that is itself in doubt is no witness, since it may have forgotten the same commits.
+     */
+    private Optional<Position> floorFromOverlap(Predicate<Report> fenced) {
+        if (amongStrangers) {
+            return Optional.empty();
+        }
         List<Log> rising = witnesses.stream()
                 .filter(knowsOurBoot)
-                .filter(peer -> peer.report().diskTestimony().term() >= fence)
+                .filter(peer -> peer.report().vouching().confirmed() && fenced.test(peer.report()))
                 .map(Log::of)
-                .filter(log -> log.trust() == Trust.SOUND)
                 .sorted(BY_LAST)
                 .toList();
         List<Member> counted = new ArrayList<>();

@@ -24,7 +24,8 @@ public record Report(
         Testimony testimony,
         DiskTestimony diskTestimony,
         long tableLimitBytes,
-        String rack) {
+        String rack,
+        Vouching vouching) {
 
     public byte[] encode() {
         ByteSink out = new ByteSink(2048);
@@ -39,6 +40,7 @@ public record Report(
         testimony.write(out);
         diskTestimony.write(out);
         out.writeVarLong(tableLimitBytes).writeString(rack);
+        vouching.write(out);
         return out.toByteArray();
     }
 
@@ -63,6 +65,7 @@ public record Report(
                 Testimony.read(in),
                 DiskTestimony.read(in),
                 in.readVarLong(),
-                in.readString());
+                in.readString(),
+                Vouching.read(in, standing));
     }
 }

@@ -68,10 +68,10 @@ final class DiskWaits {
             return known + ". " + seats + " may hold commits that the disks of " + waiting
                     + " lack. Bring them back, or give up any such commits with: " + command;
         }
-        return ". After a reboot, other seats must confirm that a disk is not an old copy, and too few have done so for "
-                + waiting + ". Bringing back any one of " + seats
-                + " ends the wait. So does this command, which loses nothing unless a data folder was put back from a"
-                + " snapshot: " + command;
+        return ". Too few seats have confirmed that the disks of " + waiting
+                + " are current, which they must after a reboot. Bringing back " + seats
+                + " ends the wait. So does this command, which loses nothing unless a data folder is an old copy or"
+                + " the wrong one: " + command;
     }
 
     private String others(Trust trust, String label) {

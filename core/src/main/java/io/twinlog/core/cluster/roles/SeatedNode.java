@@ -40,6 +40,7 @@ import io.twinlog.core.port.NodeLog;
 import io.twinlog.raft.Configuration;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
@@ -98,18 +99,20 @@ final class SeatedNode implements Participant {
     }
 
     /**
-     * Throws if another cluster has so many of our seats that ours can have no majority. A node that has ever heard its
-     * own cluster stays, since it may hold what that cluster needs.
+     * Throws if another cluster has so many of the folder's seats, or of those in the settings, that ours can have no
+     * majority. A node that has ever heard its own cluster stays, since it may hold what that cluster needs.
      */
     void refuseForeignFolder(long otherCluster) {
-        List<Peer> seated = peers.seated();
-        List<String> taken = seated.stream()
-                .filter(peer -> peer.isTakenBy(otherCluster))
-                .map(peer -> peer.seat)
+        Roster listed = Roster.first(context.settings.seats());
+        List<String> taken = Stream.concat(context.roster().allSeats().stream(), listed.allSeats().stream())
+                .distinct()
+                .filter(seat -> !seat.equals(context.name()) && peers.get(seat).isTakenBy(otherCluster))
                 .toList();
         boolean alone = disk.phase() == DiskPhase.CHECKING
-                && seated.stream().noneMatch(peer -> peer.lastBeacon() != null && peer.inOurCluster());
-        if (alone && !context.roster().hasMajority(seat -> !taken.contains(seat))) {
+                && peers.seated().stream().noneMatch(peer -> peer.lastBeacon() != null && peer.inOurCluster());
+        if (alone
+                && !Stream.of(context.roster(), listed)
+                        .allMatch(seats -> seats.hasMajority(seat -> !taken.contains(seat)))) {
             throw new ForeignFolderException(String.format(
                     "the data folder of %s belongs to cluster %016x, but %s to cluster %016x. Its data is untouched. "
                             + "To join them, start %s on its own folder or on an empty one",
@@ -308,7 +311,8 @@ final class SeatedNode implements Participant {
                 testimony(),
                 disk.testimony(),
                 tables.limitBytes(),
-                context.settings.links().rack());
+                context.settings.links().rack(),
+                disk.vouching());
     }
 
     private Testimony testimony() {

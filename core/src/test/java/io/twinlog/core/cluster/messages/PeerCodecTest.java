@@ -127,7 +127,8 @@ class PeerCodecTest {
                 new Testimony(JOINT, List.of(MEMBER), List.of()),
                 new DiskTestimony(9, DiskTestimony.Trust.OLD, 10, List.of("n1"), List.of("n3")),
                 1 << 30,
-                "east-1");
+                "east-1",
+                new Vouching(true, 11));
     }
 
     private static List<PeerMessage> messages() {

@@ -9,8 +9,10 @@ import io.twinlog.simulation.world.Dice;
 import io.twinlog.simulation.world.Disk;
 import io.twinlog.simulation.world.Trace;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** Slow, hung, full, empty, corrupt and old disks. A majority of the disks always stays intact. */
 final class DiskFaults {
@@ -90,31 +92,36 @@ final class DiskFaults {
                 .forEach(other -> oldCopies.put(other, OldCopies.take(other)));
     }
 
-    /** The largest minority misses some commits. Then it meets a disk that has lost them, while all who know are cut off. */
+    /** The largest minority misses some commits. Then it meets disks that have lost them, while all who know are cut off. */
     void hideWitnesses(SimulatedNode node) {
         List<SimulatedNode> others =
                 operator.seated().stream().filter(other -> other != node).toList();
         List<SimulatedNode> stale = dice.some(others, operator.seated().size() / 2);
-        Runnable copy = OldCopies.take(node);
+        List<SimulatedNode> rest =
+                others.stream().filter(other -> !stale.contains(other)).toList();
+        Map<SimulatedNode, Runnable> copies = new LinkedHashMap<>();
+        Stream.concat(Stream.of(node), dice.some(rest, dice.pick(0, 1, 1, 3)).stream())
+                .forEach(copied -> copies.put(copied, OldCopies.take(copied)));
         cluster.isolate(stale);
         episodes.endLater(() -> {
             cluster.heal();
-            if (!episodes.ending() && putBack(node, copy)) {
+            copies.entrySet().removeIf(copy -> episodes.ending() || !putBack(copy.getKey(), copy.getValue()));
+            if (!copies.isEmpty()) {
                 if (dice.nextBoolean()) {
                     stale.forEach(dice.nextBoolean() ? SimulatedNode::kill : SimulatedNode::cutPower);
                     stale.forEach(operator::start);
                 }
-                cluster.isolate(
-                        others.stream().filter(other -> !stale.contains(other)).toList());
-                operator.start(node);
+                cluster.isolate(rest.stream()
+                        .filter(other -> !copies.containsKey(other))
+                        .toList());
+                copies.keySet().forEach(operator::start);
                 episodes.endAfter(episodes.anyDuration() + episodes.anyDuration(), cluster::heal);
             }
         });
     }
 
-    /** One old disk at a time comes back in secret. The operator flags any more. */
     private boolean putBack(SimulatedNode node, Runnable copy) {
-        boolean flagged = operator.hasOldDisk() || dice.chance(0.2);
+        boolean flagged = dice.chance(0.2);
         if (!operator.tryToRollBack(node)) {
             return false;
         }

@@ -111,10 +111,6 @@ public final class Operator {
                         .allMatch(seat -> seat.disk() == Role.VOTER || seat.disk() == Role.LEADER);
     }
 
-    boolean hasOldDisk() {
-        return damaged().stream().anyMatch(old::contains);
-    }
-
     /** Never during a declaration, which gives up whatever only the lost seats hold. */
     boolean tryToRollBack(SimulatedNode node) {
         boolean allowed = !hasOpenDeclaration() && tryToDamage(node);

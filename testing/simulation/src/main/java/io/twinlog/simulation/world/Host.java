@@ -1,6 +1,9 @@
 package io.twinlog.simulation.world;
 
 import io.twinlog.core.port.TallyStore;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** A machine on the network. It runs at most one process. Without power it is silent; without a process it refuses. */
@@ -15,7 +18,8 @@ public final class Host {
     private boolean powered = true;
     private long wallOffsetMillis = START_OF_RUN_MILLIS;
     private @Nullable Task task;
-    private TallyStore tally = TallyStore.inMemory();
+    private final Map<String, byte[]> tallies = new TreeMap<>();
+    private String dataPath = "";
 
     Host(World world, String name, int number) {
         this.world = world;
@@ -48,13 +52,37 @@ public final class Host {
 
     /** It outlives a process that is killed, but not a loss of power. */
     public TallyStore tally() {
-        return tally;
+        String path = dataPath;
+        return new TallyStore() {
+            @Override
+            public byte[] read() {
+                return tallies.getOrDefault(path, new byte[0]);
+            }
+
+            @Override
+            public void write(byte[] content) {
+                tallies.put(path, content);
+            }
+
+            @Override
+            public List<byte[]> ofOtherFolders() {
+                return tallies.keySet().stream()
+                        .filter(other -> !other.equals(path))
+                        .map(tallies::get)
+                        .toList();
+            }
+        };
+    }
+
+    /** Where the next process finds its disks. Each path has its own tally. */
+    public void setDataPath(String path) {
+        dataPath = path;
     }
 
     public void setPowered(boolean on) {
         powered = on;
         if (!on) {
-            tally = TallyStore.inMemory();
+            tallies.clear();
         }
         if (!on && task != null) {
             task.kill();

@@ -14,6 +14,7 @@ import io.twinlog.simulation.world.Disk;
 import io.twinlog.simulation.world.DiskStore;
 import io.twinlog.simulation.world.Task;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -516,6 +517,36 @@ class DisksTest {
         all.expectAgreement(all.nodes);
         assertThat(survivor.cluster.clusterId()).isNotEqualTo(oldCluster);
         assertThat(survivor.epoch()).isGreaterThan(1_000_000_000_000L);
+    }
+
+    @Test
+    void aSecondRestoreFromOneBackupIsNotDrawnIntoTheClusterThatItReplaces() {
+        ToyCluster all = agedCluster();
+        all.nodes.forEach(ToyNode::kill);
+        Disk.Image backup = all.nodes.getFirst().tableDisk.image();
+        Consumer<ToyNode> restore = node -> {
+            node.kill();
+            node.logDisk.wipe();
+            node.tableDisk.restore(backup);
+            writeWithATool(all, node, RestoreMark.batch(FeatureLevel.HIGHEST));
+        };
+        all.ledger = new Ledger();
+        all.quiet = true;
+        all.nodes.forEach(restore);
+        all.nodes.forEach(ToyNode::start);
+        all.awaitReady(all.nodes);
+        long replaced = all.leader().cluster.clusterId();
+        all.nodes.forEach(ToyNode::kill);
+        all.nodes.subList(0, 2).forEach(restore);
+        all.ledger = new Ledger();
+        all.nodes.forEach(ToyNode::start);
+        all.world.runFor(5 * SECOND);
+
+        restore.accept(all.nodes.getLast());
+        all.nodes.getLast().start();
+
+        all.awaitReady(all.nodes);
+        assertThat(all.leader().cluster.clusterId()).isNotEqualTo(replaced);
     }
 
     /** The level comes from the mark after a restore, and from the folder's own identity after a recovery. */

@@ -1,0 +1,13 @@
+# A folder that a move left behind passed for current
+
+**Found by** an independent test of repairs.
+
+**How it showed.** The folders were copied to another volume and used there. Two nodes were later started at the old paths, on machines that had not rebooted, and served an old row.
+
+**Cause.** The count of flushes is kept for each path, and the count at the old path still matched the old folder.
+
+**Fix.** `Tally` also reads the machine's counts for other paths. One that shows a later state of the same disk makes this folder an old copy.
+
+**Tests.** `VouchingTest.foldersThatWereLeftBehindByAMoveAreOld`, `TallyFileTest.isShownToTheMachinesOtherFolders`.
+
+**Cost.** Running a copy of a folder on the same machine makes the original an old copy there, until the next reboot.

@@ -1,0 +1,160 @@
+package io.twinlog.simulation.cluster;
+
+import static io.twinlog.simulation.world.Time.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Who may vouch for a disk, and what the check of a rebooted node costs the others. */
+class VouchingTest {
+    @ParameterizedTest
+    @CsvSource({"5,2", "9,2", "9,4"})
+    void oldDisksOnRebootedMachinesDoNotVouchForEachOther(int seats, int copies) {
+        ToyCluster all = ToyCluster.running(1, seats);
+        List<ToyNode> stale = all.nodes.subList(0, seats / 2);
+        List<ToyNode> old = all.nodes.subList(seats / 2, seats / 2 + copies);
+        List<ToyNode> knowing = all.nodes.subList(seats / 2 + copies, seats);
+        all.isolate(stale);
+        all.world.runFor(3 * SECOND);
+        List<Runnable> snapshots = old.stream().map(ToyNode::snapshot).toList();
+        all.world.runFor(2 * SECOND);
+        old.forEach(ToyNode::cutPower);
+        snapshots.forEach(Runnable::run);
+        // Otherwise beacons that are still on their way would expose the copies.
+        stale.forEach(ToyNode::kill);
+        all.network.heal();
+        all.isolate(knowing);
+        stale.forEach(ToyNode::start);
+        old.forEach(ToyNode::start);
+
+        all.world.runFor(15 * SECOND);
+
+        assertThat(stale).allMatch(node -> node.cluster.status().disk().leader() == null);
+        assertThat(stale.getFirst().cluster.status().awaitedSeats()).isEqualTo(names(knowing));
+        all.network.heal();
+        all.expectAgreement(all.nodes);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void machinesThatReturnOneByOneDeposeNoLeader(boolean idle) {
+        ToyCluster all = ToyCluster.running(1, 9);
+        ToyNode leader = all.leader();
+        List<ToyNode> rebooted = all.followers().subList(0, 4);
+        long term = leader.cluster.status().disk().term();
+        all.quiet = idle;
+        rebooted.forEach(ToyNode::cutPower);
+
+        for (ToyNode node : rebooted) {
+            all.world.runFor(3 * SECOND);
+            node.start();
+            all.awaitReady(List.of(node));
+        }
+
+        assertThat(leader.cluster.status().disk().term()).isEqualTo(term);
+    }
+
+    /** A candidate that it cannot hear may hold its forgotten vote, and could still be elected by such a witness. */
+    @Test
+    void aWitnessCountsOnlyOnceItHoldsAnEntryFromAfterTheReboot() {
+        ToyCluster all = ToyCluster.running(1, 5);
+        List<ToyNode> followers = all.followers();
+        ToyNode rebooted = followers.getFirst();
+        all.quiet = true;
+        rebooted.cutPower();
+        all.network.cut(rebooted.host, followers.get(1).host);
+        all.network.cut(all.leader().host, followers.getLast().host);
+        all.world.runFor(SECOND / 10);
+        rebooted.start();
+
+        all.await("it takes part", () -> rebooted.cluster.status().disk().term() != 0, 20 * SECOND);
+
+        assertThat(all.logged("moves on to term")).isEqualTo(1);
+    }
+
+    @Test
+    void foldersThatWereLeftBehindByAMoveAreOld() {
+        ToyCluster all = ToyCluster.running(1, 3);
+        all.nodes.forEach(ToyNode::kill);
+        List<Runnable> leftBehind = all.nodes.stream().map(ToyNode::snapshot).toList();
+        all.nodes.forEach(node -> node.host.setDataPath("moved"));
+        all.nodes.forEach(ToyNode::start);
+        all.expectAgreement(all.nodes);
+        all.nodes.forEach(ToyNode::kill);
+        List<Runnable> moved = all.nodes.stream().map(ToyNode::snapshot).toList();
+
+        leftBehind.forEach(Runnable::run);
+        all.nodes.forEach(node -> node.host.setDataPath(""));
+        all.nodes.forEach(ToyNode::start);
+        all.world.runFor(10 * SECOND);
+        assertThat(all.nodes).allMatch(node -> node.cluster.whyUnavailable().contains("it is an old copy"));
+
+        all.nodes.forEach(ToyNode::kill);
+        moved.forEach(Runnable::run);
+        all.nodes.forEach(node -> node.host.setDataPath("moved"));
+        all.nodes.forEach(ToyNode::start);
+        all.expectAgreement(all.nodes);
+        assertThat(all.logged("gives up its vote")).isZero();
+    }
+
+    @Test
+    void foldersFromBeforeTheDisksWereReplacedAreOld() {
+        ToyCluster all = ToyCluster.running(1, 3);
+        List<Runnable> snapshots = all.nodes.stream().map(ToyNode::snapshot).toList();
+        for (ToyNode node : all.nodes) {
+            node.kill();
+            node.wipe();
+            node.start();
+            all.expectAgreement(all.nodes);
+        }
+        all.nodes.forEach(ToyNode::kill);
+        snapshots.forEach(Runnable::run);
+        all.nodes.forEach(ToyNode::start);
+
+        all.world.runFor(10 * SECOND);
+
+        assertThat(all.nodes).allMatch(node -> node.cluster.whyUnavailable().contains("it is an old copy"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void theFolderOfAClusterOfOneSeatIsNeverServedInALargerOne(boolean othersInReach) {
+        ToyCluster all = ToyCluster.running(1, 1);
+        ToyNode node = all.nodes.getFirst();
+        node.kill();
+        Runnable trial = node.snapshot();
+        node.wipe();
+        all.ledger = new Ledger();
+        node.host.setDataPath("real");
+        all.addNode().kill();
+        all.addNode().kill();
+        all.nodes.forEach(seated -> ToyCluster.configure(seated, all.nodes));
+        all.nodes.forEach(ToyNode::start);
+        all.expectAgreement(all.nodes);
+        node.kill();
+        trial.run();
+        node.host.setDataPath("");
+
+        if (!othersInReach) {
+            all.isolate(List.of(node));
+        }
+        node.start();
+        if (!othersInReach) {
+            all.world.runFor(10 * SECOND);
+            assertThat(node.cluster.status().awaitedSeats()).containsExactly("n2", "n3");
+            all.network.heal();
+        }
+
+        assertThatThrownBy(() -> all.world.runFor(5 * SECOND))
+                .hasStackTraceContaining("the data folder of n1 belongs to cluster");
+    }
+
+    private static List<String> names(List<ToyNode> nodes) {
+        return nodes.stream().map(node -> node.host.name()).toList();
+    }
+}
