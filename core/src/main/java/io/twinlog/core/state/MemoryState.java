@@ -27,6 +27,7 @@ public final class MemoryState {
     private final Outcomes outcomes = new Outcomes();
     private final ExpiryClock expiryClock = new ExpiryClock(this);
     private final Set<Integer> awaitingExpiry = new ConcurrentSkipListSet<>();
+    private final CredentialChanges credentialChanges = new CredentialChanges();
     private volatile int featureLevel;
     private long registration;
     private String registeredNode = "";
@@ -67,6 +68,10 @@ public final class MemoryState {
     /** The ids of the tables that workers have asked the lock manager to make ready for rows that expire. */
     public Set<Integer> awaitingExpiry() {
         return awaitingExpiry;
+    }
+
+    public CredentialChanges credentialChanges() {
+        return credentialChanges;
     }
 
     public long epoch() {
@@ -159,6 +164,8 @@ public final class MemoryState {
             schema = change.applyTo(schema);
             tables.createMissing(shut, schema);
         }
+        credentialChanges.onSchema(schema);
+        credentialChanges.onWrites(writes.rest());
         diskRows.publish(shut, diskIndex, writes);
     }
 
@@ -213,5 +220,6 @@ public final class MemoryState {
         position = committed.position();
         publishedDiskIndex = committed.publishedDiskIndex();
         schema = committed.schema();
+        credentialChanges.onSchema(schema);
     }
 }

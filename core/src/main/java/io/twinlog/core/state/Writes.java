@@ -62,6 +62,11 @@ public final class Writes {
         return true;
     }
 
+    /** The bytes that it has yet to read. */
+    ByteSource rest() {
+        return new ByteSource(in.array(), in.position(), in.remaining());
+    }
+
     /** Adds those that it has yet to read. */
     void addTo(RowImages images) {
         images.add(in.position(), in.remaining());

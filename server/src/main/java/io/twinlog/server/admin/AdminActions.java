@@ -13,9 +13,11 @@ import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Reply;
+import io.twinlog.protocol.Version;
 import io.twinlog.server.json.Input;
 import io.twinlog.server.json.Json;
 import io.twinlog.server.json.Records;
+import io.twinlog.server.security.CredentialReader;
 import io.twinlog.server.storage.RocksStore;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -30,6 +32,7 @@ public final class AdminActions implements AdminHandler {
     static final String LOCKS = "locks";
     static final String LEASES = "leases";
     static final String VERIFY = "verify";
+    static final String OBEYS_CREDENTIALS = "credentials-obeyed";
     static final String DECLARE_LOST = "seats-lost";
     static final String CHANGE_SEATS = "seats-change";
 
@@ -43,15 +46,27 @@ public final class AdminActions implements AdminHandler {
 
     public record Leases(long epoch, long total, List<EngineStatus.LeaseView> leases) {}
 
+    public record Obeyed(boolean obeyed) {}
+
     public record Ordered(long epoch, String message) {}
 
     private final Node node;
     private final Supplier<NodeStatus> status;
     private final Executor loop;
     private final @Nullable BackupSource backups;
+    private final @Nullable CredentialReader credentials;
 
-    /** @param tables null on a read replica, which serves no backups */
-    public AdminActions(Node node, Supplier<NodeStatus> status, Executor loop, @Nullable RocksStore tables) {
+    /**
+     * @param tables null on a read replica, which serves no backups
+     * @param credentials null on a node that asks for none
+     */
+    public AdminActions(
+            Node node,
+            Supplier<NodeStatus> status,
+            Executor loop,
+            @Nullable RocksStore tables,
+            @Nullable CredentialReader credentials) {
+        this.credentials = credentials;
         this.node = node;
         this.status = status;
         this.loop = loop;
@@ -92,6 +107,11 @@ public final class AdminActions implements AdminHandler {
                         epoch(),
                         asLockManager().leases(),
                         node.engine().inspect().leases(LISTED))));
+            case OBEYS_CREDENTIALS -> {
+                Version change = Json.parse(command.argument()).checkText(Version::parse);
+                answer.accept(Records.json(new Obeyed(
+                        credentials == null || credentials.safeThrough().compareTo(change) >= 0)));
+            }
             case VERIFY -> node.integrity().verify(report -> answer.accept(Records.json(report)));
             case DECLARE_LOST -> node.cluster().declareLost(seats(command).list(this::knownSeat), ordered);
             case CHANGE_SEATS -> node.cluster().changeSeats(readSeats(seats(command)), ordered);

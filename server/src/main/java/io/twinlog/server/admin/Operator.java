@@ -3,6 +3,7 @@ package io.twinlog.server.admin;
 import io.twinlog.client.Twinlog;
 import io.twinlog.core.integrity.VerifyReport;
 import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Version;
 import io.twinlog.server.admin.AdminActions.Leases;
 import io.twinlog.server.admin.AdminActions.Locks;
 import io.twinlog.server.admin.AdminActions.Ordered;
@@ -46,6 +47,16 @@ public final class Operator {
                 .exceptionallyCompose(error -> System.nanoTime() - askedAt >= ORDER_TIMEOUT.toNanos()
                         ? verify()
                         : CompletableFuture.failedFuture(error));
+    }
+
+    /** Whether the node at this address has put into effect every change of the credentials up to this version. */
+    public CompletableFuture<Boolean> obeysCredentials(String address, Version change) {
+        return ask(
+                        client.onNode(address),
+                        AdminActions.OBEYS_CREDENTIALS,
+                        "\"" + change + "\"",
+                        AdminActions.Obeyed.class)
+                .thenApply(AdminActions.Obeyed::obeyed);
     }
 
     /** Takes {@code {"seats": [NAME, ...]}}. */

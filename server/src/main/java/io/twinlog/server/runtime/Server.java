@@ -109,11 +109,11 @@ public final class Server implements NodeHandle, AutoCloseable {
         own(workers);
         own(loop);
         peers.deliverTo(node.peers());
-        node.onAdmin(
-                new AdminActions(node, this::statusNow, loop, tableStore instanceof RocksStore tables ? tables : null));
-
         Credentials credentials = new Credentials(security.rootHashes());
-        authenticator = settings.rootHashes() == null ? Authenticator.OPEN : follow(credentials);
+        CredentialReader reader = settings.rootHashes() == null ? null : follow(credentials);
+        authenticator = reader == null ? Authenticator.OPEN : credentials;
+        node.onAdmin(new AdminActions(
+                node, this::statusNow, loop, tableStore instanceof RocksStore tables ? tables : null, reader));
         SeatPort.Guard guard = new SeatPort.Guard(settings.tls(), authenticator, maxClients);
         workers.assignTo(node.workers());
         int sockets = OpenFileBudget.ofThisProcess().ownClientSockets();
@@ -160,10 +160,10 @@ public final class Server implements NodeHandle, AutoCloseable {
                 settings.cluster(), EngineSettings.sharing(memory.sharedBytes(), memory.memoryTableBytes()));
     }
 
-    private Credentials follow(Credentials credentials) {
-        CredentialReader reader = new CredentialReader(node.workers().getFirst(), credentials);
-        workers.repeatOnFirst(reader::refresh, CredentialReader.REFRESH_MILLIS);
-        return credentials;
+    private CredentialReader follow(Credentials credentials) {
+        CredentialReader reader = new CredentialReader(node.workers().getFirst(), credentials, settings.data() == null);
+        workers.repeatOnFirst(() -> loop.execute(() -> reader.refresh(node)), CredentialReader.REFRESH_MILLIS);
+        return reader;
     }
 
     /**

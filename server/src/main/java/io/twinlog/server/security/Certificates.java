@@ -86,7 +86,7 @@ public record Certificates(Path folder) {
                     rootHash() + " has its limit of " + RootHashes.MOST + " hashes; delete the old ones first");
         }
         SecretFiles.write(rootHash(), Tokens.hash(token) + "\n" + String.join("\n", old) + "\n");
-        SecretFiles.write(rootToken(), token + "\n");
+        SecretFiles.writeToken(rootToken(), token);
     }
 
     public void createAuthority() throws IOException, GeneralSecurityException {

@@ -1,5 +1,6 @@
 package io.twinlog.server.security;
 
+import io.twinlog.core.state.CredentialChanges;
 import io.twinlog.protocol.Column;
 import io.twinlog.protocol.ColumnType;
 import io.twinlog.protocol.Storage;
@@ -11,7 +12,7 @@ import java.util.regex.Pattern;
 public record Credential(String name, String hash, Rights rights) {
     public static final String ROOT = "root";
     public static final TableDefinition TABLE = new TableDefinition(
-            "_credentials",
+            CredentialChanges.TABLE,
             Storage.DISK,
             List.of(
                     new Column("name", ColumnType.STRING),

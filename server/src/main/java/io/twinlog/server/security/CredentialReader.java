@@ -1,5 +1,9 @@
 package io.twinlog.server.security;
 
+import io.twinlog.core.cluster.Seat;
+import io.twinlog.core.node.Node;
+import io.twinlog.core.state.CredentialChanges;
+import io.twinlog.core.state.MemoryState;
 import io.twinlog.core.worker.LocalCaller;
 import io.twinlog.core.worker.Worker;
 import io.twinlog.protocol.Command;
@@ -9,6 +13,7 @@ import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Request;
 import io.twinlog.protocol.Results;
 import io.twinlog.protocol.StepResult;
+import io.twinlog.protocol.Version;
 import io.twinlog.protocol.program.Expression;
 import io.twinlog.protocol.program.Program;
 import io.twinlog.protocol.program.Step;
@@ -16,31 +21,96 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the table of credentials from the node's own copy, as a client inside the process. It lives on a worker's thread. */
+/**
+ * Reads the table of credentials from the node's own copy, as a client inside the process. It lives on a worker's thread. A node that
+ * cannot read them goes on with those that it has, unless it knows that they have changed.
+ */
 public final class CredentialReader {
     /** How often to call {@link #refresh}, and so about how soon a change takes effect. */
     public static final int REFRESH_MILLIS = 250;
 
+    /** A change may stay unread for this long, since a busy disk must not cost every client its connection. */
+    public static final int GRACE_MILLIS = 3_000;
+
     private static final int TIMEOUT_MILLIS = 5_000;
+
+    /**
+     * How the node stands at one moment.
+     *
+     * @param change see {@link CredentialChanges#latest}
+     */
+    private record Standing(Version applied, Object change, boolean follows, boolean removed) {}
 
     private final Worker worker;
     private final Credentials credentials;
+    private final boolean isReplica;
     private CredentialRows found = new CredentialRows();
     private @Nullable LocalCaller node;
     private long sequence;
     private int refreshesWaited;
     private boolean reading;
+    private Standing standing = new Standing(new Version(0, 0), new Object(), false, false);
+    private @Nullable Object changeBeingRead;
+    private @Nullable Object changeRead;
+    private int unreadMillis;
+    private volatile Version safeThrough = new Version(0, 0);
 
-    public CredentialReader(Worker worker, Credentials credentials) {
+    public CredentialReader(Worker worker, Credentials credentials, boolean isReplica) {
         this.worker = worker;
         this.credentials = credentials;
+        this.isReplica = isReplica;
     }
 
-    public void refresh() {
+    /** This node takes no token that was ended at or before this version. Any thread may ask. */
+    public Version safeThrough() {
+        return safeThrough;
+    }
 
+    /** Runs on the loop. */
+    public void refresh(Node running) {
+        MemoryState memory = running.engine().memory();
+        List<String> seats = Seat.names(running.cluster().seats());
+        Standing now = new Standing(
+                new Version(memory.epoch(), memory.committed().position()),
+                memory.credentialChanges().latest(),
+                running.engine().isWhole(),
+                !isReplica
+                        && !seats.isEmpty()
+                        && !seats.contains(running.cluster().name()));
+        worker.execute(() -> refresh(now));
+    }
+
+    private void refresh(Standing now) {
+        standing = now;
+        if (now.change.equals(changeRead)) {
+            safeThrough = now.applied;
+        } else if (now.follows || unreadMillis > 0) {
+            unreadMillis = Math.min(unreadMillis, GRACE_MILLIS) + REFRESH_MILLIS;
+        }
+        if (isBarred()) {
+            credentials.bar(
+                    now.removed
+                            ? "this node has no seat in the cluster"
+                            : "the credentials have changed, and this node cannot read them");
+            safeThrough = now.applied;
+        }
         if (!reading || ++refreshesWaited * REFRESH_MILLIS > TIMEOUT_MILLIS) {
             found = new CredentialRows();
+            changeBeingRead = now.change;
             readPage(Map.of());
+        }
+    }
+
+    private boolean isBarred() {
+        return standing.removed || unreadMillis > GRACE_MILLIS;
+    }
+
+    private void onRead(CredentialRows rows) {
+        changeRead = changeBeingRead;
+        // Each change has the whole grace, or a stream of them would bar a node that keeps up.
+        unreadMillis = isBarred() && !standing.change.equals(changeRead) ? unreadMillis : 0;
+        if (!isBarred()) {
+            credentials.replace(rows.accepted());
         }
     }
 
@@ -58,7 +128,7 @@ public final class CredentialReader {
         if (reply instanceof Reply.Failed failed && failed.sequence() == sequence) {
             reading = false;
             if (failed.code() == ErrorCode.NO_SUCH_TABLE) {
-                credentials.replace(List.of());
+                onRead(new CredentialRows());
             }
         } else if (reply instanceof Reply.Done done
                 && done.sequence() == sequence
@@ -70,7 +140,7 @@ public final class CredentialReader {
                         new Expression.Literal(page.rows().getLast().columns().getFirst())));
             } else {
                 reading = false;
-                credentials.replace(found.accepted());
+                onRead(found);
             }
         }
     }

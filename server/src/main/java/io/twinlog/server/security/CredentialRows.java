@@ -20,7 +20,7 @@ public final class CredentialRows {
     /** Takes rows in the order of their names. An administrator can write anything, and nonsense grants nothing. */
     void add(StoredRow row) {
         List<Value> columns = row.columns();
-        if (columns.size() == 3
+        if (columns.size() >= Credential.TABLE.columns().size()
                 && columns.get(0) instanceof Value.Text(String name)
                 && columns.get(1) instanceof Value.Text(String hash)) {
             int mark = name.indexOf(OLD_TOKEN_MARK);

@@ -16,7 +16,8 @@ public final class Credentials implements Authenticator {
     private List<String> rootHashes = List.of();
     private List<Credential> stored = List.of();
     private Map<String, Credential> byHash = Map.of();
-    private boolean loaded;
+    /** Why none but root is let in, or empty. */
+    private String barred = "this node has not yet read the cluster's credentials";
 
     public Credentials(List<String> rootHashes) {
         replaceRoot(rootHashes);
@@ -32,9 +33,9 @@ public final class Credentials implements Authenticator {
         synchronized (this) {
             Credential credential = byHash.get(hash);
             if (credential == null) {
-                throw loaded
+                throw barred.isEmpty()
                         ? ErrorCode.UNAUTHENTICATED.failure("the token is unknown, or has been revoked")
-                        : ErrorCode.UNAVAILABLE.failure("this node has not yet read the cluster's credentials");
+                        : ErrorCode.UNAVAILABLE.failure(barred);
             }
             GrantedAccess access = new GrantedAccess(credential, this::forget);
             revocations.put(access, onRevoked);
@@ -48,7 +49,14 @@ public final class Credentials implements Authenticator {
 
     public synchronized void replace(List<Credential> credentials) {
         stored = List.copyOf(credentials);
-        loaded = true;
+        barred = "";
+        update();
+    }
+
+    /** Until the next {@link #replace}, every token but root's is sent to another node. */
+    synchronized void bar(String reason) {
+        stored = List.of();
+        barred = reason;
         update();
     }
 

@@ -1,0 +1,39 @@
+package io.twinlog.core.state;
+
+import io.twinlog.protocol.ByteSource;
+import io.twinlog.protocol.Schema;
+import io.twinlog.protocol.Table;
+import org.jspecify.annotations.Nullable;
+
+/** Tells from the publishes alone whether the credentials have changed, so that a node knows it even if it cannot use its disk. */
+public final class CredentialChanges {
+    public static final String TABLE = "_credentials";
+
+    private Schema knownSchema = Schema.EMPTY;
+    private @Nullable Table table;
+    private Object latest = new Object();
+
+    /** Stands for the last change. It equals no other, of this or any other copy of the tables. */
+    public Object latest() {
+        return latest;
+    }
+
+    @SuppressWarnings("ReferenceEquality") // A schema is never changed in place.
+    void onSchema(Schema schema) {
+        if (schema != knownSchema) {
+            Table now = schema.find(TABLE).orElse(null);
+            latest = now == table ? latest : new Object();
+            table = now;
+            knownSchema = schema;
+        }
+    }
+
+    void onWrites(ByteSource writes) {
+        for (Writes write = new Writes(writes); table != null && write.next(); ) {
+            if (write.tableId() == table.id()) {
+                latest = new Object();
+                return;
+            }
+        }
+    }
+}
