@@ -2,11 +2,13 @@ package io.twinlog.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.twinlog.client.Row;
 import io.twinlog.client.Twinlog;
 import io.twinlog.command.ClientOptions;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Table;
+import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Version;
 import io.twinlog.server.json.Json;
 import io.twinlog.server.json.Problem;
@@ -17,6 +19,8 @@ import java.io.InputStream;
 import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -93,6 +97,22 @@ abstract class ClientCommand implements Callable<Integer> {
         if (db.tables().schema().tables().stream().noneMatch(now -> now.id() == table.id())) {
             throw droppedMeanwhile(table);
         }
+    }
+
+    /** A row's values by slot, if it is of this table and still has all of its columns, under whatever names. */
+    static List<Value> valuesAsOf(Table table, Row row) {
+        Table now = row.table();
+        if (now.id() != table.id()) {
+            throw droppedMeanwhile(table);
+        }
+        int slots = Objects.equals(now, table) ? 0 : Math.min(table.slotCount(), now.slotCount());
+        for (int slot = 0; slot < slots; slot++) {
+            if (now.isDropped(slot) && !table.isDropped(slot)) {
+                throw ErrorCode.NO_SUCH_COLUMN.failure(
+                        "the column " + table.columnAt(slot).name() + " was dropped while this command ran");
+            }
+        }
+        return row.stored().columns();
     }
 
     static Failure droppedMeanwhile(Table table) {

@@ -48,7 +48,7 @@ final class ExportCommand extends ClientCommand {
     private final AtomicLong written = new AtomicLong();
 
     private interface RowWriter {
-        void write(Row row) throws IOException;
+        void write(List<Value> bySlot) throws IOException;
     }
 
     @Override
@@ -94,13 +94,13 @@ final class ExportCommand extends ClientCommand {
                     db,
                     table,
                     row -> csv.printRecord(columns.stream()
-                            .map(column -> cell(row.value(column)))
+                            .map(column -> cell(table.valueAt(row, table.slotOf(column))))
                             .toList()));
             csv.flush();
         } else {
             try (JsonGenerator json = Json.generator(to).setRootValueSeparator(null)) {
                 forEachRow(db, table, row -> {
-                    ValueJson.writeRow(table, row.stored().columns(), json);
+                    ValueJson.writeRow(table, row, json);
                     json.writeRaw('\n');
                 });
             }
@@ -117,11 +117,7 @@ final class ExportCommand extends ClientCommand {
         Iterator<Row> rows =
                 db.reads().list(Scan.of(tableName).limit(Limits.SCAN_ROWS)).iterator();
         while (rows.hasNext()) {
-            Row row = rows.next();
-            if (row.table().id() != table.id()) {
-                throw droppedMeanwhile(table);
-            }
-            writer.write(row);
+            writer.write(valuesAsOf(table, rows.next()));
             if (written.incrementAndGet() % Limits.SCAN_ROWS == 0) {
                 flush();
             }

@@ -7,6 +7,7 @@ import io.twinlog.client.Twinlog;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Limits;
+import io.twinlog.protocol.Storage;
 import io.twinlog.protocol.Table;
 import io.twinlog.protocol.Value;
 import io.twinlog.protocol.program.Expression;
@@ -16,6 +17,7 @@ import io.twinlog.server.json.Problem;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -28,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 final class RowLoader {
     private static final int BATCH_ROWS = 500;
     private static final int BATCH_BYTES = 1 << 20;
+    private static final Expression NONE = new Expression.Literal(Value.NULL);
 
     /** Errors that one row of a batch can cause. */
     private static final Set<ErrorCode> ROW_ERRORS =
@@ -90,7 +93,7 @@ final class RowLoader {
     void add(Line line) {
         filling.add(line);
         fillingBytes += line.roughBytes();
-        if (filling.size() == Math.min(BATCH_ROWS, Limits.ARGUMENTS / table.slotCount())
+        if (filling.size() == Math.min(BATCH_ROWS, (Limits.ARGUMENTS - 1) / table.slotCount())
                 || fillingBytes >= BATCH_BYTES) {
             advance();
         }
@@ -143,12 +146,30 @@ final class RowLoader {
         if (!columns.equals(lastColumns)) {
             lastColumns = columns;
             repeated = null;
-            return Prepared.once(program(columns));
+            return guarded(Prepared.once(program(columns)), columns);
         }
         if (repeated == null) {
-            repeated = Prepared.of(program(columns));
+            repeated = guarded(Prepared.of(program(columns)), columns);
         }
         return repeated;
+    }
+
+    /** The file's names stand for the columns that had them when the import began. */
+    private Prepared guarded(Prepared program, List<List<String>> columnsOfRows) {
+        Set<String> names = new LinkedHashSet<>();
+        columnsOfRows.forEach(names::addAll);
+        return program.assuming(table.name(), schema -> {
+            Table now = schema.withId(table.id());
+            if (now == null) {
+                throw ClientCommand.droppedMeanwhile(table);
+            }
+            for (String name : names) {
+                if (!now.columnAt(table.slotOf(name)).name().equals(name)) {
+                    throw ErrorCode.NO_SUCH_COLUMN.failure(
+                            "the column " + name + " was dropped or renamed while this command ran");
+                }
+            }
+        });
     }
 
     private Program program(List<List<String>> columnsOfRows) {
@@ -159,10 +180,14 @@ final class RowLoader {
             for (String column : columns) {
                 values.put(column, new Expression.Argument(argument++));
             }
-            boolean nothingToKeep = operation == Step.RowOperation.UPSERT
+            // A whole row loses its lease and its time to live, as by a put. But a put would wipe a column added since.
+            boolean whole = operation == Step.RowOperation.UPSERT
                     && columns.size() == table.definition().columns().size();
-            steps.add(new Step.Row(
-                    nothingToKeep ? Step.RowOperation.PUT : operation, table.name(), values, null, null, true));
+            if (whole && table.expires()) {
+                values.put(Table.TTL, NONE);
+            }
+            Expression lease = whole && table.definition().storage() == Storage.MEMORY ? NONE : null;
+            steps.add(new Step.Row(operation, table.name(), values, null, lease, true));
         }
         return new Program(steps);
     }

@@ -39,7 +39,7 @@ final class ScanCommand extends RangeCommand {
                 if (options.json()) {
                     print(json -> ValueJson.writeRow(row.table(), row.stored().columns(), json));
                 } else {
-                    text.add(TextValues.cells(row));
+                    text.add(TextValues.cells(table, valuesAsOf(table, row)));
                 }
             }
             if (!options.json()) {

@@ -96,8 +96,13 @@ final class TextValues {
 
     /** For a terminal. */
     static List<String> cells(Row row) {
-        return columnNames(row.table()).stream()
-                .map(column -> Objects.requireNonNullElse(toText(row.value(column)), "(null)"))
+        return cells(row.table(), row.stored().columns());
+    }
+
+    static List<String> cells(Table table, List<Value> bySlot) {
+        return columnNames(table).stream()
+                .map(column ->
+                        Objects.requireNonNullElse(toText(table.valueAt(bySlot, table.slotOf(column))), "(null)"))
                 .toList();
     }
 }

@@ -4,22 +4,28 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.client.Columns;
+import io.twinlog.client.Lease;
 import io.twinlog.client.Row;
 import io.twinlog.client.Scan;
+import io.twinlog.client.Steps;
 import io.twinlog.client.TableBuilder;
 import io.twinlog.client.Twinlog;
 import io.twinlog.launcher.LocalCluster;
 import io.twinlog.protocol.ColumnType;
 import io.twinlog.protocol.Limits;
+import io.twinlog.protocol.TableChange;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.PrintStream;
+import java.io.SequenceInputStream;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.commons.csv.CSVFormat;
@@ -205,5 +211,104 @@ class ExportImportTest {
         Path exported = folder.resolve("exported.TSV");
         assertThat(twinlog("export users " + exported)).isZero();
         assertThat(Files.readString(exported)).startsWith("\"id\"\t\"name\"\t").contains("\"Lovelace, Ada\"");
+    }
+
+    /** The action runs once the command has begun, and before it has read a row. */
+    private static void giveAsInput(String text, Runnable action) {
+        System.setIn(new SequenceInputStream(
+                new ByteArrayInputStream(new byte[0]) {
+                    @Override
+                    public void close() {
+                        action.run();
+                    }
+                },
+                new ByteArrayInputStream(text.replace('~', '\n').getBytes(UTF_8))));
+    }
+
+    @Test
+    void anImportKeepsAColumnThatWasAddedMeanwhile() {
+        giveAsInput("id,name,credit~a,Ada,1~", () -> {
+            db.tables().change("users", TableChange.NONE.add("tier", ColumnType.STRING));
+            db.put("users", Columns.with("id", "a").and("tier", "gold"));
+        });
+        assertThat(twinlog("import users --format csv")).isZero();
+        assertThat(users()).isEqualTo("a/Ada/1/gold");
+    }
+
+    @Test
+    void anImportWritesNothingIntoAColumnThatHasTakenTheNameOfAnother() {
+        giveAsInput("id,name~a,Ada~", ExportImportTest::passOnTheName);
+        assertThat(twinlog("import users --format csv")).isEqualTo(ExitCodes.BAD_INPUT);
+        assertThat(users()).isEmpty();
+    }
+
+    private static void passOnTheName() {
+        db.tables().change("users", TableChange.NONE.rename("name", "former"));
+        db.tables().change("users", TableChange.NONE.add("name", ColumnType.STRING));
+    }
+
+    private int exportTwoPages(Path file, Runnable between) throws IOException {
+        String rows = IntStream.rangeClosed(0, Limits.SCAN_ROWS)
+                .mapToObj(i -> "k" + i + ",kept")
+                .collect(Collectors.joining("~", "id,name~", ""));
+        assertThat(twinlog("import users " + file("pages.csv", rows))).isZero();
+        AtomicBoolean done = new AtomicBoolean();
+        System.setOut(new PrintStream(OutputStream.nullOutputStream()) {
+            @Override
+            public boolean checkError() {
+                if (!done.getAndSet(true)) {
+                    between.run();
+                }
+                return false;
+            }
+        });
+        return twinlog("export users " + file);
+    }
+
+    @Test
+    void anExportKeepsToItsColumnsWhenANamePassesToAnother() throws IOException {
+        Path file = folder.resolve("renamed.csv");
+        assertThat(exportTwoPages(file, ExportImportTest::passOnTheName)).isZero();
+        assertThat(Files.readAllLines(file).stream()
+                        .filter(line -> line.contains("kept"))
+                        .count())
+                .isEqualTo(Limits.SCAN_ROWS + 1);
+    }
+
+    @Test
+    void anExportFailsIfOneOfItsColumnsIsDropped() throws IOException {
+        Runnable drop = () -> db.tables().change("users", TableChange.NONE.drop("name"));
+        assertThat(exportTwoPages(folder.resolve("dropped.jsonl"), drop)).isEqualTo(ExitCodes.BAD_INPUT);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "{\"id\": \"a\", \"level\": -0, \"credit\": -0}",
+                "[{\"id\": \"a\", \"level\": -0, \"credit\": -0}]"
+            })
+    void aDoubleThatIsWrittenAsMinusZeroKeepsItsSign(String content) throws IOException {
+        db.tables().change("users", TableChange.NONE.add("level", ColumnType.DOUBLE));
+        assertThat(twinlog("import users " + file("zero.json", content))).isZero();
+        assertThat(users()).isEqualTo("a/(null)/0/-0.0");
+    }
+
+    @Test
+    void onlyARowThatGivesEveryColumnLosesItsLease() throws IOException {
+        db.tables()
+                .create(TableBuilder.memoryTable("held")
+                        .key("id", ColumnType.STRING)
+                        .column("n", ColumnType.INT64));
+        try (Lease lease = db.leases().hold(Duration.ofMinutes(1), _ -> {})) {
+            Steps steps = new Steps();
+            steps.put("held", Columns.with("id", "a")).lease(lease);
+            steps.put("held", Columns.with("id", "b")).lease(lease);
+            db.run(steps);
+            assertThat(twinlog("import held " + file("held.jsonl", "{\"id\":\"a\"}~{\"id\":\"b\",\"n\":1}")))
+                    .isZero();
+            assertThat(db.reads().list(Scan.of("held")))
+                    .map(row -> row.stored().leaseNumber() != 0)
+                    .containsExactly(true, false);
+        }
     }
 }

@@ -54,7 +54,16 @@ record Calls(
     }
 
     Calls onlyWhile(BooleanSupplier condition) {
-        return new Calls(client, timeoutNanos, epoch, node, condition);
+        return new Calls(client, timeoutNanos, epoch, node, () -> holds(condition));
+    }
+
+    private static boolean holds(BooleanSupplier condition) {
+        try {
+            return condition.getAsBoolean();
+        } catch (Throwable mistake) {
+            report(mistake);
+            return false;
+        }
     }
 
     Driver driver() {
@@ -137,7 +146,11 @@ record Calls(
     /** An application's mistake in a callback must not break the client for its other calls. */
     static void report(Throwable error) {
         Thread thread = Thread.currentThread();
-        thread.getUncaughtExceptionHandler().uncaughtException(thread, error);
+        try {
+            thread.getUncaughtExceptionHandler().uncaughtException(thread, error);
+        } catch (Throwable ofTheHandler) {
+            // The JVM ignores these too.
+        }
     }
 
     private final class Submission extends Call implements Runnable, Warmable {
@@ -191,7 +204,7 @@ record Calls(
 
         @Override
         protected void done(Reply.Done done, Catalog.Names names) {
-            answer(new Result(done, names), null);
+            answer(new Result(done, names, statement()), null);
         }
 
         @Override
@@ -204,7 +217,7 @@ record Calls(
             client.backlog.remove(weight());
             try {
                 callback.onAnswer(result, error);
-            } catch (RuntimeException | Error e) {
+            } catch (Throwable e) {
                 report(e);
             }
         }

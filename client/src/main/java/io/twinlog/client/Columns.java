@@ -60,7 +60,7 @@ public final class Columns {
     }
 
     public Columns and(String column, byte[] value) {
-        return and(column, Value.of(value.clone()));
+        return and(column, Value.of(value));
     }
 
     public Columns and(String column, long value) {

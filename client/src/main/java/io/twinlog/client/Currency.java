@@ -13,7 +13,6 @@ import java.util.Deque;
 final class Currency {
     private static final long READ_TIMEOUT_NANOS = 2000 * Timing.MS;
     private static final int MOST_MARKS = 64;
-    private static final Prepared NOTHING = new Steps().prepare();
 
     private record Mark(Version version, long askedAt) {}
 
@@ -41,7 +40,7 @@ final class Currency {
             asking = true;
             long askedAt = timing.wary();
             reads.run(
-                    NOTHING,
+                    Prepared.NOTHING,
                     Arguments.none(),
                     (result, unusedError) -> mailbox.execute(() -> {
                         asking = false;

@@ -28,7 +28,7 @@ final class Mailbox implements Executor {
         do {
             try {
                 events.remove().run();
-            } catch (RuntimeException | Error e) {
+            } catch (Throwable e) {
                 Calls.report(e);
             }
         } while (unfinished.decrementAndGet() > 0);

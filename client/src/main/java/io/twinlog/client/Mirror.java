@@ -3,7 +3,6 @@ package io.twinlog.client;
 import io.twinlog.client.core.ClientCore;
 import io.twinlog.client.core.Timing;
 import io.twinlog.protocol.ErrorCode;
-import io.twinlog.protocol.Keys;
 import io.twinlog.protocol.Table;
 import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Version;
@@ -56,7 +55,10 @@ public final class Mirror implements AutoCloseable {
         return new Tables(calls).schemaAsync().thenCompose(schema -> {
             Table table = TwinlogException.translating(() -> schema.table(name));
             Mirror mirror = new Mirror(calls, name, prefix);
-            mirror.mailbox.execute(() -> mirror.follow(table));
+            mirror.mailbox.execute(() -> {
+                mirror.follow(table);
+                mirror.awaitFirstFill();
+            });
             return mirror.firstFilled;
         });
     }
@@ -66,12 +68,12 @@ public final class Mirror implements AutoCloseable {
     }
 
     public Optional<Row> get(List<Value> key) {
-        return usableRows().map(copy -> copy.get(Keys.encode(key)));
+        return usableRows().map(copy -> copy.get(key));
     }
 
     /** The rows whose leading key columns have these values, in no promised order. */
     public Collection<Row> withPrefix(List<Value> leading) {
-        return usableRows().map(copy -> copy.withPrefix(Keys.encode(leading))).orElse(List.of());
+        return usableRows().map(copy -> copy.withPrefix(leading)).orElse(List.of());
     }
 
     public Collection<Row> rows() {
@@ -136,6 +138,22 @@ public final class Mirror implements AutoCloseable {
         }
     }
 
+    /** A large table takes as long as it takes, so the timeout counts from the last progress. */
+    private void awaitFirstFill() {
+        MirrorFeed filling = feed;
+        if (firstFilled.isDone() || filling == null) {
+            return;
+        }
+        long left =
+                filling.progressedAt() + calls.timeoutNanos() - calls.timing().now();
+        if (left > 0) {
+            var unused = calls.after(Math.min(left, CHECK_PERIOD_NANOS)).thenRunAsync(this::awaitFirstFill, mailbox);
+        } else {
+            filling.end(TwinlogException.of(
+                    ErrorCode.UNAVAILABLE, "the mirror of " + name + " was not filled in time: no node is feeding it"));
+        }
+    }
+
     private void checkLater() {
         var unused = calls.after(CHECK_PERIOD_NANOS).thenRunAsync(this::check, mailbox);
     }
@@ -189,16 +207,15 @@ public final class Mirror implements AutoCloseable {
                 failure = error;
                 closed = true;
             }
-            rows = null;
+            if (closed || error.code() == ErrorCode.NO_SUCH_TABLE) {
+                rows = null;
+            }
         }
 
-        /** The errors about columns come from a new table that has taken the name. */
+        /** A wrong type comes from a new table that has taken the name. */
         private static boolean mayPass(TwinlogException error) {
             ErrorCode code = error.code();
-            return code.retryable()
-                    || code == ErrorCode.NO_SUCH_TABLE
-                    || code == ErrorCode.NO_SUCH_COLUMN
-                    || code == ErrorCode.WRONG_TYPE;
+            return code.retryable() || code == ErrorCode.NO_SUCH_TABLE || code == ErrorCode.WRONG_TYPE;
         }
     }
 }

@@ -1,12 +1,14 @@
 package io.twinlog.client;
 
 import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.Storage;
 import io.twinlog.protocol.Table;
 import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Version;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +18,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class MirrorFeed {
     private static final int PAGE_ROWS = 5000;
+
+    /** The watch has taken the prefix, so a page gets these errors only if the names in it now mean other columns. */
+    private static final Set<ErrorCode> MISNAMED =
+            Set.of(ErrorCode.NO_SUCH_COLUMN, ErrorCode.WRONG_TYPE, ErrorCode.BAD_REQUEST);
 
     interface Listener {
         /** These rows hold every change up to this version. */
@@ -38,6 +44,14 @@ final class MirrorFeed {
         /** The watch has the last word on these keys, whatever a page says. */
         final Set<RowMap.Key> changed = new HashSet<>();
 
+        /** Its scan names columns, so it holds only while they keep these names. */
+        final Table named =
+                Objects.requireNonNullElse(calls.client().catalog.newest().withId(table.id()), table);
+
+        final Scan.Origin origin = Scan.Origin.of(named, null, 0);
+        final Scan scan =
+                Scan.of(table.name()).prefix(leadingColumns(named, prefix)).limit(PAGE_ROWS);
+
         Version newestPage = Version.ZERO;
         boolean listed;
     }
@@ -47,11 +61,13 @@ final class MirrorFeed {
     private final Mailbox mailbox;
     private final Currency currency;
     private final Listener listener;
-    private final Scan scan;
+    private final List<Value> prefix;
     private RowMap rows;
     private Version watchedThrough = Version.ZERO;
     private @Nullable Listing listing;
     private @Nullable Watch watch;
+    private long progressedAt;
+    private int renamings;
     private boolean everWhole;
     private boolean closed;
 
@@ -62,8 +78,9 @@ final class MirrorFeed {
         this.currency = currency;
         this.listener = listener;
         this.rows = new RowMap(table, calls.client().catalog);
+        this.prefix = prefix;
         this.listing = new Listing();
-        this.scan = Scan.of(table.name()).prefix(leadingColumns(table, prefix)).limit(PAGE_ROWS);
+        this.progressedAt = calls.timing().now();
         var unused = Watch.open(calls, table.name(), prefix, null, mailbox, this::onEvent)
                 .whenCompleteAsync(this::onWatchStarted, mailbox);
     }
@@ -77,6 +94,11 @@ final class MirrorFeed {
             leading = leading.and(table.columnAt(slot).name(), prefix.get(slot));
         }
         return leading;
+    }
+
+    /** When it last got a page, or its watch last moved. */
+    long progressedAt() {
+        return progressedAt;
     }
 
     void close() {
@@ -105,6 +127,7 @@ final class MirrorFeed {
         if (event instanceof WatchEvent.Changes batch) {
             batch.changes().forEach(this::apply);
             watchedThrough = batch.through();
+            progressedAt = calls.timing().now();
             publish();
         } else if (event instanceof WatchEvent.Reset reset) {
             listAgain(reset.start());
@@ -134,7 +157,7 @@ final class MirrorFeed {
         listener.onListing();
         watchedThrough = watchedFrom;
         listing = new Listing();
-        fetch(listing, scan);
+        fetch(listing, listing.scan);
     }
 
     /**
@@ -145,7 +168,7 @@ final class MirrorFeed {
         if (into == listing) {
             long askedAt = calls.timing().wary();
             var unused = new Reads(calls, false)
-                    .scanAsync(next.withOrigin(new Scan.Origin(table.id(), 0)))
+                    .scanAsync(next.withOrigin(into.origin))
                     .whenCompleteAsync(
                             (page, error) -> {
                                 if (into == listing && error == null) {
@@ -161,14 +184,33 @@ final class MirrorFeed {
     private void onPageFailed(Listing into, Scan asked, Throwable cause) {
         if (cause instanceof TwinlogException.Refused && everWhole) {
             var unused = calls.after(calls.timing().longestBackoff()).thenRunAsync(() -> fetch(into, asked), mailbox);
+        } else if (cause instanceof TwinlogException error && MISNAMED.contains(error.code())) {
+            var unused = calls.after(calls.timing().backoff(renamings++))
+                    .thenCompose(due -> new Tables(calls).schemaAsync())
+                    .whenCompleteAsync((schema, failure) -> onSchema(into, asked, schema, failure), mailbox);
         } else {
             end(cause);
         }
     }
 
+    /** The listing's names no longer fit, because the table was replaced or a column of its key renamed. */
+    private void onSchema(Listing into, Scan asked, Schema schema, @Nullable Throwable failure) {
+        if (into != listing) {
+            return;
+        } else if (failure != null) {
+            onPageFailed(into, asked, TwinlogException.unwrap(failure));
+        } else if (schema.withId(table.id()) == null) {
+            end(TwinlogException.of(ErrorCode.NO_SUCH_TABLE, "the table " + table.name() + " was dropped"));
+        } else {
+            listAgain(watchedThrough);
+        }
+    }
+
     private void onPage(Listing into, Page page, long askedAt) {
+        progressedAt = calls.timing().now();
+        renamings = 0;
         if (page.more()) {
-            fetch(into, page.next(scan));
+            fetch(into, page.next(into.scan));
         } else {
             currency.mark(page.version(), askedAt);
         }
@@ -193,7 +235,7 @@ final class MirrorFeed {
         }
     }
 
-    private void end(Throwable cause) {
+    void end(Throwable cause) {
         close();
         listener.onEnded(cause);
     }

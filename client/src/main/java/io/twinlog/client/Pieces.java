@@ -77,12 +77,13 @@ final class Pieces {
             steps.add(new Step.Check(link.arguments));
         }
         Program program = new Program(steps.subList(0, steps.size() - 1));
-        Statement once = Prepared.once(program).statement;
+        Statement last = links.get(links.size() - 1).statement;
+        Statement once = TwinlogException.translating(() -> last.within(program, false));
         boolean kept = hasRoom()
                 && once.bytes() <= MOST_SHAPE_BYTES
                 && program.allSteps().size() <= MOST_SHAPE_STEPS
                 && links.stream().allMatch(link -> link.statement.reused());
-        return kept ? chains.computeIfAbsent(links, unused -> new Statement(program, true)) : once;
+        return kept ? chains.computeIfAbsent(links, unused -> last.within(program, true)) : once;
     }
 
     private boolean hasRoom() {

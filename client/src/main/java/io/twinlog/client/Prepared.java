@@ -1,18 +1,38 @@
 package io.twinlog.client;
 
 import io.twinlog.client.core.Statement;
+import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.program.Program;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A finished program, ready to run with arguments on any client and from any thread. */
 public final class Prepared {
+    /** A program of no steps. Its answer has a version, and comes after the node's schema. */
+    public static final Prepared NOTHING = of(new Program(List.of()));
+
     final Statement statement;
+
+    /** Null unless it assumes something of the schema. */
+    final @Nullable SchemaGuard guard;
 
     /** Set once, by its first keyed call. */
     volatile RequestRecord.@Nullable Keeping keeping;
 
     private Prepared(Program program, boolean reused) {
-        statement = TwinlogException.translating(() -> new Statement(program, reused));
+        this(TwinlogException.translating(() -> new Statement(program, reused)), null);
+    }
+
+    private Prepared(Statement statement, @Nullable SchemaGuard guard) {
+        this.statement = statement;
+        this.guard = guard;
+    }
+
+    static Prepared of(Steps steps, boolean reused) {
+        Program program = steps.toProgram();
+        return new Prepared(TwinlogException.translating(() -> new Statement(program, reused, true)), null);
     }
 
     /** Sent once on each connection that runs it. Throws a {@link TwinlogException} if it is past a limit. */
@@ -23,6 +43,37 @@ public final class Prepared {
     /** Sent whole with each call, so that a program which runs only once takes no room on the node. */
     public static Prepared once(Program program) {
         return new Prepared(program, false);
+    }
+
+    /**
+     * The same program, which {@link Twinlog#run} runs only under a schema that the test accepts. That takes two more steps and
+     * one more argument.
+     *
+     * @param table one that the program uses, and that the test requires to exist
+     * @param test throws a {@link io.twinlog.protocol.Failure}, which becomes the call's error
+     */
+    public Prepared assuming(String table, Consumer<Schema> test) {
+        return new Prepared(statement, new SchemaGuard(statement, table, 0, test));
+    }
+
+    /** The same program, with what another one assumes. */
+    Prepared assumingAs(Prepared other) {
+        return other.guard == null ? this : new Prepared(statement, other.guard.around(statement));
+    }
+
+    /** The same program, which assumes that the earlier pages of its scans can be continued. */
+    public Prepared continuing(Collection<Scan.Origin> origins) {
+        List<Scan.Origin> all = List.copyOf(origins);
+        if (all.isEmpty()) {
+            return this;
+        }
+        long epoch = all.stream()
+                .mapToLong(Scan.Origin::epoch)
+                .filter(each -> each != 0)
+                .min()
+                .orElse(0);
+        Consumer<Schema> test = schema -> all.forEach(origin -> origin.check(schema));
+        return new Prepared(statement, new SchemaGuard(statement, all.get(0).table(), epoch, test));
     }
 
     public Program program() {

@@ -3,14 +3,22 @@ package io.twinlog.client;
 import io.twinlog.protocol.program.Condition;
 import io.twinlog.protocol.program.Step;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** A scan, a count, or a delete by prefix. It finds its rows, or their count, in a {@link Result}. */
 public final class RangeStep {
     final int number;
+    /** Null unless it continues an earlier page. */
+    final Scan.@Nullable Origin origin;
+
+    private final Object builder;
     private final Function<Boolean, Step> stepIfQuiet;
     private boolean quiet;
+    private @Nullable Step built;
 
-    RangeStep(int number, Function<Boolean, Step> stepIfQuiet) {
+    RangeStep(Object builder, int number, Function<Boolean, Step> stepIfQuiet, Scan.@Nullable Origin origin) {
+        this.builder = builder;
+        this.origin = origin;
         this.number = number;
         this.stepIfQuiet = stepIfQuiet;
     }
@@ -23,7 +31,7 @@ public final class RangeStep {
 
     /** The step found at least one row. */
     public Condition found() {
-        return new Condition.Found(number);
+        return new Condition.Found(number, builder);
     }
 
     boolean isQuiet() {
@@ -31,6 +39,14 @@ public final class RangeStep {
     }
 
     Step toStep() {
-        return stepIfQuiet.apply(quiet);
+        Step step = stepIfQuiet.apply(quiet);
+        built = step;
+        return step;
+    }
+
+    /** Null until it is part of a program. */
+    @Nullable
+    Step built() {
+        return built;
     }
 }

@@ -56,19 +56,15 @@ public final class Reads {
     public CompletableFuture<Page> scanAsync(Scan scan) {
         Steps steps = new Steps();
         RangeStep step = steps.scan(scan);
-        return runOnce(steps).thenApply(result -> {
-            if (scan.origin() != null) {
-                checkOrigin(scan, ((StepResult.Rows) result.steps().get(0)).tableId(), result);
-            }
-            return result.page(step);
-        });
+        return runOnce(steps).thenApply(result -> result.page(step));
     }
 
     /**
      * Every row, fetched a page at a time as the stream is used. Each page is a transaction of its own: a row that is
      * there throughout comes exactly once, and one that is added or deleted meanwhile may or may not. (By an index, that
      * holds for rows whose indexed columns do not change.) A reset ends it with {@link TwinlogException.WrongEpoch},
-     * and a drop with {@link ErrorCode#NO_SUCH_TABLE}, even if a new table has taken the name.
+     * and a drop with {@link ErrorCode#NO_SUCH_TABLE}, even if a new table has taken the name. It also fails if its
+     * index is replaced by another, or a column of its order is renamed.
      */
     public Stream<Row> list(Scan scan) {
         Page first = scan(scan);
@@ -91,25 +87,15 @@ public final class Reads {
 
     private CompletableFuture<Long> countOn(Scan scan, long earlier) {
         Steps steps = new Steps();
-        steps.countPage(scan);
+        RangeStep step = steps.countPage(scan);
         return runOnce(steps).thenCompose(result -> {
             StepResult.Tally page = (StepResult.Tally) result.steps().get(0);
-            checkOrigin(scan, page.tableId(), result);
+            long counted = earlier + result.count(step);
             byte[] last = page.last();
             return last == null
-                    ? CompletableFuture.completedFuture(earlier + page.count())
-                    : countOn(scan.after(result.table(page.tableId()), last, result.epoch()), earlier + page.count());
+                    ? CompletableFuture.completedFuture(counted)
+                    : countOn(scan.after(result.tableAsServed(page.tableId()), last, result.epoch()), counted);
         });
-    }
-
-    private static void checkOrigin(Scan scan, int tableId, Result result) {
-        Scan.Origin origin = scan.origin();
-        if (origin != null) {
-            TwinlogException.translating(() -> {
-                origin.check(scan.table(), tableId, result.epoch());
-                return origin;
-            });
-        }
     }
 
     private CompletableFuture<Result> runOnce(Steps steps) {

@@ -21,7 +21,7 @@ final class Reregistration<T> {
     private final Function<T, Arguments> arguments;
     private final CompletableFuture<List<T>> outcome;
     private final List<T> lost = new ArrayList<>();
-    private @Nullable RuntimeException failure;
+    private @Nullable Throwable failure;
     private int inFlight;
 
     Reregistration(
@@ -45,7 +45,7 @@ final class Reregistration<T> {
                 db.run(claim, arguments.apply(item), (result, error) -> onAnswer(item, error));
                 inFlight++;
             }
-        } catch (RuntimeException e) {
+        } catch (Throwable e) {
             failure = e;
         }
         if (inFlight == 0 && failure == null) {

@@ -1,6 +1,7 @@
 package io.twinlog.client;
 
 import io.twinlog.client.core.Catalog;
+import io.twinlog.client.core.Statement;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.Fingerprint;
 import io.twinlog.protocol.Reply;
@@ -9,6 +10,7 @@ import io.twinlog.protocol.StepResult;
 import io.twinlog.protocol.StoredRow;
 import io.twinlog.protocol.Table;
 import io.twinlog.protocol.Version;
+import io.twinlog.protocol.program.Step;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -21,10 +23,18 @@ public final class Result {
 
     private final Reply.Done done;
     private final Catalog.Names names;
+    /** The program that gave it, if that is known. */
+    private final @Nullable Statement statement;
+
     /** Decoded on first use. Threads may race to do it, and get equal immutable lists. */
     private @Nullable List<StepResult> steps;
 
     Result(Reply.Done done, Catalog.Names names) {
+        this(done, names, null);
+    }
+
+    Result(Reply.Done done, Catalog.Names names, @Nullable Statement statement) {
+        this.statement = statement;
         this.done = done;
         this.names = names;
     }
@@ -40,7 +50,7 @@ public final class Result {
 
     /** The row as it was before the step. Empty if there was none, or if the step's branch was not taken. */
     public Optional<Row> row(RowStep step) {
-        return rowOf(find(step.number, step.isQuiet()));
+        return rowOf(find(step.number, step.built(), step.isQuiet()));
     }
 
     Optional<Row> rowOf(@Nullable StepResult step) {
@@ -51,12 +61,12 @@ public final class Result {
 
     /** Whether the step's branch was taken. */
     public boolean ran(RowStep step) {
-        return find(step.number, step.isQuiet()) != null;
+        return find(step.number, step.built(), step.isQuiet()) != null;
     }
 
     /** The rows of a scan. None if its branch was not taken. */
     public Page page(RangeStep scan) {
-        return pageOf(find(scan.number, scan.isQuiet()));
+        return pageOf(find(scan));
     }
 
     Page pageOf(@Nullable StepResult step) {
@@ -71,7 +81,7 @@ public final class Result {
 
     /** How many rows a count found, a delete by prefix removed, or a scan returned. */
     public long count(RangeStep step) {
-        return countOf(find(step.number, step.isQuiet()));
+        return countOf(find(step));
     }
 
     long countOf(@Nullable StepResult step) {
@@ -102,6 +112,21 @@ public final class Result {
         return names.table(id);
     }
 
+    /** The same as the node that answered had it, which is what gave a page its order. */
+    public Table tableAsServed(int id) {
+        return names.tableAsServed(id);
+    }
+
+    /** Throws a {@link TwinlogException} if one of {@link #steps} is a page that does not belong with the earlier ones. */
+    public @Nullable StepResult checked(@Nullable StepResult step, Scan.@Nullable Origin origin) {
+        if (origin != null && step instanceof StepResult.Rows page) {
+            origin.checkPage(page.tableId(), this);
+        } else if (origin != null && step instanceof StepResult.Tally page) {
+            origin.checkPage(page.tableId(), this);
+        }
+        return step;
+    }
+
     public Row toRow(int tableId, StoredRow stored) {
         return new Row(tableId, names, stored);
     }
@@ -116,9 +141,17 @@ public final class Result {
         return Fingerprint.addSchemaRevision(results, names.schema()).toByteArray();
     }
 
-    private @Nullable StepResult find(int number, boolean quiet) {
+    private @Nullable StepResult find(RangeStep step) {
+        // A write has committed by now. Its pages were checked within its transaction.
+        boolean wrote = statement != null && statement.mayWrite();
+        return checked(find(step.number, step.built(), step.isQuiet()), wrote ? null : step.origin);
+    }
+
+    private @Nullable StepResult find(int number, @Nullable Step step, boolean quiet) {
         if (quiet) {
             throw new IllegalArgumentException("step " + number + " is quiet, so it returns nothing");
+        } else if (statement != null && !statement.answersFor(number, step)) {
+            throw new IllegalArgumentException("the handle is of another program than the one that gave this result");
         }
         int at = Collections.binarySearch(steps(), new StepResult.Count(number, 0), BY_STEP);
         return at < 0 ? null : steps().get(at);

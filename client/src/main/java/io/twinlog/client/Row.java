@@ -38,6 +38,10 @@ public final class Row {
         return names.table(tableId);
     }
 
+    Table tableAsServed() {
+        return names.tableAsServed(tableId);
+    }
+
     Row with(Catalog.Names others) {
         return new Row(tableId, others, stored);
     }

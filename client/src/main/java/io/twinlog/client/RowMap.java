@@ -1,8 +1,10 @@
 package io.twinlog.client;
 
 import io.twinlog.client.core.Catalog;
+import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Keys;
 import io.twinlog.protocol.Table;
+import io.twinlog.protocol.Value;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
@@ -37,19 +39,31 @@ final class RowMap {
         }
     }
 
+    private final Table table;
     private final Map<Key, Row> rows;
 
     /** The copy follows the table, so its columns do too. */
     private final Catalog.Names names;
 
     RowMap(Table table, Catalog catalog) {
+        this.table = table;
         names = catalog.newestNames();
         rows = table.keyColumns() == 1 ? new ConcurrentHashMap<>() : new ConcurrentSkipListMap<>();
     }
 
     @Nullable
-    Row get(byte[] key) {
-        return rows.get(new Key(key));
+    Row get(List<Value> key) {
+        if (key.size() < table.keyColumns()) {
+            throw TwinlogException.of(
+                    ErrorCode.BAD_REQUEST,
+                    "the key of table " + table.name() + " needs column "
+                            + names.table(table.id()).columnAt(key.size()).name());
+        }
+        return rows.get(new Key(encode(key)));
+    }
+
+    private byte[] encode(List<Value> leading) {
+        return TwinlogException.translating(() -> Keys.encodePrefix(table, leading));
     }
 
     void put(Row row) {
@@ -60,7 +74,8 @@ final class RowMap {
         rows.remove(Key.of(row));
     }
 
-    Collection<Row> withPrefix(byte[] prefix) {
+    Collection<Row> withPrefix(List<Value> leading) {
+        byte[] prefix = encode(leading);
         if (prefix.length == 0) {
             return Collections.unmodifiableCollection(rows.values());
         }
@@ -68,7 +83,7 @@ final class RowMap {
             return Collections.unmodifiableCollection(ordered.subMap(new Key(prefix), new Key(Keys.endOfPrefix(prefix)))
                     .values());
         }
-        Row row = get(prefix);
+        Row row = rows.get(new Key(prefix));
         return row == null ? List.of() : List.of(row);
     }
 }

@@ -11,15 +11,17 @@ import org.jspecify.annotations.Nullable;
 /** A step on one row. It takes options, feeds later steps, and finds the row as it was in a {@link Result}. */
 public final class RowStep {
     final int number;
+    private final Object builder;
     private final Step.RowOperation operation;
     private final String table;
     private Columns values;
     private @Nullable Columns expected;
     private @Nullable Expression lease;
     private boolean quiet;
-    private boolean built;
+    private @Nullable Step built;
 
-    RowStep(int number, Step.RowOperation operation, String table, Columns values) {
+    RowStep(Object builder, int number, Step.RowOperation operation, String table, Columns values) {
+        this.builder = builder;
         this.number = number;
         this.operation = operation;
         this.table = table;
@@ -72,11 +74,11 @@ public final class RowStep {
 
     /** A column of the row that this step found, or null. */
     public Expression column(String name) {
-        return new Expression.ColumnOf(number, name);
+        return new Expression.ColumnOf(number, name, builder);
     }
 
     public Condition found() {
-        return new Condition.Found(number);
+        return new Condition.Found(number, builder);
     }
 
     public Condition missing() {
@@ -88,14 +90,22 @@ public final class RowStep {
     }
 
     private void requireOpen() {
-        if (built) {
+        if (built != null) {
             throw new IllegalStateException("this step is already prepared or sent, so an option would have no effect");
         }
     }
 
     Step toStep() {
-        built = true;
-        return new Step.Row(
-                operation, table, values.values(), expected == null ? null : expected.values(), lease, quiet);
+        if (built == null) {
+            built = new Step.Row(
+                    operation, table, values.values(), expected == null ? null : expected.values(), lease, quiet);
+        }
+        return built;
+    }
+
+    /** Null until it is part of a program. */
+    @Nullable
+    Step built() {
+        return built;
     }
 }

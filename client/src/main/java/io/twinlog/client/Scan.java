@@ -2,13 +2,17 @@ package io.twinlog.client;
 
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
+import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.Storage;
 import io.twinlog.protocol.Table;
 import io.twinlog.protocol.Value;
 import io.twinlog.protocol.program.Step;
+import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,24 +30,65 @@ public record Scan(
         int limit,
         @Nullable Origin origin) {
     /**
-     * Where the earlier pages came from. A page from anywhere else would end the listing early, or join the rows of two tables.
+     * Where the earlier pages came from. A page from anywhere else, or in another order, would skip rows or join those of two tables.
      *
+     * @param order a checksum of the columns that the pages went by, each with its name and its slot
      * @param epoch zero if the rows outlive a reset
      */
-    public record Origin(int tableId, long epoch) {
-        public static Origin of(Table table, long epoch) {
-            return new Origin(table.id(), table.definition().storage() == Storage.MEMORY ? epoch : 0);
+    public record Origin(String table, @Nullable String index, int tableId, long order, long epoch) {
+        /** Stands for an order that is not known, and so is not checked. */
+        public static final long ANY_ORDER = -1;
+
+        public static Origin of(Table table, @Nullable String index, long epoch) {
+            boolean inMemory = table.definition().storage() == Storage.MEMORY;
+            return new Origin(table.name(), index, table.id(), orderOf(table, index), inMemory ? epoch : 0);
         }
 
-        /** Throws a {@link Failure} unless a page of this table, read in this epoch, belongs with the earlier ones. */
-        public void check(String table, int foundTableId, long foundEpoch) {
+        private static long orderOf(Table table, @Nullable String index) {
+            CRC32 sum = new CRC32();
+            if (index == null || table.index(index).isPresent()) {
+                for (String column : table.orderOf(index)) {
+                    sum.update((table.slotOf(column) + "=" + column + ",").getBytes(StandardCharsets.UTF_8));
+                }
+            }
+            return sum.getValue();
+        }
+
+        /** Throws a {@link Failure} unless the pages can go on under this schema. */
+        public void check(Schema schema) {
+            Table found = schema.table(table);
+            checkTable(found.id());
+            checkOrder(found);
+        }
+
+        void checkPage(int foundTableId, Result page) {
+            TwinlogException.translating(() -> {
+                checkTable(foundTableId);
+                if (epoch != 0 && page.epoch() != epoch) {
+                    throw ErrorCode.WRONG_EPOCH.failure(
+                            "the table " + table + " was emptied by a reset while it was being listed");
+                }
+                checkOrder(page.tableAsServed(foundTableId));
+                return page;
+            });
+        }
+
+        public void checkTable(int foundTableId) {
             if (foundTableId != tableId) {
                 throw ErrorCode.NO_SUCH_TABLE.failure(
                         "the table " + table + " was dropped and made again while it was being listed");
-            } else if (epoch != 0 && foundEpoch != epoch) {
-                throw ErrorCode.WRONG_EPOCH.failure(
-                        "the table " + table + " was emptied by a reset while it was being listed");
             }
+        }
+
+        private void checkOrder(Table found) {
+            if (order == ANY_ORDER || order == orderOf(found, index)) {
+                return;
+            }
+            throw index == null
+                    ? ErrorCode.NO_SUCH_COLUMN.failure(
+                            "a column of the key of table " + table + " was renamed while it was being listed")
+                    : ErrorCode.NO_SUCH_INDEX.failure("the index " + index + " of table " + table
+                            + " was dropped, or a column of its order renamed, while it was being listed");
         }
     }
 
@@ -84,7 +129,7 @@ public record Scan(
     }
 
     Scan after(Row last, long epoch) {
-        Table of = last.table();
+        Table of = last.tableAsServed();
         Set<String> ordering = new LinkedHashSet<>();
         if (index != null) {
             ordering.addAll(of.index(index)
@@ -95,10 +140,11 @@ public record Scan(
         }
         ordering.addAll(of.definition().key());
         Columns position = Columns.NONE;
+        List<Value> values = last.stored().columns();
         for (String column : ordering) {
-            position = position.and(column, last.value(column));
+            position = position.and(column, of.valueAt(values, of.slotOf(column)));
         }
-        return new Scan(table, index, prefix, from, to, position, limit, Origin.of(of, epoch));
+        return new Scan(table, index, prefix, from, to, position, limit, Origin.of(of, index, epoch));
     }
 
     Scan withOrigin(Origin required) {
@@ -112,7 +158,7 @@ public record Scan(
                 TwinlogException.translating(() -> of.positionOf(index, last)).entrySet()) {
             position = position.and(column.getKey(), column.getValue());
         }
-        return new Scan(table, index, prefix, from, to, position, limit, Origin.of(of, epoch));
+        return new Scan(table, index, prefix, from, to, position, limit, Origin.of(of, index, epoch));
     }
 
     Step.Scan toStep(boolean quiet) {

@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Builds a one-shot transaction: steps that run in order, in one round trip. A row step returns the row as it was
@@ -19,13 +20,21 @@ public final class Steps {
     /** The branch being written. Steps are made last, since their handles take options after they are added. */
     private List<Supplier<Step>> block = new ArrayList<>();
 
+    /** What its handles know it by. */
+    private final Object identity = new Object();
+
+    private final List<Scan.Origin> continued = new ArrayList<>(0);
     private int count;
+
+    /** How many of the outermost steps came from a finished program. */
+    private int inherited;
 
     /** Further steps for a finished program. */
     static Steps after(Program program) {
         Steps steps = new Steps();
         program.steps().forEach(step -> steps.block.add(() -> step));
         steps.count = program.allSteps().size();
+        steps.inherited = program.steps().size();
         return steps;
     }
 
@@ -58,7 +67,7 @@ public final class Steps {
         return row(RowOperation.UPSERT, table, keyAndChanges);
     }
 
-    /** Adds to a number. A missing row or a null counts as zero. */
+    /** Adds to a number. A missing row starts from the column's default, and a null counts as zero. */
     public RowStep add(String table, Columns key, String column, Expression amount) {
         return upsert(table, key.and(column, Terms.sum(new Expression.ColumnOf(count, column), amount)));
     }
@@ -84,7 +93,7 @@ public final class Steps {
     }
 
     public RangeStep scan(Scan scan) {
-        return range(scan::toStep);
+        return range(scan::toStep, scan.origin());
     }
 
     /** Counts all the rows within a scan's bounds, whatever its limit. It fails past the rows that one request may read. */
@@ -93,12 +102,12 @@ public final class Steps {
     }
 
     RangeStep countPage(Scan scan) {
-        return range(quiet -> new Step.Count(scan.toStep(quiet)));
+        return range(quiet -> new Step.Count(scan.toStep(quiet)), scan.origin());
     }
 
     /** Deletes every row whose leading key columns have these values. */
     public RangeStep deletePrefix(String table, Columns prefix) {
-        return range(quiet -> new Step.DeletePrefix(table, prefix.values(), quiet));
+        return range(quiet -> new Step.DeletePrefix(table, prefix.values(), quiet), null);
     }
 
     /** The steps that {@code then} adds run only if the condition holds. */
@@ -128,11 +137,17 @@ public final class Steps {
 
     /** For a program that runs many times: it is sent once, and each call then carries only its arguments. */
     public Prepared prepare() {
-        return Prepared.of(toProgram());
+        return Prepared.of(this, true).continuing(continued);
+    }
+
+    Prepared once() {
+        return Prepared.of(this, false).continuing(continued);
     }
 
     public Program toProgram() {
-        return new Program(build(block));
+        List<Step> steps = build(block);
+        new References(identity).check(steps.subList(inherited, steps.size()));
+        return new Program(steps);
     }
 
     int count() {
@@ -140,13 +155,16 @@ public final class Steps {
     }
 
     private RowStep row(RowOperation operation, String table, Columns values) {
-        RowStep step = new RowStep(count, operation, table, values);
+        RowStep step = new RowStep(identity, count, operation, table, values);
         append(step::toStep);
         return step;
     }
 
-    private RangeStep range(Function<Boolean, Step> stepIfQuiet) {
-        RangeStep step = new RangeStep(count, stepIfQuiet);
+    private RangeStep range(Function<Boolean, Step> stepIfQuiet, Scan.@Nullable Origin origin) {
+        if (origin != null) {
+            continued.add(origin);
+        }
+        RangeStep step = new RangeStep(identity, count, stepIfQuiet, origin);
         append(step::toStep);
         return step;
     }

@@ -42,7 +42,7 @@ final class TokenSource implements Supplier<String> {
                 last = token;
             }
             return last;
-        } catch (RuntimeException unavailable) {
+        } catch (Throwable unavailable) {
             return last;
         }
     }

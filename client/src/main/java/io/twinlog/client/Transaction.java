@@ -54,7 +54,7 @@ public final class Transaction {
 
     public CompletableFuture<Page> scanAsync(Scan scan) {
         open().scan(scan);
-        return fetch().thenApply(result -> result.pageOf(resultOfRead(result)));
+        return fetch().thenApply(result -> result.pageOf(result.checked(resultOfRead(result), scan.origin())));
     }
 
     /** All the rows within a scan's bounds, whatever its limit. They are guarded as a scan's are. */
@@ -64,7 +64,7 @@ public final class Transaction {
 
     public CompletableFuture<Long> countAsync(Scan scan) {
         open().count(scan);
-        return fetch().thenApply(result -> result.countOf(resultOfRead(result)));
+        return fetch().thenApply(result -> result.countOf(result.checked(resultOfRead(result), scan.origin())));
     }
 
     public RowStep put(String table, Columns row) {
@@ -155,7 +155,7 @@ public final class Transaction {
     }
 
     private Piece takeUnsent() {
-        // A program past a limit stays unsent, so that the commit fails too and leaves out none of the writes.
+        // A program that is refused here stays unsent, so that the commit fails too and leaves out none of the writes.
         Piece piece = calls.client().pieces.of(unsent.toProgram().steps());
         unsent = new Steps();
         return piece;

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.BooleanSupplier;
@@ -66,7 +67,7 @@ public final class Twinlog implements AutoCloseable {
 
     /**
      * A view whose writes are not sent, nor sent again after a failover, once the condition is false. It is asked on the
-     * event thread. A call that was never sent fails as not applied, and any other with an unknown outcome.
+     * event thread, and one that throws counts as false. A call that was never sent fails as not applied, and any other with an unknown outcome.
      */
     public Twinlog onlyWhile(BooleanSupplier wanted) {
         return new Twinlog(calls.onlyWhile(wanted));
@@ -106,11 +107,17 @@ public final class Twinlog implements AutoCloseable {
     }
 
     public CompletableFuture<Result> runAsync(Prepared program, Arguments arguments) {
-        return calls.call(command(program, arguments), program.statement, program.mayWrite(), calls.terms());
+        return program.guard == null
+                ? calls.call(command(program, arguments), program.statement, program.mayWrite(), calls.terms())
+                : program.guard.run(calls, arguments.copy());
     }
 
     public void run(Prepared program, Arguments arguments, Callback callback) {
-        calls.submit(command(program, arguments), program.statement, program.mayWrite(), calls.terms(), callback);
+        if (program.guard == null) {
+            calls.submit(command(program, arguments), program.statement, program.mayWrite(), calls.terms(), callback);
+        } else {
+            program.guard.run(calls, arguments.copy(), callback);
+        }
     }
 
     /** Runs steps that take no arguments, without preparing them. */
@@ -119,7 +126,7 @@ public final class Twinlog implements AutoCloseable {
     }
 
     public CompletableFuture<Result> runAsync(Steps steps) {
-        return runAsync(Prepared.once(steps.toProgram()), Arguments.none());
+        return runAsync(steps.once(), Arguments.none());
     }
 
     private static Command command(Prepared program, Arguments arguments) {
@@ -186,7 +193,7 @@ public final class Twinlog implements AutoCloseable {
 
     /** A local copy of the rows whose leading key columns have the prefix's values. */
     public CompletableFuture<Mirror> mirrorAsync(String table, List<Value> prefix) {
-        return Mirror.open(calls.inEpoch(0), table, prefix);
+        return Mirror.open(calls.inEpoch(0), table, List.copyOf(prefix));
     }
 
     /**
@@ -201,6 +208,9 @@ public final class Twinlog implements AutoCloseable {
 
     public <T> CompletableFuture<List<T>> reregisterAsync(
             long epoch, Prepared claim, Iterable<T> items, Function<T, Arguments> arguments) {
+        if (epoch <= 0) {
+            throw new IllegalArgumentException("there is no epoch " + epoch + "; take one from epoch() or onNewEpoch");
+        }
         CompletableFuture<List<T>> lost = calls.promise();
         calls.driver().execute(new Reregistration<>(inEpoch(epoch), claim, items.iterator(), arguments, lost)::advance);
         return lost.exceptionallyCompose(error -> {
@@ -213,9 +223,19 @@ public final class Twinlog implements AutoCloseable {
         });
     }
 
-    /** The newest epoch that any node has told of, or zero before the first has. */
+    /** The newest epoch that any node has told of. Until the first has, this is a blocking call, which asks one. */
     public long epoch() {
-        return calls.core().epoch();
+        return lastKnownEpoch()
+                .orElseGet(() -> inEpoch(0)
+                        .staleReads()
+                        .run(Prepared.NOTHING, Arguments.none())
+                        .epoch());
+    }
+
+    /** The same without asking. It is empty until a node has told of one. */
+    public OptionalLong lastKnownEpoch() {
+        long epoch = calls.core().epoch();
+        return epoch == 0 ? OptionalLong.empty() : OptionalLong.of(epoch);
     }
 
     /** Tells the listener of each reset from now on, even while this client is idle. It may block. */

@@ -179,7 +179,9 @@ class FailoverTest extends ScriptedTest {
         cluster.kill(A);
         cluster.elect(B);
         cluster.pass(1);
-        assertThat(failure(write(db)).code()).isEqualTo(ErrorCode.INCOMPATIBLE);
+        assertThat(failure(write(db)))
+                .isInstanceOf(TwinlogException.Refused.class)
+                .hasMessageContaining("another cluster");
         assertThat(cluster.calls).isEmpty();
     }
 

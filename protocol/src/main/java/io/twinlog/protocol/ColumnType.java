@@ -19,4 +19,9 @@ public enum ColumnType {
     public String label() {
         return name().toLowerCase(Locale.ROOT);
     }
+
+    /** An int64 is accepted for a double. Any other value stays as it is. */
+    Value widen(Value value) {
+        return this == DOUBLE && value instanceof Value.Int64 whole ? Value.of((double) whole.value()) : value;
+    }
 }

@@ -1,5 +1,6 @@
 package io.twinlog.protocol;
 
+import io.twinlog.protocol.wire.Texts;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -22,6 +23,27 @@ public final class Keys {
         for (int at = 0; at < values.length; at = Values.end(values, at)) {
             append(values, at, key);
         }
+        return key.toByteArray();
+    }
+
+    /** Leading columns of a table's key, taken as a program takes them. Throws a {@link Failure} if they do not fit it. */
+    public static byte[] encodePrefix(Table table, List<Value> leading) {
+        if (leading.size() > table.keyColumns()) {
+            throw ErrorCode.BAD_REQUEST.failure("the prefix has more columns than the key of table " + table.name());
+        }
+        ByteSink key = new ByteSink();
+        for (int slot = 0; slot < leading.size(); slot++) {
+            ColumnType type = table.columnAt(slot).type();
+            if (leading.get(slot) instanceof Value.Text text) {
+                Texts.requireWellFormed(text.value());
+            }
+            byte[] value = Values.encode(List.of(type.widen(leading.get(slot))));
+            if (value[0] != type.tag()) {
+                throw table.wrongType(slot, value[0]);
+            }
+            append(value, 0, key);
+        }
+        Failure.checkLimit(key.size(), Limits.KEY_BYTES, "bytes in a key");
         return key.toByteArray();
     }
 

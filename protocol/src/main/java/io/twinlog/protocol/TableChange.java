@@ -8,7 +8,8 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
- * A change of a table's columns, made as one: first the drops, then the additions, then the new names. Start from {@link #NONE}.
+ * A change of a table's columns, made as one: first the drops, then the additions, then the new names. An addition
+ * under a name that the change takes from a column comes last. Start from {@link #NONE}.
  *
  * @param renames from the old name to the new
  */
@@ -62,10 +63,25 @@ public record TableChange(List<String> drops, List<Addition> additions, Map<Stri
         for (String column : drops) {
             changed = dropped(changed, column);
         }
+        List<Addition> underFreedNames = new ArrayList<>();
         for (Addition addition : additions) {
+            String name = addition.column().name();
+            if (renames.containsKey(name) && has(changed, name)) {
+                underFreedNames.add(addition);
+            } else {
+                changed = added(changed, addition);
+            }
+        }
+        changed = renamed(changed, renames);
+        for (Addition addition : underFreedNames) {
             changed = added(changed, addition);
         }
-        return renamed(changed, renames);
+        return changed;
+    }
+
+    private static boolean has(Table table, String name) {
+        return table.definition().columns().stream()
+                .anyMatch(column -> column.name().equals(name));
     }
 
     private static Table dropped(Table table, String name) {
@@ -86,7 +102,7 @@ public record TableChange(List<String> drops, List<Addition> additions, Map<Stri
         Column column = addition.column();
         TableDefinition.validateName("column", column.name());
         Value initial = fitted(addition);
-        if (table.definition().columns().stream().noneMatch(old -> old.name().equals(column.name()))) {
+        if (!has(table, column.name())) {
             Failure.checkLimit(
                     table.slotCount() + 1L, Limits.COLUMNS, "columns in a table, with those that were dropped");
             return table.withColumn(column, initial);
@@ -103,9 +119,7 @@ public record TableChange(List<String> drops, List<Addition> additions, Map<Stri
 
     private static Value fitted(Addition addition) {
         Column column = addition.column();
-        Value initial = addition.initial() instanceof Value.Int64 whole && column.type() == ColumnType.DOUBLE
-                ? Value.of((double) whole.value())
-                : addition.initial();
+        Value initial = column.type().widen(addition.initial());
         byte[] encoded = Values.encode(List.of(initial));
         if (encoded[0] != Values.NULL && encoded[0] != column.type().tag()) {
             throw ErrorCode.WRONG_TYPE.failure("the default of column " + column.name() + " must be "

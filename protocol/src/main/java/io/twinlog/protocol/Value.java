@@ -12,7 +12,12 @@ public sealed interface Value {
 
     record Text(String value) implements Value {}
 
+    /** It keeps a copy of the array, which the caller may then use again. */
     record Bytes(byte[] value) implements Value {
+        public Bytes {
+            value = value.clone();
+        }
+
         @Override
         public boolean equals(@Nullable Object other) {
             return other instanceof Bytes bytes && Arrays.equals(value, bytes.value);

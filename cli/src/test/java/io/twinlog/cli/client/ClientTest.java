@@ -320,4 +320,13 @@ class ClientTest {
         }
         assertThat(db.get("crowd", with("id", 1)).orElseThrow().getLong("n")).isEqualTo(1000);
     }
+
+    @Test
+    void aClientThatHasJustConnectedGivesTheClustersEpoch() {
+        long epoch = db.run(new Steps()).epoch();
+        try (Twinlog fresh =
+                Twinlog.options(cluster.seatAddresses()).timeout(PATIENCE).connect()) {
+            assertThat(fresh.epoch()).isEqualTo(epoch);
+        }
+    }
 }

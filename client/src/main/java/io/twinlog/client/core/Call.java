@@ -126,6 +126,10 @@ public abstract class Call extends Flight {
         return statement != null ? statement.needsVersion3() : command instanceof Command.ChangeTable;
     }
 
+    protected final @Nullable Statement statement() {
+        return statement;
+    }
+
     protected final int bytes() {
         return bytes;
     }
@@ -188,7 +192,7 @@ public abstract class Call extends Flight {
     /** A node that is behind the schema which the caller knew gives old values, but under the names that the caller means. */
     final void onDone(Reply.Done done, Connection from, Catalog catalog) {
         Schema last = from.schema().revision() > sentUnder.revision() ? from.schema() : sentUnder;
-        done(done, catalog.namesBetween(resent ? sentUnder : last, last));
+        done(done, catalog.namesBetween(resent ? sentUnder : last, last, from.schema()));
     }
 
     void fail(ErrorCode code, String message) {

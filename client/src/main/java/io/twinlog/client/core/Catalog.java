@@ -71,12 +71,12 @@ public final class Catalog {
 
     /** Names the columns of rows that were made under this schema. */
     public Names namesOf(Schema schema) {
-        return new Names(schema, schema);
+        return new Names(schema, schema, schema);
     }
 
     /** For an answer that was lost and asked for again, and so may have been made under any schema from the first to the last. */
-    Names namesBetween(Schema first, Schema last) {
-        return new Names(first, last);
+    Names namesBetween(Schema first, Schema last, Schema served) {
+        return new Names(first, last, served);
     }
 
     /** Stored rows hold no names of columns, and a name can pass from one column to another. So each answer keeps its own. */
@@ -84,13 +84,22 @@ public final class Catalog {
         private final Schema first;
         private final Schema last;
 
-        private Names(Schema first, Schema last) {
+        private final Schema served;
+
+        private Names(Schema first, Schema last, Schema served) {
+            this.served = served;
             this.first = first;
             this.last = last;
         }
 
         public Schema schema() {
             return last;
+        }
+
+        /** The table as the node that answered had it. After a stale read, that may be older than the names. */
+        public Table tableAsServed(int id) {
+            Table table = served.withId(id);
+            return table != null ? table : table(id);
         }
 
         /** @throws IllegalStateException if the client cannot know its columns */

@@ -183,18 +183,30 @@ final class Nodes {
         }
     }
 
-    /** Set if no node is left to try and one of them turned this client away, so that waiting is of no use. */
+    /**
+     * Set if no node is left to try, and enough of them turned this client away that waiting is of no use. One node may not have
+     * heard of a new token, so that takes a majority of the seats, or of the addresses before the seats are known. A stranger
+     * says nothing of the cluster that the client has met, so strangers count only if no seat is merely out of reach.
+     */
     Reply.@Nullable Rejected finalRejection() {
         Reply.Rejected found = null;
+        int asked = 0;
+        int refusing = 0;
+        int strangers = 0;
         for (Node node : byAddress.values()) {
             if (node.problem == null) {
                 return null;
+            } else if (!seats.isEmpty() && !seats.contains(node.address)) {
+                continue;
             }
+            asked++;
             if (node.rejection != null && !node.rejection.code().retryable()) {
                 found = new Reply.Rejected(node.rejection.code(), node.address + ": " + node.rejection.message());
+                refusing++;
+                strangers += clusterId != 0 && found.code() == ErrorCode.INCOMPATIBLE ? 1 : 0;
             }
         }
-        return found;
+        return refusing == asked || 2 * (refusing - strangers) > asked ? found : null;
     }
 
     String problems() {

@@ -5,6 +5,8 @@ import io.twinlog.protocol.program.Expression;
 import io.twinlog.protocol.program.Program;
 import io.twinlog.protocol.program.Step;
 import io.twinlog.protocol.wire.ProgramEncoder;
+import java.util.List;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -12,10 +14,14 @@ import org.jspecify.annotations.Nullable;
 public final class Statement {
     private final Program program;
     private final Command.ProgramRef inline;
+    /** The steps after its last check, by their numbers. Only they have results. */
+    private final List<Step> answering;
+
     private final int bytes;
     private final int steps;
     private final boolean mayWrite;
     private final boolean reused;
+    private final boolean hasHandles;
     private final boolean needsVersion3;
 
     /** Made on first use. Threads may race to do it, and get equal strings. */
@@ -23,13 +29,25 @@ public final class Statement {
 
     /** Throws a {@link io.twinlog.protocol.Failure} past a limit. A reused one is prepared on each connection. */
     public Statement(Program program, boolean reused) {
+        this(program, reused, false);
+    }
+
+    /** @param hasHandles whether its steps are just as a builder made them, and not made or rewritten by a caller */
+    public Statement(Program program, boolean reused, boolean hasHandles) {
+        this.hasHandles = hasHandles;
         this.program = program;
         this.inline = new Command.ProgramRef(0, program);
         this.bytes = ProgramEncoder.encode(program).length;
-        this.steps = reused ? program.allSteps().size() : 0;
+        List<Step> all = program.allSteps();
+        int first = all.size();
+        while (first > 0 && !(all.get(first - 1) instanceof Step.Check)) {
+            first--;
+        }
+        this.answering = all.subList(first, all.size());
+        this.steps = reused ? all.size() : 0;
         this.mayWrite = program.mayWrite();
         this.reused = reused;
-        this.needsVersion3 = program.allSteps().stream().anyMatch(Statement::needsVersion3);
+        this.needsVersion3 = all.stream().anyMatch(Statement::needsVersion3);
     }
 
     private static boolean needsVersion3(Step step) {
@@ -57,6 +75,16 @@ public final class Statement {
 
     public Program program() {
         return program;
+    }
+
+    /** The statement of a larger program, in which this one's steps keep their numbers. */
+    public Statement within(Program larger, boolean largerIsReused) {
+        return new Statement(larger, largerIsReused, hasHandles);
+    }
+
+    /** Whether the result of this number may come from that step, or from one that is just the same. */
+    public boolean answersFor(int number, @Nullable Step step) {
+        return !hasHandles || (number < answering.size() && Objects.equals(answering.get(number), step));
     }
 
     public Command.ProgramRef inline() {

@@ -65,7 +65,7 @@ final class EventLoop extends Thread {
     private boolean behind;
 
     EventLoop(int number) {
-        super("twinlog-client-" + number);
+        super(outermostGroup(), null, "twinlog-client-" + number, 0, false);
         setDaemon(true);
         try {
             selector = Selector.open();
@@ -73,6 +73,15 @@ final class EventLoop extends Thread {
             throw new UncheckedIOException(e);
         }
         bell = new Doorbell(this, selector);
+    }
+
+    /** Threads that all clients share must not report their errors to the group of whoever needed them first. */
+    static ThreadGroup outermostGroup() {
+        ThreadGroup group = Thread.currentThread().getThreadGroup();
+        while (group.getParent() != null) {
+            group = group.getParent();
+        }
+        return group;
     }
 
     void execute(Runnable task) {

@@ -12,8 +12,6 @@ import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.Table;
-import io.twinlog.protocol.Value;
-import io.twinlog.protocol.Values;
 import io.twinlog.protocol.Version;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -67,7 +65,7 @@ public final class Watches implements AutoCloseable {
     /** Answers the call, or throws a {@link Failure}. This node must have applied all that was acknowledged before it. */
     public void start(ClientConnection connection, long sequence, Command.Watch command, Schema schema) {
         Table table = schema.table(command.table());
-        byte[] prefix = encodePrefix(table, command.prefix());
+        byte[] prefix = Keys.encodePrefix(table, command.prefix());
         Version after = command.after() == null ? applied : command.after();
         if (after.compareTo(applied) > 0) {
             throw ErrorCode.BAD_REQUEST.failure("version " + after + " is in the future; the latest is " + applied);
@@ -94,21 +92,6 @@ public final class Watches implements AutoCloseable {
             watch.nextRecord = history.firstAfter(after.position());
             behind.add(watch);
         }
-    }
-
-    private static byte[] encodePrefix(Table table, List<Value> prefix) {
-        if (prefix.size() > table.keyColumns()) {
-            throw ErrorCode.BAD_REQUEST.failure("the prefix has more columns than the key of table " + table.name());
-        }
-        for (int slot = 0; slot < prefix.size(); slot++) {
-            int tag = Values.encode(List.of(prefix.get(slot)))[0];
-            if (tag != table.columnAt(slot).type().tag()) {
-                throw table.wrongType(slot, tag);
-            }
-        }
-        byte[] encoded = Keys.encode(prefix);
-        Failure.checkLimit(encoded.length, Limits.KEY_BYTES, "bytes in a key");
-        return encoded;
     }
 
     public void cancel(ClientConnection connection, long sequence) {

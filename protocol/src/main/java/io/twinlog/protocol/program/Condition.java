@@ -1,11 +1,30 @@
 package io.twinlog.protocol.program;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The test of a branch. */
 public sealed interface Condition {
-    /** An earlier step ran and found at least one row. */
-    record Found(int step) implements Condition {}
+    /**
+     * An earlier step ran and found at least one row.
+     *
+     * @param builder as in {@link Expression.ColumnOf}
+     */
+    record Found(int step, @Nullable Object builder) implements Condition {
+        public Found(int step) {
+            this(step, null);
+        }
+
+        @Override
+        public boolean equals(@Nullable Object other) {
+            return other instanceof Found that && step == that.step;
+        }
+
+        @Override
+        public int hashCode() {
+            return step;
+        }
+    }
 
     /** Null equals only null, and is less than every other value. */
     record Compare(Expression left, Relation relation, Expression right) implements Condition {}

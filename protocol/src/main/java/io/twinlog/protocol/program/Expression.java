@@ -1,6 +1,7 @@
 package io.twinlog.protocol.program;
 
 import io.twinlog.protocol.Value;
+import org.jspecify.annotations.Nullable;
 
 /** A value that a step computes. An int64 is accepted where a double is wanted. */
 public sealed interface Expression {
@@ -11,9 +12,25 @@ public sealed interface Expression {
 
     /**
      * A column of the row that an earlier row step found, or that this step finds if it is an update or upsert. Null
-     * if there was no row or the step did not run.
+     * if the step did not run or found no row, except that an upsert sees the defaults of the row that it makes.
+     *
+     * @param builder whatever gave the step its number, if that wants to know its own. It is neither sent nor compared
      */
-    record ColumnOf(int step, String column) implements Expression {}
+    record ColumnOf(int step, String column, @Nullable Object builder) implements Expression {
+        public ColumnOf(int step, String column) {
+            this(step, column, null);
+        }
+
+        @Override
+        public boolean equals(@Nullable Object other) {
+            return other instanceof ColumnOf that && step == that.step && column.equals(that.column);
+        }
+
+        @Override
+        public int hashCode() {
+            return 31 * step + column.hashCode();
+        }
+    }
 
     /** The sum of two numbers. Null counts as zero. An int64 that overflows fails the transaction. */
     record Sum(Expression left, Expression right) implements Expression {}

@@ -56,12 +56,17 @@ class LoopDriver implements Driver {
         }
     }
 
+    /** A thread that ends cancels its timers. Calls may be waiting for them, so they run early instead. */
     @Override
     public void schedule(long delayNanos, Runnable task) {
         if (thread.isShuttingDown()) {
             execute(task);
         } else {
-            var _ = thread.schedule(task, delayNanos, TimeUnit.NANOSECONDS);
+            var _ = thread.schedule(task, delayNanos, TimeUnit.NANOSECONDS).addListener(timer -> {
+                if (timer.isCancelled()) {
+                    execute(task);
+                }
+            });
         }
     }
 

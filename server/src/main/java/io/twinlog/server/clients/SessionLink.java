@@ -48,13 +48,18 @@ final class SessionLink extends BatchingLink {
         worker.execute(workerEnd::hangUp);
     }
 
-    /** A session writes only whole frames. */
+    /** A session writes only whole frames. No reply may be skipped, so one that cannot be taken ends the link, as on a socket. */
     private void deliverAll(List<byte[]> written) {
-        for (byte[] frames : written) {
-            for (ByteSource in = new ByteSource(frames); in.hasRemaining(); ) {
-                deliver(in.readSlice(in.readInt()));
+        try {
+            for (byte[] frames : written) {
+                for (ByteSource in = new ByteSource(frames); in.hasRemaining(); ) {
+                    deliver(in.readSlice(in.readInt()));
+                }
+                undeliveredBytes.addAndGet(-frames.length);
             }
-            undeliveredBytes.addAndGet(-frames.length);
+        } catch (RuntimeException | Error e) {
+            fail("a reply could not be taken: " + e);
+            throw e;
         }
     }
 

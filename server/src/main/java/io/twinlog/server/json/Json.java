@@ -16,6 +16,7 @@ import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import com.fasterxml.jackson.core.util.JsonRecyclerPools;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.IntNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.twinlog.protocol.ErrorCode;
@@ -59,6 +60,20 @@ public final class Json {
     @FunctionalInterface
     public interface Output {
         void writeTo(JsonGenerator out) throws IOException;
+    }
+
+    /** Go and jq write a double's negative zero as {@code -0}, which is also a way to write the integer. */
+    private static final class MinusZero extends IntNode {
+        private static final long serialVersionUID = 1;
+
+        MinusZero() {
+            super(0);
+        }
+
+        @Override
+        public double doubleValue() {
+            return -0.0;
+        }
     }
 
     private Json() {}
@@ -145,7 +160,10 @@ public final class Json {
             case VALUE_STRING -> nodes.textNode(parser.getText());
             case VALUE_NUMBER_INT ->
                 switch (parser.getNumberType()) {
-                    case INT -> nodes.numberNode(parser.getIntValue());
+                    case INT ->
+                        parser.getIntValue() == 0 && parser.getText().startsWith("-")
+                                ? new MinusZero()
+                                : nodes.numberNode(parser.getIntValue());
                     case LONG -> nodes.numberNode(parser.getLongValue());
                     default -> nodes.numberNode(parser.getBigIntegerValue());
                 };

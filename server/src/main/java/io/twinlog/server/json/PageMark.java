@@ -3,25 +3,28 @@ package io.twinlog.server.json;
 import io.twinlog.client.Scan;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
-/** The field of a scan's {@code next} that ties the following page to the same table and, in memory, the same epoch. */
+/** The field of a scan's {@code next} that ties the following page to the same table, the same order and, in memory, the same epoch. */
 final class PageMark {
     /** No column can have this name. */
     static final String FIELD = "$of";
 
-    private static final Pattern FORM = Pattern.compile("([0-9]{1,9})@([0-9]{1,18})");
+    /** A node of 0.4.0 leaves the order out. */
+    private static final Pattern FORM = Pattern.compile("([0-9]{1,9})@([0-9]{1,18})(?:/([0-9]{1,10}))?");
 
     private PageMark() {}
 
     static String write(Scan.Origin origin) {
-        return origin.tableId() + "@" + origin.epoch();
+        return origin.tableId() + "@" + origin.epoch() + "/" + origin.order();
     }
 
-    static Scan.Origin read(Input mark) {
+    static Scan.Origin read(Input mark, String table, @Nullable String index) {
         Matcher parts = FORM.matcher(mark.text());
         if (!parts.matches()) {
             throw mark.expected("the value from the page before");
         }
-        return new Scan.Origin(Integer.parseInt(parts.group(1)), Long.parseLong(parts.group(2)));
+        long order = parts.group(3) == null ? Scan.Origin.ANY_ORDER : Long.parseLong(parts.group(3));
+        return new Scan.Origin(table, index, Integer.parseInt(parts.group(1)), order, Long.parseLong(parts.group(2)));
     }
 }

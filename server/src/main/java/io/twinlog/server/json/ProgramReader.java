@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Turns the {@code steps} of a JSON transaction into a program and its arguments. */
 public final class ProgramReader {
@@ -155,24 +156,25 @@ public final class ProgramReader {
 
     private Step.Scan scan(Input step, int number, long usualLimit, int mostRows) {
         Table table = table(step, number);
-        Input index = step.optional("index");
+        Input indexField = step.optional("index");
+        String index = indexField == null ? null : indexField.text();
         long limit = step.optional("limit", given -> given.integer(1, Long.MAX_VALUE), usualLimit);
         return new Step.Scan(
                 table.name(),
-                index == null ? null : index.text(),
+                index,
                 bound(step, "prefix", table),
                 bound(step, "from", table),
                 bound(step, "to", table),
-                step.optional("after", after -> position(after, table, number), Map.of()),
+                step.optional("after", after -> position(after, table, index, number), Map.of()),
                 (int) Math.min(limit, mostRows),
                 quiet(step));
     }
 
-    private Map<String, Expression> position(Input after, Table table, int number) {
+    private Map<String, Expression> position(Input after, Table table, @Nullable String index, int number) {
         Input mark = after.optional(PageMark.FIELD);
         if (mark != null) {
-            Scan.Origin origin = PageMark.read(mark);
-            origin.check(table.name(), table.id(), origin.epoch());
+            Scan.Origin origin = PageMark.read(mark, table.name(), index);
+            origin.checkTable(table.id());
             continued.put(number, origin);
         }
         return columns(after.without(PageMark.FIELD), table);

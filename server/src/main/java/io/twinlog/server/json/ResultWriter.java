@@ -24,21 +24,34 @@ public final class ResultWriter {
     private final Version version;
     private final List<StepResult> results;
     private final IntFunction<Table> tablesById;
+    private final IntFunction<Table> servedTables;
     private int nextStep;
     private int nextResult;
 
-    private ResultWriter(JsonGenerator out, Version version, List<StepResult> results, IntFunction<Table> tablesById) {
+    private ResultWriter(
+            JsonGenerator out,
+            Version version,
+            List<StepResult> results,
+            IntFunction<Table> tablesById,
+            IntFunction<Table> servedTables) {
+        this.servedTables = servedTables;
         this.out = out;
         this.version = version;
         this.results = results;
         this.tablesById = tablesById;
     }
 
+    /** @param servedTables as the node that answered had them, which gave its pages their order */
     public static Json.Output transaction(
-            Program program, Version version, List<StepResult> results, IntFunction<Table> tablesById) {
+            Program program,
+            Version version,
+            List<StepResult> results,
+            IntFunction<Table> tablesById,
+            IntFunction<Table> servedTables) {
         return answer(
                 version,
-                out -> new ResultWriter(out, version, results, tablesById).writeSteps("results", program.steps()));
+                out -> new ResultWriter(out, version, results, tablesById, servedTables)
+                        .writeSteps("results", program.steps()));
     }
 
     /** An object with the epoch, the version and any more fields. */
@@ -120,14 +133,14 @@ public final class ResultWriter {
             out.writeBooleanField("more", last != null);
         }
         if (last != null) {
-            Table table = tablesById.apply(tally.tableId());
+            Table table = servedTables.apply(tally.tableId());
             out.writeObjectFieldStart("next");
             for (Map.Entry<String, Value> column :
                     table.positionOf(scan.index(), last).entrySet()) {
                 out.writeFieldName(column.getKey());
                 ValueJson.write(column.getValue(), out);
             }
-            out.writeStringField(PageMark.FIELD, PageMark.write(Scan.Origin.of(table, version.epoch())));
+            out.writeStringField(PageMark.FIELD, PageMark.write(Scan.Origin.of(table, scan.index(), version.epoch())));
             out.writeEndObject();
         }
     }
@@ -141,15 +154,16 @@ public final class ResultWriter {
         out.writeEndArray();
         out.writeBooleanField("more", page.more());
         if (page.more()) {
+            Table served = servedTables.apply(page.tableId());
             Set<String> order = new LinkedHashSet<>();
             if (scan.index() != null) {
-                table.index(scan.index())
+                served.index(scan.index())
                         .ifPresent(index -> order.addAll(index.definition().columns()));
             }
-            order.addAll(table.definition().key());
+            order.addAll(served.definition().key());
             out.writeObjectFieldStart("next");
-            ValueJson.writeFields(table, order, page.rows().getLast().columns(), out);
-            out.writeStringField(PageMark.FIELD, PageMark.write(Scan.Origin.of(table, version.epoch())));
+            ValueJson.writeFields(served, order, page.rows().getLast().columns(), out);
+            out.writeStringField(PageMark.FIELD, PageMark.write(Scan.Origin.of(served, scan.index(), version.epoch())));
             out.writeEndObject();
         }
     }

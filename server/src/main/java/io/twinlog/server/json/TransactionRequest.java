@@ -22,7 +22,11 @@ record TransactionRequest(Terms terms, Prepared program, Arguments arguments, Ma
     }
 
     static TransactionRequest of(Terms terms, Prepared program, ProgramReader.Parsed parsed) {
-        return new TransactionRequest(terms, program, Arguments.of(parsed.arguments()), parsed.continued());
+        // A program that assumes something is this request's alone, so it is not worth preparing.
+        Prepared sent = parsed.continued().isEmpty()
+                ? program
+                : Prepared.once(parsed.program()).continuing(parsed.continued().values());
+        return new TransactionRequest(terms, sent, Arguments.of(parsed.arguments()), parsed.continued());
     }
 
     /** The epoch that it names, or else that of its pages. Zero stands for any. */

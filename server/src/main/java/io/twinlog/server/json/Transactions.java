@@ -1,9 +1,9 @@
 package io.twinlog.server.json;
 
+import io.twinlog.client.Arguments;
 import io.twinlog.client.KeyedCall;
 import io.twinlog.client.Prepared;
 import io.twinlog.client.Result;
-import io.twinlog.client.Scan;
 import io.twinlog.client.Twinlog;
 import io.twinlog.client.TwinlogException;
 import io.twinlog.protocol.ErrorCode;
@@ -11,7 +11,6 @@ import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.StepResult;
 import java.time.Duration;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
@@ -32,7 +31,8 @@ public final class Transactions {
     /** A transaction that has committed. It writes itself as the answer of {@code POST /v1/tx}. */
     public record Answered(Prepared prepared, Result result) {
         public Json.Output json() {
-            return ResultWriter.transaction(prepared.program(), result.version(), result.steps(), result::table);
+            return ResultWriter.transaction(
+                    prepared.program(), result.version(), result.steps(), result::table, result::tableAsServed);
         }
 
         /** About what it takes to keep this until it has been written: the results as they came, and decoded. */
@@ -91,6 +91,16 @@ public final class Transactions {
         return timeout == null ? client : client.withTimeout(timeout);
     }
 
+    /** A stale read must work with no lock manager, so it takes the schema that its node sends with any answer. */
+    private CompletableFuture<Schema> readSchema(TransactionRequest.Terms terms) {
+        return terms.read() == TransactionRequest.Read.STALE
+                ? timed(terms)
+                        .staleReads()
+                        .runAsync(Prepared.NOTHING, Arguments.none())
+                        .thenApply(_ -> client.tables().lastKnownSchema())
+                : timed(terms).tables().schemaAsync();
+    }
+
     /** One try, under the newest schema that is known when it begins. */
     private final class Attempt {
         private final byte @Nullable [] text;
@@ -122,7 +132,7 @@ public final class Transactions {
                 if (schemaReads > 0 || !ProgramReader.dependsOnSchema(failure.code())) {
                     throw failure;
                 }
-                return timed(terms).tables().schemaAsync().thenCompose(_ -> again());
+                return readSchema(terms).thenCompose(_ -> again());
             }
             return send(
                     text == null
@@ -138,7 +148,6 @@ public final class Transactions {
         private CompletableFuture<Answered> send(TransactionRequest request, long typedByRevision) {
             TransactionRequest.Terms terms = request.terms();
             Prepared program = request.program();
-            Map<Integer, Scan.Origin> continued = request.continued();
             Twinlog view = timed(terms).inEpoch(request.epoch());
             CompletableFuture<Result> result = switch (terms.read()) {
                 case null ->
@@ -148,7 +157,7 @@ public final class Transactions {
                 case LOCAL -> view.reads().runAsync(program, request.arguments());
                 case STALE -> view.staleReads().runAsync(program, request.arguments());
             };
-            return result.thenApply(done -> new Answered(program, checkPages(program, continued, done)))
+            return result.thenApply(done -> new Answered(program, checkPages(request, done)))
                     .exceptionallyCompose(error -> retryIfMistyped(error, terms, typedByRevision));
         }
 
@@ -158,7 +167,7 @@ public final class Transactions {
                     || refusal.code() != ErrorCode.WRONG_TYPE) {
                 return CompletableFuture.failedFuture(error);
             }
-            return timed(terms).tables().schemaAsync().thenCompose(current -> {
+            return readSchema(terms).thenCompose(current -> {
                 if (current.revision() == typedByRevision) {
                     throw refusal;
                 } else if (schemaReads == SCHEMA_READS) {
@@ -169,17 +178,11 @@ public final class Transactions {
         }
     }
 
-    /** The table may have been replaced since the request was checked. A write has committed by now, and is not refused. */
-    private static Result checkPages(Prepared program, Map<Integer, Scan.Origin> continued, Result result) {
-        if (!continued.isEmpty() && !program.mayWrite()) {
-            for (StepResult step : result.steps()) {
-                Scan.Origin origin = continued.get(step.step());
-                if (origin != null && step instanceof StepResult.Rows page) {
-                    origin.check(result.table(page.tableId()).name(), page.tableId(), result.epoch());
-                } else if (origin != null && step instanceof StepResult.Tally page) {
-                    origin.check(result.table(page.tableId()).name(), page.tableId(), result.epoch());
-                }
-            }
+    /** The lock manager checks within the transaction, but other nodes do not. A write has committed by now. */
+    private static Result checkPages(TransactionRequest request, Result result) {
+        if (!request.continued().isEmpty() && !request.program().mayWrite()) {
+            result.steps()
+                    .forEach(step -> result.checked(step, request.continued().get(step.step())));
         }
         return result;
     }

@@ -23,4 +23,19 @@ class LoopDriverTest {
 
         assertThat(ranAt.get(1, TimeUnit.MINUTES) - begun).isGreaterThanOrEqualTo(delay);
     }
+
+    @Test
+    void aTimerThatTheThreadsEndCancelsStillRuns() throws Exception {
+        DefaultEventLoop thread = new DefaultEventLoop();
+        LoopDriver driver = new LoopDriver(thread, (_, _) -> {
+            throw new AssertionError("it connects to nothing");
+        });
+        CompletableFuture<Boolean> ran = new CompletableFuture<>();
+
+        thread.submit(() -> driver.schedule(TimeUnit.HOURS.toNanos(1), () -> ran.complete(true)))
+                .await();
+        thread.shutdownGracefully(0, 0, TimeUnit.SECONDS).await();
+
+        assertThat(ran.get(20, TimeUnit.SECONDS)).isTrue();
+    }
 }

@@ -2,6 +2,7 @@ package io.twinlog.server.json;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.client.Scan;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.Keys;
 import io.twinlog.protocol.StepResult;
@@ -27,7 +28,11 @@ class ResultWriterTest {
                 new StepResult.Rows(10, 8, List.of(row), true));
 
         String written = Json.text(ResultWriter.transaction(
-                Samples.read(Samples.EVERY_STEP).program(), new Version(3, 9), results, _ -> Samples.TABLE));
+                Samples.read(Samples.EVERY_STEP).program(),
+                new Version(3, 9),
+                results,
+                _ -> Samples.TABLE,
+                _ -> Samples.TABLE));
 
         assertThat(Json.parse(written).node())
                 .isEqualTo(Json.parse("""
@@ -35,7 +40,10 @@ class ResultWriterTest {
                   {"row": ROW, "lease": "3.7"},
                   {"then": [{"row": null}, {"deleted": 4}], "else": [null]},
                   null, null, null, null, null,
-                  {"rows": [ROW], "more": true, "next": {"id": "a", "$of": "8@3"}}]}""".replace("ROW", """
-                {"raw": "AAE=", "id": "a", "n": 9223372036854775807, "x": "NaN", "on": null}""")).node());
+                  {"rows": [ROW], "more": true, "next": {"id": "a", "$of": "8@3/ORDER"}}]}""".replace(
+                                "ORDER",
+                                "" + Scan.Origin.of(Samples.TABLE, null, 3).order()).replace("ROW", """
+                {"raw": "AAE=", "id": "a", "n": 9223372036854775807, "x": "NaN", "on": null}"""))
+                        .node());
     }
 }

@@ -53,7 +53,8 @@ final class Interactive {
         this.tables = tables;
         this.intents = intents;
         this.actor = actor;
-        throwsInEpoch = context.oneIn(8) ? context.client(actor).epoch() : 0;
+        throwsInEpoch =
+                context.oneIn(8) ? context.client(actor).lastKnownEpoch().orElse(0) : 0;
     }
 
     void send(Consumer<io.twinlog.checker.history.Transaction> then) {

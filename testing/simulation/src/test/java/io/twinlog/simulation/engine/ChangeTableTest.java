@@ -253,4 +253,13 @@ class ChangeTableTest extends EngineScenario {
         await(change(DISK, NONE.drop("data")));
         assertFails(db.tables().createAsync(created), ErrorCode.ALREADY_DEFINED);
     }
+
+    @Test
+    void oneChangeCanRenameAColumnAndAddAnotherUnderItsName() {
+        run(steps -> steps.put(DISK, row("a", 5)));
+        await(change(DISK, NONE.rename("count", "old").add("count", INT64)));
+
+        assertThat(get(DISK, "a").getLong("old")).isEqualTo(5);
+        assertThat(get(DISK, "a").isNull("count")).isTrue();
+    }
 }

@@ -3,6 +3,7 @@ package io.twinlog.simulation.engine;
 import static io.twinlog.client.Columns.with;
 import static io.twinlog.client.TableBuilder.diskTable;
 import static io.twinlog.client.TableBuilder.memoryTable;
+import static io.twinlog.protocol.ColumnType.DOUBLE;
 import static io.twinlog.protocol.ColumnType.INT64;
 import static io.twinlog.protocol.ColumnType.STRING;
 import static io.twinlog.simulation.world.Time.MILLISECOND;
@@ -13,7 +14,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.twinlog.client.Mirror;
 import io.twinlog.client.Twinlog;
 import io.twinlog.client.TwinlogException;
+import io.twinlog.protocol.TableChange;
+import io.twinlog.protocol.Value;
 import io.twinlog.simulation.SimulatedClient;
+import io.twinlog.simulation.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -117,5 +121,38 @@ class MirrorTest extends EngineScenario {
     private void cutRouterOff() {
         cluster.nodes()
                 .forEach(node -> cluster.network().cut(routerProcess.task().host(), node.host()));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void itListsItsPrefixAgainAfterColumnsOfTheKeyWereRenamed(boolean traded) {
+        create(diskTable("routes").key("tenant", STRING).key("device", STRING));
+        run(steps -> steps.put("routes", with("tenant", "t").and("device", "d")));
+        List<Value> key = List.of(Value.of("t"), Value.of("d"));
+        Mirror routes = await(router.mirrorAsync("routes", key.subList(0, 1)));
+        TableChange change = TableChange.NONE.rename("tenant", traded ? "device" : "customer");
+        await(db.tables().changeAsync("routes", traded ? change.rename("device", "tenant") : change));
+
+        cluster.nodes().forEach(SimulatedNode::kill);
+        cluster.nodes().forEach(SimulatedNode::start);
+        cluster.await("the mirror has listed again", () -> {
+            assertThat(routes.get(key)).isPresent();
+            return routes.isFollowing() && routes.version().epoch() == 2;
+        });
+    }
+
+    @Test
+    void itTakesAKeyAsTheClusterDoes() {
+        create(diskTable("readings").key("level", DOUBLE).key("name", STRING));
+        run(steps -> steps.put("readings", with("level", 1).and("name", "?")));
+        Mirror readings = await(router.mirrorAsync("readings", List.of()));
+
+        assertThat(readings.get(List.of(Value.of(1), Value.of("?")))).isPresent();
+        assertThat(readings.withPrefix(List.of(Value.of(1)))).hasSize(1);
+        assertThatThrownBy(() -> readings.get(List.of(Value.of(1.0), Value.of("\uD800"))))
+                .hasMessageContaining("surrogate");
+        assertThatThrownBy(() -> readings.get(List.of(Value.of(1.0), Value.of(1))))
+                .hasMessageContaining("wrong_type");
+        assertThatThrownBy(() -> readings.get(List.of(Value.of(1.0)))).hasMessageContaining("needs column name");
     }
 }

@@ -1,0 +1,69 @@
+package io.twinlog.client;
+
+import static io.twinlog.client.ScriptedCluster.A;
+import static io.twinlog.client.ScriptedCluster.B;
+import static io.twinlog.client.ScriptedCluster.C;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinlog.protocol.Command;
+import io.twinlog.protocol.ErrorCode;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A client gives up on its cluster only on the word of enough of its seats. */
+class RefusalTest extends ScriptedTest {
+    private final List<WatchEvent> events = new ArrayList<>();
+    private Twinlog db;
+
+    @BeforeEach
+    void watch() {
+        db = cluster.connect();
+        var unused = db.watchAsync("memory", List.of(), null, events::add);
+        cluster.nextCall().done(10);
+        cluster.pass(10);
+    }
+
+    private void breakConnections() {
+        List.copyOf(cluster.links).forEach(link -> link.breakOff("reset"));
+        cluster.pass(5000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"old tokens", "one stranger", "two strangers"})
+    void aWatchOutlastsRefusalsWhileOtherSeatsAreOutOfReach(String trouble) {
+        cluster.dead.addAll(trouble.equals("two strangers") ? List.of(C) : List.of(B, C));
+        if (trouble.equals("old tokens")) {
+            cluster.token = "another";
+        } else {
+            cluster.ofAnotherCluster.addAll(List.of(A, B));
+        }
+        breakConnections();
+        assertThat(events).isEmpty();
+        assertThat(failure(write(db))).isInstanceOf(TwinlogException.Refused.class);
+
+        cluster.dead.clear();
+        cluster.token = "";
+        cluster.ofAnotherCluster.clear();
+        assertThat(cluster.nextCall().command()).isInstanceOf(Command.Watch.class);
+    }
+
+    @Test
+    void aMajorityThatRefusesTheTokenEndsAWatch() {
+        cluster.dead.add(C);
+        cluster.token = "another";
+        breakConnections();
+        assertThat(events).singleElement().isInstanceOf(WatchEvent.Ended.class);
+        assertThat(failure(write(db)).code()).isEqualTo(ErrorCode.UNAUTHENTICATED);
+    }
+
+    @Test
+    void soDoesAnotherClusterAtEverySeat() {
+        cluster.ofAnotherCluster.addAll(List.of(A, B, C));
+        breakConnections();
+        assertThat(events).singleElement().isInstanceOf(WatchEvent.Ended.class);
+    }
+}
