@@ -145,4 +145,48 @@ class HttpFeaturesTest {
                         .asText())
                 .isEqualTo("second");
     }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"renamed", "dropped", "gone"})
+    void aRepeatGetsTheFirstAnswerThoughItsBodyNoLongerFitsTheTable(String fate) {
+        String table = create(fate, "disk");
+        String steps = step("put", table, "'row': {'id': 1, 'old': 'x'}")
+                + ", {\"op\": \"if\", \"condition\": {\"eq\": [1, 1]}, \"then\": [" + step("count", table, "") + "]}";
+        JsonNode first = keyed("n1", fate).tx(steps).ok();
+        String path = "/v1/tables/" + table;
+        switch (fate) {
+            case "renamed" ->
+                http.send("PATCH", path, "{\"rename\": {\"old\": \"new\"}}").ok();
+            case "dropped" -> http.send("PATCH", path, "{\"drop\": [\"old\"]}").ok();
+            default -> http.send("DELETE", path, "").ok();
+        }
+        assertThat(keyed("n1", fate).tx(steps).ok()).isEqualTo(first);
+        assertThat(keyed("n1", fate + " anew").tx(steps).body().toString()).contains("no_such_");
+    }
+
+    @Test
+    void aKeyInQuotesIsTheSameKey() {
+        String put = step("put", create("quoted", "memory"), "'row': {'id': 1}");
+        JsonNode first = keyed("n1", "a\\1").tx(put).ok();
+        assertThat(keyed("n2", "\"a\\\\1\"").tx(put).ok()).isEqualTo(first);
+    }
+
+    @Test
+    void aRenewalIsNeverAnsweredFromItsKey() {
+        String lease = "/v1/leases/"
+                + http.send("POST", "/v1/leases", "{\"ttlMs\": 60000}")
+                        .ok()
+                        .get("lease")
+                        .asText();
+        keyed("n1", "renewal").send("POST", lease + "/renew", "").ok();
+        http.send("DELETE", lease, "").ok();
+        keyed("n1", "renewal").send("POST", lease + "/renew", "").refused(404, "lease_ended");
+    }
+
+    @Test
+    void aBodyThatCannotBeReadLeavesItsKeyFree() {
+        String whole = TABLE.formatted("disk");
+        keyed("n1", "cut").send("PUT", "/v1/tables/cut", whole.substring(0, 20)).refused(400, "bad_request");
+        keyed("n1", "cut").send("PUT", "/v1/tables/cut", whole).ok();
+    }
 }

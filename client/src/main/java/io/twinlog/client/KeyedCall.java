@@ -2,20 +2,17 @@ package io.twinlog.client;
 
 import static io.twinlog.client.Columns.with;
 
-import io.twinlog.client.core.Catalog;
 import io.twinlog.protocol.ErrorCode;
-import io.twinlog.protocol.Failure;
+import io.twinlog.protocol.KeptResults;
 import io.twinlog.protocol.KeyedRequests;
-import io.twinlog.protocol.Outcome;
-import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Version;
-import io.twinlog.protocol.program.Program;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A write that runs at most once for its key. {@link Twinlog#keyed} makes one. A refusal that is retryable is not remembered, and
@@ -24,13 +21,11 @@ import java.util.function.Supplier;
 public final class KeyedCall {
     private final Calls calls;
     private final RequestRecord record;
-    private final long deadline;
     private volatile CompletableFuture<Boolean> noted = CompletableFuture.completedFuture(true);
 
     KeyedCall(Calls calls, RequestRecord record) {
         this.calls = calls;
         this.record = record;
-        this.deadline = calls.terms().deadline();
     }
 
     /** The program's results are kept by its own transaction, so whatever fails, they can be given again. */
@@ -42,8 +37,24 @@ public final class KeyedCall {
         if (!program.mayWrite()) {
             return new Twinlog(calls).runAsync(program, arguments);
         }
+        Asking asking = new Asking(calls);
         Arguments kept = arguments.copy();
-        return record.tableFor(program.program()).thenCompose(table -> run(program, kept, table));
+        return RequestRecord.tableFor(asking.inAnyEpoch(), program.program())
+                .thenCompose(table -> new Run(asking, program, kept, table, true).start());
+    }
+
+    /** For a request that cannot be made into a program now: its first answer, or the error if it has had none. */
+    public CompletableFuture<Result> recallAsync(RuntimeException otherwise) {
+        return recall(
+                new Asking(calls), RequestRecord.IN_MEMORY, null, () -> CompletableFuture.failedFuture(otherwise));
+    }
+
+    /**
+     * For work that is no program, such as a change of the schema. It must make its calls through the client that it is given. If this
+     * process dies meanwhile, a later asking gets {@link TwinlogException.UnknownOutcome}.
+     */
+    public CompletableFuture<String> callAsync(Function<Twinlog, CompletableFuture<String>> work) {
+        return new KeyedWork(calls, record, work).start();
     }
 
     /**
@@ -54,157 +65,171 @@ public final class KeyedCall {
         return noted;
     }
 
-    private CompletableFuture<Result> run(Prepared program, Arguments arguments, String table) {
-        return record.runKeeping(new Twinlog(calls), program, arguments, table)
-                .thenCompose(result -> noteVersion(table, result))
-                .exceptionallyCompose(thrown -> {
-                    if (!(TwinlogException.unwrap(thrown) instanceof TwinlogException error) || !isFinal(error)) {
-                        return CompletableFuture.failedFuture(thrown);
-                    }
-                    // Its conditions may have failed because it has run before. If not, no later copy may run either.
-                    boolean used = RequestRecord.saysThatItExists(error);
-                    return record.find(table, used ? null : RequestRecord.refusal(error))
-                            .thenCompose(found -> found.map(this::replay)
-                                    .orElseGet(() -> used
-                                            ? run(program, arguments, table)
-                                            : CompletableFuture.failedFuture(error)));
-                });
+    /** One try of the program, with its record in this table. */
+    private final class Run {
+        private final Asking asking;
+        private final Prepared program;
+        private final Arguments arguments;
+        private final String table;
+        private final boolean isFirst;
+
+        Run(Asking asking, Prepared program, Arguments arguments, String table, boolean isFirst) {
+            this.asking = asking;
+            this.program = program;
+            this.arguments = arguments;
+            this.table = table;
+            this.isFirst = isFirst;
+        }
+
+        CompletableFuture<Result> start() {
+            return record.runKeeping(asking.onItsTerms(), program, arguments, table)
+                    .thenCompose(result -> noteVersion(asking, table, result, tablesOf(result)))
+                    .exceptionallyCompose(this::explain);
+        }
+
+        /** Whatever is wrong with it now may come of its having run before, or of a later change. So no error is believed unchecked. */
+        private CompletableFuture<Result> explain(Throwable thrown) {
+            if (!(TwinlogException.unwrap(thrown) instanceof TwinlogException error)
+                    || !Asking.isRefusedForGood(error)
+                    || error.code() == ErrorCode.UNAUTHENTICATED) {
+                return CompletableFuture.failedFuture(thrown);
+            } else if (isFirst && RequestRecord.saysThatItExists(error)) {
+                // If there is no record, it has just expired, or those words were the program's own.
+                return recall(asking, table, null, () -> again(table));
+            } else if (error.code() == ErrorCode.WRONG_TYPE) {
+                return recall(asking, table, null, () -> againIfMisplaced(error));
+            }
+            Columns remembered = Asking.isFinal(error) ? RequestRecord.refusal(error) : null;
+            return recall(asking, table, remembered, () -> CompletableFuture.failedFuture(error));
+        }
+
+        private CompletableFuture<Result> againIfMisplaced(TwinlogException error) {
+            return asking.inAnyEpoch()
+                    .tables()
+                    .schemaAsync()
+                    .thenApply(schema -> KeyedRequests.tableFor(program.program(), schema))
+                    .thenCompose(right -> right.equals(table) ? CompletableFuture.failedFuture(error) : again(right));
+        }
+
+        private CompletableFuture<Result> again(String inTable) {
+            return new Run(asking, program, arguments, inTable, false).start();
+        }
     }
 
-    /** Types and rights are left out, since they are often put right by the time of a retry. */
-    private static boolean isFinal(TwinlogException error) {
-        return error.outcome() == Outcome.NOT_APPLIED
-                && !error.code().retryable()
-                && !List.of(ErrorCode.WRONG_TYPE, ErrorCode.FORBIDDEN, ErrorCode.UNAUTHENTICATED)
-                        .contains(error.code());
+    /** @param remembered what to write into the table if there is no record, or null for nothing */
+    private CompletableFuture<Result> recall(
+            Asking asking, String table, @Nullable Columns remembered, Supplier<CompletableFuture<Result>> ifNone) {
+        return record.find(asking.inAnyEpoch(), table, remembered)
+                .exceptionally(KeyedCall::noRecordOrUnknown)
+                .thenCompose(found -> found.isEmpty() ? ifNone.get() : replay(asking, record.checked(found.get())));
+    }
+
+    /** A look-up that failed must not say that the request was not applied, unless its error shows that there is no record. */
+    private static Optional<RequestRecord.Found> noRecordOrUnknown(Throwable thrown) {
+        if (!(TwinlogException.unwrap(thrown) instanceof TwinlogException error)) {
+            throw new IllegalStateException(thrown);
+        }
+        return switch (error.code()) {
+            case NO_SUCH_TABLE, FORBIDDEN, TOO_LARGE -> Optional.empty();
+            case MEMORY_FULL -> throw error;
+            default ->
+                throw TwinlogException.of(
+                        ErrorCode.UNKNOWN_OUTCOME,
+                        "whether this request has run before cannot be found now: " + error.detail());
+        };
+    }
+
+    private static byte[] tablesOf(Result result) {
+        try {
+            return KeptResults.tablesOf(result.steps(), result::table);
+        } catch (IllegalStateException namesAreLost) {
+            return new byte[0];
+        }
     }
 
     /**
      * A transaction cannot know its own version, so that is noted afterwards. On disk the nodes have written it already, but a reset
      * changes it until the commit is settled. A note in the same epoch comes after that, so the answer waits for the note.
      */
-    private CompletableFuture<Result> noteVersion(String table, Result result) {
-        CompletableFuture<Result> note = record.note(
-                table, result.epoch(), with("answer", result.version().toString()));
-        if (table.equals(RequestRecord.IN_MEMORY)) {
-            noted = succeeds(note);
+    private CompletableFuture<Result> noteVersion(Asking asking, String table, Result result, byte[] tables) {
+        boolean inMemory = table.equals(RequestRecord.IN_MEMORY);
+        Twinlog db =
+                (inMemory ? asking.patiently() : asking.onItsTerms().onlyWhile(() -> true)).inEpoch(result.epoch());
+        Columns version = with("answer", result.version().toString());
+        CompletableFuture<Result> note = tables.length == 0
+                ? record.note(db, table, version)
+                : record.note(db, table, version.and(RequestRecord.appending(tables)))
+                        .exceptionallyCompose(thrown -> is(thrown, ErrorCode.TOO_LARGE)
+                                ? record.note(db, table, version)
+                                : CompletableFuture.failedFuture(thrown));
+        if (inMemory) {
+            noted = note.handle((written, error) -> error == null);
             return CompletableFuture.completedFuture(result);
         }
         return note.thenApply(written -> result)
-                .exceptionallyCompose(thrown -> TwinlogException.unwrap(thrown) instanceof TwinlogException.WrongEpoch
-                        ? record.find(table, null).thenApply(row -> keptResult(row.orElseThrow()))
+                .exceptionallyCompose(thrown -> is(thrown, ErrorCode.WRONG_EPOCH)
+                        ? record.find(asking.inAnyEpoch(), table, null)
+                                .thenApply(found -> record.keptResult(record.checked(found.orElseThrow()), null))
                         : CompletableFuture.failedFuture(thrown))
                 .exceptionallyCompose(thrown -> CompletableFuture.failedFuture(versionIsLost()));
     }
 
-    private static CompletableFuture<Boolean> succeeds(CompletableFuture<Result> call) {
-        return call.handle((result, error) -> error == null);
+    private static boolean is(Throwable thrown, ErrorCode code) {
+        return TwinlogException.unwrap(thrown) instanceof TwinlogException error && error.code() == code;
     }
 
-    private CompletableFuture<Result> replay(Row row) {
+    private CompletableFuture<Result> replay(Asking asking, Row row) {
         String table = row.table().name();
-        Result kept = keptResult(row);
         if (!row.isNull("answer")) {
-            return CompletableFuture.completedFuture(kept);
+            return CompletableFuture.completedFuture(record.keptResult(row, null));
         } else if (table.equals(RequestRecord.ON_DISK)) {
-            return noteVersion(table, kept);
+            return noteVersion(asking, table, record.keptResult(row, null), new byte[0]);
         }
-        return versionOf(row, kept.version()).thenCompose(version -> noteVersion(table, keptResult(row, version)));
+        return versionOf(asking, row)
+                .thenCompose(version -> version.isPresent()
+                        ? noteVersion(asking, table, record.keptResult(row, version.get()), new byte[0])
+                        : awaitNote(asking));
     }
 
-    /** Without an answer, a record in memory has only a version from just before its commit. */
-    private Result keptResult(Row row) {
-        return keptResult(
-                row,
-                row.isNull("answer")
-                        ? Version.fromBytes(row.getBytes("results"))
-                        : Version.parse(row.getString("answer")));
+    /** The copy that ran the transaction may yet note its version. */
+    private CompletableFuture<Result> awaitNote(Asking asking) {
+        long pause = calls.timing().longestBackoff();
+        Supplier<CompletableFuture<Result>> lost = () -> CompletableFuture.failedFuture(versionIsLost());
+        return asking.nanosLeft() <= pause
+                ? lost.get()
+                : calls.after(pause).thenCompose(due -> recall(asking, RequestRecord.IN_MEMORY, null, lost));
     }
 
-    private Result keptResult(Row row, Version version) {
-        byte[] kept = row.getBytes("results");
-        byte[] results = Arrays.copyOfRange(kept, Version.BYTES, kept.length);
-        Catalog catalog = calls.client().catalog;
-        return new Result(
-                new Reply.Done(0, version.epoch(), version.position(), results), catalog.namesOf(catalog.newest()));
-    }
-
-    /** Whoever ran the transaction has not noted its version, and may have died. The nodes' recent history has it. */
-    private CompletableFuture<Version> versionOf(Row row, Version earlier) {
-        CompletableFuture<Version> version = calls.promise();
+    /** Whoever ran the transaction has not noted its version, and may have died. The nodes' recent history may have it. */
+    private CompletableFuture<Optional<Version>> versionOf(Asking asking, Row row) {
+        CompletableFuture<Optional<Version>> version = calls.promise();
         List<Value> key = List.of(row.value("key"), row.value(KeyedRequests.CALLER));
-        CompletableFuture<Watch> watch = new Twinlog(calls.inEpoch(0))
-                .watchAsync(row.table().name(), key, earlier, event -> onEvent(event, version));
+        Version earlier = Version.fromBytes(row.getBytes("results"));
+        CompletableFuture<Watch> watch =
+                asking.inAnyEpoch().watchAsync(row.table().name(), key, earlier, event -> onEvent(event, version));
         var unusedStart = watch.exceptionally(error -> {
-            version.completeExceptionally(versionIsLost());
+            version.complete(Optional.empty());
             return null;
         });
-        var unusedTimer = calls.after(Math.max(0, deadline - calls.timing().now()))
-                .thenRun(() -> version.completeExceptionally(versionIsLost()));
+        var unusedTimer = calls.after(asking.nanosLeft()).thenRun(() -> version.complete(Optional.empty()));
         return version.whenComplete((found, error) -> {
             var unused = watch.thenAccept(Watch::close);
         });
     }
 
-    private static void onEvent(WatchEvent event, CompletableFuture<Version> version) {
+    private static void onEvent(WatchEvent event, CompletableFuture<Optional<Version>> version) {
         if (event instanceof WatchEvent.Changes batch) {
             batch.changes().stream()
                     .filter(change -> change.oldRow() == null)
                     .findFirst()
-                    .ifPresent(change -> version.complete(change.version()));
+                    .ifPresent(change -> version.complete(Optional.of(change.version())));
         } else {
-            version.completeExceptionally(versionIsLost());
+            version.complete(Optional.empty());
         }
     }
 
     private static TwinlogException versionIsLost() {
         return TwinlogException.of(
                 ErrorCode.UNKNOWN_OUTCOME, "this request has committed before, but its version cannot be found now");
-    }
-
-    /**
-     * For work that is no program, such as a change of the schema. The key is taken before the work, and its answer is noted after.
-     * If this process dies in between, a later asking gets {@link TwinlogException.UnknownOutcome}.
-     */
-    public CompletableFuture<String> callAsync(Supplier<CompletableFuture<String>> work) {
-        return record.tableFor(new Program(List.of())).thenCompose(ready -> takeAndCall(work));
-    }
-
-    private CompletableFuture<String> takeAndCall(Supplier<CompletableFuture<String>> work) {
-        return record.find(RequestRecord.ON_DISK, Columns.NONE).thenCompose(found -> {
-            if (found.isEmpty()) {
-                return call(work);
-            } else if (!found.get().isNull("answer")) {
-                return CompletableFuture.completedFuture(found.get().getString("answer"));
-            }
-            long pause = calls.timing().longestBackoff();
-            if (calls.timing().now() + pause >= deadline) {
-                throw TwinlogException.of(
-                        ErrorCode.UNKNOWN_OUTCOME, "this request was begun before, and its answer is not known");
-            }
-            return calls.after(pause).thenCompose(due -> takeAndCall(work));
-        });
-    }
-
-    private CompletableFuture<String> call(Supplier<CompletableFuture<String>> work) {
-        CompletableFuture<String> answer =
-                CompletableFuture.completedFuture(work).thenCompose(Supplier::get);
-        return answer.handle((text, thrown) -> Optional.ofNullable(thrown))
-                .thenCompose(thrown -> thrown.map(this::noteFailure)
-                        .orElseGet(
-                                () -> succeeds(record.note(RequestRecord.ON_DISK, 0, with("answer", answer.join())))))
-                .thenCompose(done -> answer);
-    }
-
-    private CompletableFuture<Boolean> noteFailure(Throwable thrown) {
-        Throwable cause = TwinlogException.unwrap(thrown);
-        Throwable known = cause instanceof Failure bad ? TwinlogException.of(bad.code(), bad.getMessage()) : cause;
-        if (!(known instanceof TwinlogException error) || error.outcome() == Outcome.UNKNOWN) {
-            return CompletableFuture.completedFuture(false);
-        }
-        return succeeds(
-                isFinal(error)
-                        ? record.note(RequestRecord.ON_DISK, 0, RequestRecord.refusal(error))
-                        : record.erase(RequestRecord.ON_DISK));
     }
 }

@@ -2,19 +2,21 @@ package io.twinlog.client;
 
 import static io.twinlog.client.Columns.with;
 
+import io.twinlog.client.core.Catalog;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
+import io.twinlog.protocol.KeptResults;
 import io.twinlog.protocol.KeyedRequests;
 import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.Reply;
+import io.twinlog.protocol.Results;
 import io.twinlog.protocol.Schema;
-import io.twinlog.protocol.Storage;
+import io.twinlog.protocol.StepResult;
 import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Version;
 import io.twinlog.protocol.program.Expression;
 import io.twinlog.protocol.program.Program;
-import io.twinlog.protocol.program.Step;
 import io.twinlog.protocol.wire.ProgramEncoder;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -39,10 +41,7 @@ final class RequestRecord {
     /** A reused program with the steps for its record. It takes the key and the digest after so many arguments of its own. */
     record Keeping(String table, int arguments, Prepared program) {}
 
-    private final Twinlog db;
-    /** This view writes what must be noted even if the caller has gone. */
-    private final Twinlog regardless;
-
+    private final Catalog catalog;
     private final String key;
     private final Columns id;
     private final byte[] digest;
@@ -53,8 +52,7 @@ final class RequestRecord {
                     ErrorCode.BAD_REQUEST,
                     "an idempotency key has 1 to " + Limits.REQUEST_KEY_LENGTH + " characters, not " + key.length());
         }
-        this.db = new Twinlog(calls.inEpoch(0));
-        this.regardless = db.onlyWhile(() -> true).withTimeout(Duration.ofSeconds(10));
+        this.catalog = calls.client().catalog;
         this.key = key;
         this.id = idOf(Terms.value(key));
         try {
@@ -64,26 +62,18 @@ final class RequestRecord {
         }
     }
 
-    /** Creates the tables if it must, and yields the one for a program's record. */
-    CompletableFuture<String> tableFor(Program program) {
-        List<String> written = program.allSteps().stream()
-                .filter(step -> step instanceof Step.OnTable onTable && onTable.writes())
-                .map(step -> ((Step.OnTable) step).table())
-                .distinct()
-                .toList();
+    /** Creates the tables if it must, and yields the one for a program's record. The node checks that choice. */
+    static CompletableFuture<String> tableFor(Twinlog db, Program program) {
         Schema known = db.tables().lastKnownSchema();
-        CompletableFuture<Schema> schema = has(known, written) && has(known, List.of(IN_MEMORY, ON_DISK))
-                ? CompletableFuture.completedFuture(known)
-                : db.tables()
-                        .createAsync(KeyedRequests.IN_MEMORY)
-                        .thenCompose(created -> db.tables().createAsync(KeyedRequests.ON_DISK))
-                        .exceptionally(RequestRecord::notApplied)
-                        .thenCompose(created -> db.tables().schemaAsync());
-        return schema.thenApply(tables -> written.stream()
-                        .flatMap(name -> tables.find(name).stream())
-                        .anyMatch(table -> table.definition().storage() == Storage.DISK)
-                ? ON_DISK
-                : IN_MEMORY);
+        CompletableFuture<Schema> schema =
+                has(known, KeyedRequests.writtenBy(program)) && has(known, List.of(IN_MEMORY, ON_DISK))
+                        ? CompletableFuture.completedFuture(known)
+                        : db.tables()
+                                .createAsync(KeyedRequests.IN_MEMORY)
+                                .thenCompose(created -> db.tables().createAsync(KeyedRequests.ON_DISK))
+                                .exceptionally(RequestRecord::notApplied)
+                                .thenCompose(created -> db.tables().schemaAsync());
+        return schema.thenApply(tables -> KeyedRequests.tableFor(program, tables));
     }
 
     /** Whatever became of a step that only prepares, the request itself has not run. */
@@ -107,10 +97,13 @@ final class RequestRecord {
         }
         Keeping ready = program.keeping;
         return ready != null && ready.table.equals(table) && ready.arguments == count
-                ? through.runAsync(ready.program, arguments.copy().add(key).add(digest))
+                ? through.runAsync(
+                        ready.program.assumingAs(program),
+                        arguments.copy().add(key).add(digest))
                 : through.runAsync(
                         Prepared.once(keeping(program.program(), table, Terms.value(key), Terms.value(Value.of(digest)))
-                                .toProgram()),
+                                        .toProgram())
+                                .assumingAs(program),
                         arguments);
     }
 
@@ -144,12 +137,11 @@ final class RequestRecord {
                 .quiet();
     }
 
-    /**
-     * Fails if the key was used for another request, or with the error that is remembered.
-     *
-     * @param otherwise what to write into the table if there is no record, or null for nothing
-     */
-    CompletableFuture<Optional<Row>> find(String table, @Nullable Columns otherwise) {
+    /** A record as a look-up found it. It may be another request's. */
+    record Found(Row row, long epoch) {}
+
+    /** @param otherwise what to write into the table if there is no record, or null for nothing */
+    CompletableFuture<Optional<Found>> find(Twinlog db, String table, @Nullable Columns otherwise) {
         Steps steps = new Steps();
         RowStep inMemory = steps.get(IN_MEMORY, id);
         RowStep onDisk = steps.get(ON_DISK, id);
@@ -159,10 +151,13 @@ final class RequestRecord {
                     () -> put(steps, table, id.and("digest", digest).and(otherwise)));
         }
         return db.runAsync(steps)
-                .thenApply(read -> read.row(inMemory).or(() -> read.row(onDisk)).map(row -> checked(row, read)));
+                .thenApply(
+                        read -> read.row(inMemory).or(() -> read.row(onDisk)).map(row -> new Found(row, read.epoch())));
     }
 
-    private Row checked(Row row, Result read) {
+    /** Throws if the key was used for another request, or the error that is remembered. */
+    Row checked(Found found) {
+        Row row = found.row;
         if (!Arrays.equals(row.getBytes("digest"), digest)) {
             throw TwinlogException.of(
                     ErrorCode.BAD_REQUEST,
@@ -170,25 +165,49 @@ final class RequestRecord {
         }
         if (!row.isNull("error")) {
             throw TwinlogException.of(new Reply.Failed(
-                    0, read.epoch(), ErrorCode.valueOf(row.getString("error")), row.getString("answer")));
+                    0, found.epoch, ErrorCode.valueOf(row.getString("error")), row.getString("answer")));
         }
         return row;
+    }
+
+    /** @param found null to take the version from the record. Without an answer, one in memory has only a version from before its commit */
+    Result keptResult(Row row, @Nullable Version found) {
+        KeptResults kept = KeptResults.read(row.getBytes("results"));
+        Version version =
+                found != null ? found : row.isNull("answer") ? kept.version() : Version.parse(row.getString("answer"));
+        List<StepResult> steps = kept.steps();
+        if (steps == null) {
+            throw TwinlogException.of(
+                    ErrorCode.UNKNOWN_OUTCOME,
+                    "this request has committed before, at version " + version
+                            + ", but its results come from a table that has been dropped or that this credential may not read");
+        }
+        ByteSink results = new ByteSink();
+        steps.forEach(step -> Results.write(results, step));
+        return new Result(
+                new Reply.Done(0, version.epoch(), version.position(), results.toByteArray()),
+                catalog.namesOf(kept.namesUnder(catalog.newest())));
     }
 
     static Columns refusal(TwinlogException error) {
         return with("error", error.code().name()).and("answer", error.detail());
     }
 
-    /** @param epoch zero for any */
-    CompletableFuture<Result> note(String table, long epoch, Columns content) {
-        Steps steps = new Steps();
-        steps.update(table, id.and(content)).expect(with("digest", digest)).quiet();
-        return regardless.inEpoch(epoch).runAsync(steps);
+    /** What a note sets, to keep these {@linkplain KeptResults#tablesOf tables} with the results. */
+    static Columns appending(byte[] tables) {
+        return with(
+                "results", new Expression.Concat(new Expression.ColumnOf(0, "results"), Terms.value(Value.of(tables))));
     }
 
-    CompletableFuture<Result> erase(String table) {
+    CompletableFuture<Result> note(Twinlog db, String table, Columns content) {
+        Steps steps = new Steps();
+        steps.update(table, id.and(content)).expect(with("digest", digest)).quiet();
+        return db.runAsync(steps);
+    }
+
+    CompletableFuture<Result> erase(Twinlog db, String table) {
         Steps steps = new Steps();
         steps.delete(table, id).quiet();
-        return regardless.runAsync(steps);
+        return db.runAsync(steps);
     }
 }

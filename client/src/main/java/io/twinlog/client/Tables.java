@@ -87,11 +87,11 @@ public final class Tables {
 
     private void pollIndex(String table, String name, CompletableFuture<Index> ready) {
         var unused = calls.after(INDEX_POLL_NANOS)
-                .thenCompose(due -> schemaAsync())
+                .thenCompose(due -> new Tables(calls.inEpoch(0)).schemaAsync())
                 .thenApply(schema -> ifEnded(schema, table, name))
                 .whenComplete((index, error) -> {
                     if (error != null) {
-                        ready.completeExceptionally(TwinlogException.unwrap(error));
+                        onPollFailed(table, name, ready, TwinlogException.unwrap(error));
                     } else if (index.isPresent() && index.get().state() == Index.State.FAILED) {
                         explainFailure(table, index.get(), ready);
                     } else if (index.isPresent()) {
@@ -100,6 +100,18 @@ public final class Tables {
                         pollIndex(table, name, ready);
                     }
                 });
+    }
+
+    /** The index exists by now, so an error of the poll alone must not say that nothing was applied. */
+    private void onPollFailed(String table, String name, CompletableFuture<Index> ready, Throwable error) {
+        if (!(error instanceof TwinlogException refusal) || refusal.code() == ErrorCode.NO_SUCH_INDEX) {
+            ready.completeExceptionally(error);
+        } else {
+            ready.completeExceptionally(TwinlogException.of(
+                    ErrorCode.UNKNOWN_OUTCOME,
+                    "the build of index " + name + " on table " + table
+                            + " has begun, but how it ends cannot be found now: " + refusal.detail()));
+        }
     }
 
     private static Optional<Index> ifEnded(Schema schema, String table, String name) {

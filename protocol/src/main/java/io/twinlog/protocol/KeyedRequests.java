@@ -1,5 +1,8 @@
 package io.twinlog.protocol;
 
+import io.twinlog.protocol.program.Expression;
+import io.twinlog.protocol.program.Program;
+import io.twinlog.protocol.program.Step;
 import java.util.List;
 
 /**
@@ -15,6 +18,37 @@ public final class KeyedRequests {
 
     public static boolean isTable(String name) {
         return name.equals(IN_MEMORY.name()) || name.equals(ON_DISK.name());
+    }
+
+    /** The table for the record of this program's request. Those of its tables that the schema lacks count for nothing. */
+    public static String tableFor(Program program, Schema schema) {
+        boolean onDisk = writtenBy(program).stream()
+                .flatMap(name -> schema.find(name).stream())
+                .anyMatch(table -> table.definition().storage() == Storage.DISK);
+        return (onDisk ? ON_DISK : IN_MEMORY).name();
+    }
+
+    /** The tables that it may write, apart from those of the records. */
+    public static List<String> writtenBy(Program program) {
+        return program.allSteps().stream()
+                .filter(step -> step instanceof Step.OnTable onTable && onTable.writes() && !isTable(onTable.table()))
+                .map(step -> ((Step.OnTable) step).table())
+                .distinct()
+                .toList();
+    }
+
+    /** Throws a {@link Failure} if the program's client chose the table for its record by a schema that is no longer true. */
+    public static void checkPlaceOfRecord(Program program, Schema schema) {
+        for (Step step : program.steps()) {
+            if (step instanceof Step.Row row
+                    && isTable(row.table())
+                    && row.values().get("results") == Expression.Context.RESULTS
+                    && !row.table().equals(tableFor(program, schema))) {
+                writtenBy(program).forEach(schema::table);
+                throw ErrorCode.WRONG_TYPE.failure(
+                        "a table of this keyed request has been made again with another kind of storage; send it again");
+            }
+        }
     }
 
     /** A column's place among those that follow the key. */

@@ -63,6 +63,22 @@ public final class Results {
         }
     }
 
+    public static void write(ByteSink out, StepResult result) {
+        if (result instanceof StepResult.OneRow one && one.row() != null) {
+            beginRow(out, one.step(), one.tableId())
+                    .writeBytes(one.row().key())
+                    .writeBytes(one.row().value());
+        } else if (result instanceof StepResult.OneRow none) {
+            writeNoRow(out, none.step(), none.tableId());
+        } else if (result instanceof StepResult.Rows page) {
+            writeRows(out, page.step(), page.tableId(), page.rows(), page.more());
+        } else if (result instanceof StepResult.Tally tally) {
+            writeTally(out, tally.step(), tally.tableId(), tally.count(), tally.last());
+        } else {
+            writeCount(out, result.step(), ((StepResult.Count) result).count());
+        }
+    }
+
     public static List<StepResult> read(byte[] results) {
         List<StepResult> steps = new ArrayList<>();
         for (ByteSource in = new ByteSource(results); in.hasRemaining(); ) {

@@ -8,7 +8,9 @@ import static io.twinlog.cli.operate.Fixtures.run;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.twinlog.client.Arguments;
 import io.twinlog.client.Authority;
+import io.twinlog.client.Columns;
 import io.twinlog.client.Steps;
 import io.twinlog.client.Twinlog;
 import io.twinlog.client.TwinlogException;
@@ -16,7 +18,9 @@ import io.twinlog.launcher.LocalCluster;
 import io.twinlog.launcher.NodeSpec;
 import io.twinlog.launcher.Waiting;
 import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.KeyedRequests;
 import io.twinlog.protocol.LeaseId;
+import io.twinlog.protocol.program.Expression;
 import io.twinlog.server.security.Certificates;
 import java.io.IOException;
 import java.net.URI;
@@ -203,6 +207,34 @@ class SecuredClusterTest {
             credentials("revoke rotating");
             awaitEveryNode(credentials("add rotating write:users"), "users", 200);
             awaitEveryNode(third, "users", 401);
+        }
+    }
+
+    @Test
+    void aCredentialThatIsMadeAgainWithFewerRightsDoesNotGetTheKeptAnswersOfTheOld() {
+        Steps steps = new Steps();
+        steps.put("users", row("secret"));
+        steps.get("users", Columns.with("k", "secret"));
+        Steps harmless = new Steps();
+        harmless.put("clients", row("harmless"));
+        Steps record = new Steps();
+        record.get(KeyedRequests.ON_DISK.name(), Columns.with("key", "k").and("caller", Expression.Context.CALLER));
+        String first = credentials("add again write:users");
+        awaitEveryNode(first, "users", 200);
+        try (Twinlog old = connect(first)) {
+            old.keyed("k", new byte[0]).run(steps.prepare(), Arguments.none());
+            assertThat(old.run(record).encoded()).asString().contains("value of secret");
+        }
+        credentials("revoke again");
+        String second = credentials("add again write:clients");
+        awaitEveryNode(second, "clients", 200);
+        try (Twinlog lesser = connect(second)) {
+            assertThat(lesser.run(record).encoded()).asString().doesNotContain("value of secret");
+            for (Steps repeat : List.of(steps, harmless)) {
+                assertFails(
+                        ErrorCode.UNKNOWN_OUTCOME,
+                        () -> lesser.keyed("k", new byte[0]).run(repeat.prepare(), Arguments.none()));
+            }
         }
     }
 

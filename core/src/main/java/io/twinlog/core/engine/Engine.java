@@ -76,7 +76,11 @@ public final class Engine implements MemoryMachine, Desk, AutoCloseable {
         diskRows = new DiskRows(gate, ports.random().nextLong(), settings.cacheBytes(), settings.recentBytes());
         calls = new PeerCalls(logs, clock, ports.random().nextLong(), this::answerPeer);
         barrier = new ReadBarrier(logs, calls);
-        watches = new Watches(logs, settings.historyBytes(), this::whenCurrent);
+        watches = new Watches(
+                logs,
+                settings.historyBytes(),
+                this::whenCurrent,
+                () -> memory().committed().schema());
         diskSource = new DiskSource(logs, clock, ports.tableStore(), disk, diskRows, calls);
         fetcher = new Fetcher(clock, diskSource, diskRows);
         cacheCopier = new CacheCopier(logs, clock, calls, diskRows, fetcher);

@@ -18,6 +18,11 @@ public interface Access {
         }
 
         @Override
+        public boolean mayRead(String table) {
+            return true;
+        }
+
+        @Override
         public void check(Program program) {}
 
         @Override
@@ -32,6 +37,8 @@ public interface Access {
 
     /** Whether it may end leases that are not its own. */
     boolean isAdmin();
+
+    boolean mayRead(String table);
 
     void check(Program program);
 

@@ -9,7 +9,9 @@ import io.twinlog.core.state.TableRef;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Index;
+import io.twinlog.protocol.KeyedRequests;
 import io.twinlog.protocol.Limits;
+import io.twinlog.protocol.Redaction;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.Table;
 import io.twinlog.protocol.Value;
@@ -65,6 +67,7 @@ final class Compiler {
     }
 
     static Plan compile(Program program, Workspace workspace) {
+        KeyedRequests.checkPlaceOfRecord(program, workspace.schema());
         Compiler compiler = new Compiler(workspace.state, workspace.diskRows.hasher());
         Action[] actions = program.steps().stream()
                 .map(step -> step instanceof Step.Check check ? compiler.checkAction(check) : compiler.action(step))
@@ -181,6 +184,7 @@ final class Compiler {
                 rows,
                 indexesOf(table),
                 AddedColumns.of(table),
+                Redaction.isNeededFor(table),
                 key,
                 newRow,
                 expect,
@@ -193,6 +197,11 @@ final class Compiler {
             throw bad(number, "only a write of a row can give it a time to live");
         } else if (!table.expires()) {
             state.checkFeatureLevel(FeatureLevel.RELEASE_0_4, "a time to live");
+            int growth = table.withExpiry(schema.nextId()).encodedBytes() - table.encodedBytes();
+            Failure.checkLimit(
+                    schema.definitionBytes() + growth,
+                    Limits.SCHEMA_BYTES,
+                    "bytes in all table definitions together, with the hidden column for a time to live");
             state.awaitingExpiry().add(table.id());
             throw ErrorCode.UNAVAILABLE.failure("table " + table.name() + " is being made ready for rows that expire");
         }
@@ -275,6 +284,7 @@ final class Compiler {
         return new ScanAction(
                 number,
                 TableRef.of(table),
+                Redaction.isNeededFor(table) ? table : null,
                 scanned,
                 indexed,
                 bounds,

@@ -1,6 +1,7 @@
 package io.twinlog.core.transactions;
 
 import io.twinlog.core.memory.RowKey;
+import io.twinlog.core.port.Access;
 import io.twinlog.core.state.MemoryState;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
@@ -10,7 +11,9 @@ import io.twinlog.protocol.Fingerprint;
 import io.twinlog.protocol.Keys;
 import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.MalformedException;
+import io.twinlog.protocol.Redaction;
 import io.twinlog.protocol.StoredRow;
+import io.twinlog.protocol.Table;
 import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Values;
 import io.twinlog.protocol.Version;
@@ -59,7 +62,7 @@ public final class Frame implements Operation {
     private int argumentsEnd;
     private byte[][] rowKeys = new byte[FIRST_STEPS][];
     private int[] rowValues = new int[FIRST_STEPS];
-    private String principal = "";
+    private Access caller = Access.OPEN;
     private long examinedBytes;
     private long compiledBytes;
     private long allowance;
@@ -70,12 +73,12 @@ public final class Frame implements Operation {
     private @Nullable ByteSink results;
 
     /** Makes ready to run a call whose arguments have been checked. If its program is at fault, the run says so. */
-    public void load(ProgramSource program, Workspace workspace, byte[] array, int offset, int length, String caller) {
+    public void load(ProgramSource program, Workspace workspace, byte[] array, int offset, int length, Access access) {
         memory.truncate(0);
         memory.writeByte(Values.NULL).writeByte(Values.STRING).writeVarLong(0);
         argumentsEnd = memory.size();
         memory.writeRaw(array, offset, length);
-        principal = caller;
+        caller = access;
         builtKeys = 0;
         compiledBytes = 0;
         argumentCount = 0;
@@ -175,7 +178,13 @@ public final class Frame implements Operation {
     }
 
     String principal() {
-        return principal;
+        return caller.principal();
+    }
+
+    /** A stored row's value as this caller may see it. */
+    byte[] redact(Table table, byte[] value, Workspace workspace) {
+        workspace.spendBytes(value.length);
+        return Redaction.apply(table, value, workspace.schema(), caller::mayRead);
     }
 
     /** Null unless the key is built. */
@@ -277,7 +286,7 @@ public final class Frame implements Operation {
             throw ErrorCode.WRONG_TYPE.failure("a lease is expected, not " + Values.typeName(tag(offset)));
         }
         Version granted = leaseAt(offset);
-        Lease.checkOwner(workspace.ownerOfOpenLease(granted.epoch(), granted.position()), principal);
+        Lease.checkOwner(workspace.ownerOfOpenLease(granted.epoch(), granted.position()), principal());
         return granted.position();
     }
 

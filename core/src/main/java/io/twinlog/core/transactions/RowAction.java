@@ -27,6 +27,7 @@ record RowAction(
         TableRef rows,
         Indexes indexes,
         @Nullable AddedColumns added,
+        boolean redacts,
         Key key,
         @Nullable NewRow newRow,
         ColumnValue @Nullable [] expect,
@@ -54,6 +55,12 @@ record RowAction(
         boolean existed = oldLength != Writes.NONE;
         if (existed) {
             oldLength = added == null ? oldLength : added.complete(frame.memory, oldAt);
+            if (redacts) {
+                byte[] shown = frame.redact(table, frame.memory.copy(oldAt, oldLength), workspace);
+                frame.memory.truncate(oldAt);
+                frame.memory.writeRaw(shown);
+                oldLength = shown.length;
+            }
             frame.found(step, rowKey, oldAt);
         }
         // A run with a miss is thrown away, and is better used to find the next ones.

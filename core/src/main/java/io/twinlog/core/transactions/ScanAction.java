@@ -7,18 +7,24 @@ import io.twinlog.core.state.TableRef;
 import io.twinlog.core.state.Writes;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.Limits;
+import io.twinlog.protocol.Redaction;
 import io.twinlog.protocol.Results;
+import io.twinlog.protocol.Table;
+import java.util.Arrays;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A step that returns one page of rows, in the order of the key or of an index.
  *
+ * @param redacted the table, if its rows must be {@linkplain Redaction redacted}
  * @param scanned the table itself, or the index
  * @param indexed null unless it scans an index
  */
 record ScanAction(
         int step,
         TableRef rows,
+        @Nullable Table redacted,
         TableRef scanned,
         @Nullable IndexedColumns indexed,
         Bounds bounds,
@@ -29,7 +35,8 @@ record ScanAction(
     public void run(Frame frame, Workspace workspace, ByteSink result) {
         int start = result.size();
         int rowsAt = Results.beginRows(result, step, rows.id());
-        Page page = new Page(result, limit);
+        Page page =
+                new Page(result, limit, redacted == null ? null : value -> frame.redact(redacted, value, workspace));
         boolean complete = indexed == null
                 ? workspace.visit(rows, bounds.range(frame), limit + 1, false, page)
                 : scanIndex(indexed, frame, workspace, page);
@@ -92,16 +99,21 @@ record ScanAction(
     /** Writes rows straight into the result. */
     private static final class Page extends Quota implements RowVisitor {
         private final ByteSink result;
+        private final @Nullable UnaryOperator<byte[]> redaction;
 
-        Page(ByteSink result, int limit) {
+        Page(ByteSink result, int limit, @Nullable UnaryOperator<byte[]> redaction) {
             super(limit);
             this.result = result;
+            this.redaction = redaction;
         }
 
         @Override
         public boolean visit(byte[] row, int keyLength, int valueLength) {
             boolean fits = take(keyLength + valueLength);
-            if (fits) {
+            if (fits && redaction != null) {
+                byte[] value = Arrays.copyOfRange(row, keyLength, keyLength + valueLength);
+                result.writeBytes(row, 0, keyLength).writeBytes(redaction.apply(value));
+            } else if (fits) {
                 result.writeBytes(row, 0, keyLength).writeBytes(row, keyLength, valueLength);
             }
             return fits;

@@ -9,6 +9,7 @@ import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Keys;
 import io.twinlog.protocol.Limits;
+import io.twinlog.protocol.Redaction;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.Table;
@@ -17,9 +18,12 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Every watch on this node. A live watch is fed as entries are applied. One that starts in the past, or whose client
@@ -35,6 +39,7 @@ public final class Watches implements AutoCloseable {
 
     private final Freshness freshness;
     private final History history;
+    private final Supplier<Schema> schemaNow;
     private final Audience live = new Audience();
     private final SequencedSet<Watch> behind = new LinkedHashSet<>();
     private final Map<ClientConnection, Map<Long, Watch>> byConnection = new LinkedHashMap<>();
@@ -45,7 +50,8 @@ public final class Watches implements AutoCloseable {
     private long nextCatchUpNanos;
 
     /** @param whenCurrent runs an action once this node has applied all that was acknowledged until now, or never */
-    public Watches(Logs logs, long historyBytes, Consumer<Runnable> whenCurrent) {
+    public Watches(Logs logs, long historyBytes, Consumer<Runnable> whenCurrent, Supplier<Schema> schema) {
+        this.schemaNow = schema;
         this.freshness = new Freshness(whenCurrent);
         this.history = new History(logs, historyBytes);
     }
@@ -146,8 +152,29 @@ public final class Watches implements AutoCloseable {
         if (news.tableDropped()) {
             end(news.watch(), Reply.WatchEnd.TABLE_DROPPED);
         } else {
-            news.watch().send(news.changes(), through);
+            news.watch().send(redacted(news.changes(), news.watch().table), through);
         }
+    }
+
+    /** A watch has no use for kept results, so it gets none. */
+    private List<Reply.Change> redacted(List<Reply.Change> changes, Table watched) {
+        Schema schema = schemaNow.get();
+        Table table = Objects.requireNonNullElse(schema.withId(watched.id()), watched);
+        if (!Redaction.isNeededFor(table)) {
+            return changes;
+        }
+        return changes.stream()
+                .map(change -> new Reply.Change(
+                        change.position(),
+                        change.key(),
+                        redacted(change.oldValue(), table, schema),
+                        redacted(change.newValue(), table, schema),
+                        change.cause()))
+                .toList();
+    }
+
+    private static byte @Nullable [] redacted(byte @Nullable [] value, Table table, Schema schema) {
+        return value == null ? null : Redaction.apply(table, value, schema, _ -> false);
     }
 
     /** Returns the nanoseconds until it has more to do. */

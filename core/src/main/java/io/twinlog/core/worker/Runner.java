@@ -218,7 +218,7 @@ final class Runner {
                     encoded.array(),
                     encoded.argumentsAt(),
                     encoded.argumentsLength(),
-                    call.session.link().principal());
+                    call.session.link().access());
             loading.add(call);
         }
     }

@@ -48,7 +48,11 @@ final class DataRoutes {
                 "/v1/tables/{table}/indexes/{index}",
                 (db, call) -> done(db.tables().dropIndexAsync(call.variable(0), call.variable(1))));
         add(router, "POST", "/v1/leases", this::grantLease);
-        add(router, "POST", "/v1/leases/{lease}/renew", this::renewLease);
+        // A renewal's answer says that the lease lasts from now on, so it is never one that a key has kept.
+        router.add(
+                "POST",
+                "/v1/leases/{lease}/renew",
+                call -> renewLease(client(call), call).thenApply(Answer::json));
         add(
                 router,
                 "DELETE",
@@ -65,7 +69,7 @@ final class DataRoutes {
                 return write.start(client, call).thenApply(Answer::json);
             }
             return keyed.apply(client)
-                    .callAsync(() -> write.start(client, call).thenApply(Json::text))
+                    .callAsync(patient -> write.start(patient, call).thenApply(Json::text))
                     .thenApply(text -> Answer.json(out -> out.writeRawValue(text.strip())));
         });
     }

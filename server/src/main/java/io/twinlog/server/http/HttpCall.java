@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  */
 record HttpCall(List<String> variables, Map<String, List<String>> query, Content content) {
     private static final String KEY_HEADER = "Idempotency-Key";
+    private static final Pattern QUOTED = Pattern.compile("\"(?:[^\"\\\\]++|\\\\[\"\\\\])*+\"");
+    private static final Pattern ESCAPE = Pattern.compile("\\\\(.)");
 
     /** @param parser where the body may be parsed */
     record Content(Caller caller, HttpRequest head, byte[] body, Executor parser) {}
@@ -41,7 +44,15 @@ record HttpCall(List<String> variables, Map<String, List<String>> query, Content
                 .writeString(head.method() + " " + head.uri())
                 .writeRaw(content.body)
                 .toByteArray();
-        return client -> client.keyed(keys.getFirst(), request);
+        String key = unquoted(keys.getFirst());
+        return client -> client.keyed(key, request);
+    }
+
+    /** The header may be a string of RFC 8941, in which a backslash escapes a quote or another backslash. */
+    private static String unquoted(String header) {
+        return QUOTED.matcher(header).matches()
+                ? ESCAPE.matcher(header.substring(1, header.length() - 1)).replaceAll("$1")
+                : header;
     }
 
     Caller caller() {

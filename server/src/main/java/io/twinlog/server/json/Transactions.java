@@ -11,6 +11,7 @@ import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.StepResult;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
@@ -130,7 +131,7 @@ public final class Transactions {
                 parsed = ProgramReader.read(request.field("steps"), schema);
             } catch (Failure failure) {
                 if (schemaReads > 0 || !ProgramReader.dependsOnSchema(failure.code())) {
-                    throw failure;
+                    return recall(request, terms, failure);
                 }
                 return readSchema(terms).thenCompose(_ -> again());
             }
@@ -139,6 +140,18 @@ public final class Transactions {
                             ? TransactionRequest.once(terms, parsed)
                             : templates.learn(text, schema, terms, parsed),
                     schema.revision());
+        }
+
+        /** A keyed request that does not fit today's tables may have committed under earlier ones. */
+        private CompletableFuture<Answered> recall(Input request, TransactionRequest.Terms terms, Failure failure) {
+            if (keyed == null
+                    || terms.read() != null
+                    || List.of(ErrorCode.BAD_REQUEST, ErrorCode.TOO_LARGE).contains(failure.code())) {
+                throw failure;
+            }
+            return keyed.apply(timed(terms))
+                    .recallAsync(failure)
+                    .thenApply(first -> new Answered(Prepared.once(Outline.of(request.field("steps"))), first));
         }
 
         private CompletableFuture<Answered> again() {

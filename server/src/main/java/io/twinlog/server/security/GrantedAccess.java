@@ -40,6 +40,11 @@ final class GrantedAccess implements Access {
         return runsCluster;
     }
 
+    @Override
+    public boolean mayRead(String table) {
+        return credential.rights().allows(Level.READ, table);
+    }
+
     /** The node itself sees to it that a lease is used only by the name that it was granted to. */
     @Override
     public void check(Command command) {

@@ -99,7 +99,7 @@ public final class SeededRun {
         brokers = hasBrokers(seed) ? new Brokers(cluster, dice.fork(), bursts) : null;
         boolean clocksJump = setup.faults().contains(FaultKind.CLOCK_JUMP);
         expiringRows = hasExpiry(seed) ? new ExpiringRows(cluster, bursts, dice.fork(), clocksJump) : null;
-        keyedWrites = hasExpiry(seed) ? new KeyedWrites(cluster, bursts, dice.fork(), clocksJump) : null;
+        keyedWrites = hasExpiry(seed) ? new KeyedWrites(cluster, bursts, dice.fork()) : null;
     }
 
     /** Waiting for leases to run out makes a run longer, so only one seed in eight has them. */

@@ -46,13 +46,12 @@ public final class KeyedWrites {
     private int inFlight;
     private boolean stopping;
 
-    /** @param clocksJump if so, the records on disk may expire at a reset, so only a memory table is used */
-    public KeyedWrites(SimulatedCluster cluster, Scheduler scheduler, Dice dice, boolean clocksJump) {
+    public KeyedWrites(SimulatedCluster cluster, Scheduler scheduler, Dice dice) {
         this.cluster = cluster;
         this.world = cluster.world();
         this.scheduler = scheduler;
         this.dice = dice;
-        this.onDisk = dice.nextBoolean() && !clocksJump;
+        this.onDisk = dice.nextBoolean();
         clients.add(cluster.connect());
         clients.add(cluster.connect(options -> options.timeout(Duration.ofMillis(100))));
         create();

@@ -1,12 +1,16 @@
 package io.twinlog.simulation.engine;
 
 import static io.twinlog.client.Columns.with;
+import static io.twinlog.client.TableBuilder.diskTable;
+import static io.twinlog.client.TableBuilder.memoryTable;
 import static io.twinlog.client.Terms.arg;
+import static io.twinlog.protocol.ColumnType.STRING;
 import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.client.Arguments;
+import io.twinlog.client.KeyedCall;
 import io.twinlog.client.Prepared;
 import io.twinlog.client.Result;
 import io.twinlog.client.Scan;
@@ -17,7 +21,9 @@ import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.KeyedRequests;
 import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.StepResult;
+import io.twinlog.protocol.TableChange;
 import io.twinlog.protocol.Version;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -194,13 +200,111 @@ class KeyedCallTest extends EngineScenario {
         assertThat(list(Scan.of(KeyedRequests.ON_DISK.name()))).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {MEMORY, DISK})
+    void aRepeatGetsTheFirstAnswerThoughItsOwnEffectGivesItTheWrongType(String table) {
+        create(memoryTable("jobs").key("id", STRING).column("job", STRING));
+        run(steps -> steps.put("jobs", id("next").and("job", "seven")));
+        Consumer<Steps> take = steps ->
+                steps.put(table, with("id", steps.delete("jobs", id("next")).column("job")));
+        Result first = await(keyed(db, "take", take));
+        assertSame(await(keyed(db, "take", take)), first);
+        assertFails(keyed(db, "another", take), ErrorCode.WRONG_TYPE);
+    }
+
+    @Test
+    void aClientThatKnowsATableAsItWasInMemoryStillKeepsItsRecordOnDisk() {
+        Twinlog idle = cluster.connect();
+        await(claim(idle, MEMORY, 1));
+        cluster.runFor(SECOND);
+        cluster.clients()
+                .getLast()
+                .openSockets()
+                .forEach(socket -> socket.otherEnd().stall(SECOND));
+        await(db.tables().dropAsync(MEMORY));
+        create(counters(diskTable(MEMORY)));
+        Result first = await(claim(idle, MEMORY, 2));
+        reset();
+        assertSame(await(claim(db, MEMORY, 2)), first);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {MEMORY, DISK})
+    void aRepeatNamesTheColumnsAsTheFirstAnswerDid(String table) {
+        await(claim(db, table, 1));
+        await(claim(db, table, 2));
+        cluster.runFor(SECOND);
+        await(db.tables()
+                .changeAsync(table, TableChange.NONE.rename("count", "data").rename("data", "count")));
+        Result again = await(claim(cluster.connect(), table, 2));
+        StepResult.OneRow displaced = (StepResult.OneRow) again.steps().getFirst();
+        assertThat(again.toRow(displaced.tableId(), displaced.row()).getLong("count"))
+                .isOne();
+    }
+
+    @Test
+    void aRequestThatAbortsInTheWordsOfAUsedKeyGetsItsOwnError() {
+        String words = "the request's key has been used";
+        Consumer<Steps> abort = steps -> {
+            steps.put(MEMORY, id("a"));
+            steps.abort(words);
+        };
+        CompletableFuture<Result> call = keyed(db, "abort", abort);
+        cluster.runFor(SECOND);
+        assertThat(call).isDone();
+        assertFails(call, ErrorCode.ABORTED, words);
+    }
+
+    @Test
+    void aCallThatIsRunAgainHasItsWholeTimeAgain() {
+        await(claim(db, MEMORY, 1));
+        KeyedCall call = db.withTimeout(Duration.ofSeconds(1)).keyed("claim-2", REQUEST);
+        cluster.runFor(2 * SECOND);
+        Version first = claimAndDieAtTheCommit(MEMORY, 2);
+        Prepared claim = steps(steps -> steps.put(MEMORY, row("id", 2))).prepare();
+        assertThat(await(call.runAsync(claim, Arguments.none())).version()).isEqualTo(first);
+    }
+
+    @Test
+    void copiesThatComeAtOnceAllGetTheAnswerThoughNoMoreWatchesCanBeOpened() {
+        await(claim(db, MEMORY, 0));
+        List<CompletableFuture<Result>> copies =
+                many(8 * Limits.WATCHES_PER_CONNECTION, number -> claim(db, MEMORY, 1 + number / 4096));
+        await(allOf(copies));
+        assertThat(copies.stream().map(copy -> copy.join().version()).distinct())
+                .hasSize(2);
+    }
+
+    @Test
+    void aDiskRequestEndsNearItsDeadlineThoughTheDisksHangJustAfterItsCommit() {
+        await(claim(db, DISK, 1));
+        await(db.watchAsync(DISK, List.of(), null, _ -> hangFlushes(FOR_EVER)));
+        CompletableFuture<Result> call = claim(db.withTimeout(Duration.ofSeconds(1)), DISK, 2);
+        cluster.runFor(1500 * MILLISECOND);
+        assertThat(call).isDone();
+        assertFails(call, ErrorCode.UNKNOWN_OUTCOME, "has committed");
+    }
+
+    @Test
+    void otherWorkThatNeverBeganForAStallOfTheDisksRunsWhenItIsAskedAgain() {
+        await(claim(db, DISK, 1));
+        Supplier<CompletableFuture<String>> ask = () -> db.withTimeout(Duration.ofMillis(300))
+                .keyed("work", REQUEST)
+                .callAsync(_ -> CompletableFuture.completedFuture("done"));
+        hangFlushes(SECOND);
+        CompletableFuture<String> stalled = ask.get();
+        cluster.runFor(5 * SECOND);
+        assertThat(stalled).isCompletedExceptionally();
+        assertThat(await(ask.get())).isEqualTo("done");
+    }
+
     @Test
     void otherWorkRunsOnceAndACopyThatComesMeanwhileWaitsForItsAnswer() {
         AtomicInteger runs = new AtomicInteger();
         CompletableFuture<String> work = new CompletableFuture<>();
         var calls = many(
                 2,
-                _ -> cluster.connect().keyed("work", REQUEST).callAsync(() -> {
+                _ -> cluster.connect().keyed("work", REQUEST).callAsync(_ -> {
                     runs.incrementAndGet();
                     return work;
                 }));

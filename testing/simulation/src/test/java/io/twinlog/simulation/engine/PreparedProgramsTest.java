@@ -164,6 +164,11 @@ class PreparedProgramsTest extends EngineScenario {
         }
 
         @Override
+        public boolean mayRead(String table) {
+            return true;
+        }
+
+        @Override
         public void check(Program program) {
             if (program.mayWrite()) {
                 throw ErrorCode.FORBIDDEN.failure("it may only read");

@@ -1,0 +1,56 @@
+package io.twinlog.client;
+
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Outcome;
+import java.time.Duration;
+import java.util.List;
+
+/** The time of one asking of a keyed request, which takes several calls. */
+final class Asking {
+    /** For a call whose outcome the record depends on, and which therefore goes on when its caller has given up. */
+    private static final Duration PATIENCE = Duration.ofMinutes(1);
+
+    private final Calls calls;
+    private final long deadline;
+
+    Asking(Calls calls) {
+        this.calls = calls;
+        this.deadline = calls.terms().deadline();
+    }
+
+    /** The caller's own terms. A call that comes at the deadline still gets a quarter of the timeout, to finish what has committed. */
+    Twinlog onItsTerms() {
+        return new Twinlog(calls.withTimeout(Duration.ofNanos(Math.max(nanosLeft(), 1 + calls.timeoutNanos() / 4))));
+    }
+
+    Twinlog inAnyEpoch() {
+        return onItsTerms().inEpoch(0);
+    }
+
+    Twinlog patiently() {
+        return new Twinlog(calls.inEpoch(0)).onlyWhile(() -> true).withTimeout(PATIENCE);
+    }
+
+    /** Its calls are sent only while the caller waits, but their outcome is awaited for longer. */
+    Twinlog patientlyOnceSent() {
+        Duration timeout = Duration.ofNanos(Math.max(PATIENCE.toNanos(), calls.timeoutNanos()));
+        return new Twinlog(calls)
+                .withTimeout(timeout)
+                .onlyWhile(() -> nanosLeft() > 0 && calls.wanted().getAsBoolean());
+    }
+
+    long nanosLeft() {
+        return Math.max(0, deadline - calls.timing().now());
+    }
+
+    /** Whether a later copy must get this error too. Types and rights are left out, since they are often put right by then. */
+    static boolean isFinal(TwinlogException error) {
+        return isRefusedForGood(error)
+                && !List.of(ErrorCode.WRONG_TYPE, ErrorCode.FORBIDDEN, ErrorCode.UNAUTHENTICATED)
+                        .contains(error.code());
+    }
+
+    static boolean isRefusedForGood(TwinlogException error) {
+        return error.outcome() == Outcome.NOT_APPLIED && !error.code().retryable();
+    }
+}

@@ -1,0 +1,46 @@
+package io.twinlog.protocol;
+
+import java.util.function.Predicate;
+
+/**
+ * Takes out of a stored row what must not leave a node: the values of dropped columns, which stay in a row until it is next written, and
+ * {@linkplain KeptResults kept results} that the caller may no longer see.
+ */
+public final class Redaction {
+    private static final int RESULTS = KeyedRequests.placeInValue("results");
+
+    private Redaction() {}
+
+    public static boolean isNeededFor(Table table) {
+        int visible = table.definition().columns().size() + (table.expires() ? 1 : 0);
+        return visible < table.slotCount() || KeyedRequests.isTable(table.name());
+    }
+
+    /** @param mayRead whether the caller may read the table of a name */
+    public static byte[] apply(Table table, byte[] value, Schema schema, Predicate<String> mayRead) {
+        byte[] row = withoutDropped(table, value);
+        int at = KeyedRequests.isTable(table.name()) ? StoredRow.columnStartIfAny(row, 0, row.length, RESULTS) : -1;
+        if (at < 0 || !(Values.read(new ByteSource(row, at, row.length - at)) instanceof Value.Bytes kept)) {
+            return row;
+        }
+        int end = Values.end(row, at);
+        ByteSink out = new ByteSink(row.length).writeRaw(row, 0, at);
+        Values.write(Value.of(KeptResults.redact(kept.value(), schema, mayRead)), out);
+        return out.writeRaw(row, end, row.length - end).toByteArray();
+    }
+
+    static byte[] withoutDropped(Table table, byte[] value) {
+        int at = StoredRow.columnStart(value, 0, 0);
+        ByteSink out = new ByteSink(value.length).writeRaw(value, 0, at);
+        for (int slot = table.keyColumns(); at < value.length; slot++) {
+            int end = Values.end(value, at);
+            if (slot < table.slotCount() && table.isDropped(slot)) {
+                out.writeByte(Values.NULL);
+            } else {
+                out.writeRaw(value, at, end - at);
+            }
+            at = end;
+        }
+        return out.toByteArray();
+    }
+}
