@@ -103,6 +103,9 @@ final class CsvRows implements RowSource {
     }
 
     private Column column(String name) {
+        if (name.stripTrailing().equalsIgnoreCase(TimeLeft.COLUMN.name())) {
+            return TimeLeft.COLUMN;
+        }
         List<String> columns = TextValues.columnNames(table);
         List<String> alike = columns.contains(name)
                 ? List.of(name)

@@ -24,6 +24,7 @@ import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.apache.commons.csv.CSVPrinter;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -48,7 +49,7 @@ final class ExportCommand extends ClientCommand {
     private final AtomicLong written = new AtomicLong();
 
     private interface RowWriter {
-        void write(List<Value> bySlot) throws IOException;
+        void write(List<Value> bySlot, Value timeLeft) throws IOException;
     }
 
     @Override
@@ -85,22 +86,32 @@ final class ExportCommand extends ClientCommand {
     }
 
     private void export(Twinlog db, Table table, OutputStream to) throws IOException {
+        TimeLeft timeLeft = new TimeLeft(db, table);
         if (format.isCsv(file)) {
             Writer text = new BufferedWriter(new OutputStreamWriter(to, UTF_8));
             CSVPrinter csv = format.csv(FileFormat.usualDelimiter(file)).print(text);
             List<String> columns = TextValues.columnNames(table);
-            csv.printRecord(columns);
-            forEachRow(
-                    db,
-                    table,
-                    row -> csv.printRecord(columns.stream()
-                            .map(column -> cell(table.valueAt(row, table.slotOf(column))))
-                            .toList()));
+            int width = columns.size() + (timeLeft.isExported() ? 1 : 0);
+            csv.printRecord(Stream.concat(columns.stream(), Stream.of(TimeLeft.COLUMN.name()))
+                    .limit(width)
+                    .toList());
+            forEachRow(db, table, timeLeft, (row, left) -> {
+                Stream<Value> values = columns.stream().map(column -> table.valueAt(row, table.slotOf(column)));
+                csv.printRecord(Stream.concat(values, Stream.of(left))
+                        .limit(width)
+                        .map(ExportCommand::cell)
+                        .toList());
+            });
             csv.flush();
         } else {
             try (JsonGenerator json = Json.generator(to).setRootValueSeparator(null)) {
-                forEachRow(db, table, row -> {
-                    ValueJson.writeRow(table, row, json);
+                forEachRow(db, table, timeLeft, (row, left) -> {
+                    json.writeStartObject();
+                    ValueJson.writeRowFields(table, row, json);
+                    if (left instanceof Value.Int64(long millis)) {
+                        json.writeNumberField(TimeLeft.COLUMN.name(), millis);
+                    }
+                    json.writeEndObject();
                     json.writeRaw('\n');
                 });
             }
@@ -113,11 +124,12 @@ final class ExportCommand extends ClientCommand {
         return text == null || isNumber ? text : Formulas.escape(text);
     }
 
-    private void forEachRow(Twinlog db, Table table, RowWriter writer) throws IOException {
+    private void forEachRow(Twinlog db, Table table, TimeLeft timeLeft, RowWriter writer) throws IOException {
         Iterator<Row> rows =
                 db.reads().list(Scan.of(tableName).limit(Limits.SCAN_ROWS)).iterator();
         while (rows.hasNext()) {
-            writer.write(valuesAsOf(table, rows.next()));
+            Row row = rows.next();
+            writer.write(valuesAsOf(table, row), timeLeft.of(row));
             if (written.incrementAndGet() % Limits.SCAN_ROWS == 0) {
                 flush();
             }

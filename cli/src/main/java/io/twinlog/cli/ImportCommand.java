@@ -6,6 +6,7 @@ import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Storage;
 import io.twinlog.protocol.Table;
+import io.twinlog.protocol.Value;
 import io.twinlog.protocol.program.Step;
 import io.twinlog.server.json.Input;
 import io.twinlog.server.json.Json;
@@ -14,6 +15,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
+import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -87,7 +89,12 @@ final class ImportCommand extends ClientCommand {
             if (row == null) {
                 return false;
             }
-            next = RowLoader.Line.of(rows.line(), ValueJson.readColumns(row, table), table);
+            Map<String, Value> given = ValueJson.readColumns(row.without(TimeLeft.COLUMN.name()), table);
+            Input timeLeft = row.optional(TimeLeft.COLUMN.name());
+            if (timeLeft != null) {
+                given.put(Table.TTL, ValueJson.read(timeLeft, TimeLeft.COLUMN.type()));
+            }
+            next = RowLoader.Line.of(rows.line(), given, table);
         } catch (Failure failure) {
             loader.finish();
             throw loader.stoppedAt(rows.line(), failure.code(), failure.getMessage());

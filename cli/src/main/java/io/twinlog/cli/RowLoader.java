@@ -52,6 +52,10 @@ final class RowLoader {
                     values.add(value);
                 }
             }
+            if (!table.expires() && given.get(Table.TTL) instanceof Value.Int64 timeLeft) {
+                columns.add(Table.TTL);
+                values.add(timeLeft);
+            }
             return new Line(number, columns, values);
         }
 
@@ -93,7 +97,7 @@ final class RowLoader {
     void add(Line line) {
         filling.add(line);
         fillingBytes += line.roughBytes();
-        if (filling.size() == Math.min(BATCH_ROWS, (Limits.ARGUMENTS - 1) / table.slotCount())
+        if (filling.size() == Math.min(BATCH_ROWS, (Limits.ARGUMENTS - 1) / (table.slotCount() + 1))
                 || fillingBytes >= BATCH_BYTES) {
             advance();
         }
@@ -158,6 +162,7 @@ final class RowLoader {
     private Prepared guarded(Prepared program, List<List<String>> columnsOfRows) {
         Set<String> names = new LinkedHashSet<>();
         columnsOfRows.forEach(names::addAll);
+        names.remove(Table.TTL);
         return program.assuming(table.name(), schema -> {
             Table now = schema.withId(table.id());
             if (now == null) {
@@ -182,9 +187,10 @@ final class RowLoader {
             }
             // A whole row loses its lease and its time to live, as by a put. But a put would wipe a column added since.
             boolean whole = operation == Step.RowOperation.UPSERT
-                    && columns.size() == table.definition().columns().size();
+                    && columns.size() - (columns.contains(Table.TTL) ? 1 : 0)
+                            == table.definition().columns().size();
             if (whole && table.expires()) {
-                values.put(Table.TTL, NONE);
+                values.putIfAbsent(Table.TTL, NONE);
             }
             Expression lease = whole && table.definition().storage() == Storage.MEMORY ? NONE : null;
             steps.add(new Step.Row(operation, table.name(), values, null, lease, true));

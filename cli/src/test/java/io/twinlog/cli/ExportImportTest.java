@@ -13,6 +13,7 @@ import io.twinlog.client.Twinlog;
 import io.twinlog.launcher.LocalCluster;
 import io.twinlog.protocol.ColumnType;
 import io.twinlog.protocol.Limits;
+import io.twinlog.protocol.Table;
 import io.twinlog.protocol.TableChange;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -134,6 +135,30 @@ class ExportImportTest {
         String flags = charset.name().startsWith("UTF") ? "" : " --encoding " + charset.name();
         assertThat(twinlog("import users " + file + flags)).isZero();
         assertThat(users()).isEqualTo("a/Zoë, B/-7");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"timed.csv", "timed.jsonl"})
+    void rowsKeepWhatWasLeftOfTheirTimeToLive(String name) {
+        Steps steps = new Steps();
+        steps.put("users", Columns.with("id", "timed")).ttl(Duration.ofHours(1));
+        steps.put("users", Columns.with("id", "lasting"));
+        db.run(steps);
+        long deadline = deadlineOf("timed");
+        assertThat(twinlog("export users " + folder.resolve(name))).isZero();
+        for (int imports = 0; imports < 2; imports++) {
+            assertThat(twinlog("import users " + folder.resolve(name))).isZero();
+            assertThat(deadlineOf("timed")).isBetween(deadline, deadline + 120_000);
+            assertThat(db.get("users", Columns.with("id", "lasting"))
+                            .orElseThrow()
+                            .isNull(Table.TTL))
+                    .isTrue();
+            replaceUsers();
+        }
+    }
+
+    private static long deadlineOf(String id) {
+        return db.get("users", Columns.with("id", id)).orElseThrow().getLong(Table.TTL);
     }
 
     @ParameterizedTest

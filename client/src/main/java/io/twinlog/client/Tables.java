@@ -7,6 +7,7 @@ import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Index;
 import io.twinlog.protocol.IndexDefinition;
 import io.twinlog.protocol.Schema;
+import io.twinlog.protocol.Table;
 import io.twinlog.protocol.TableChange;
 import io.twinlog.protocol.TableDefinition;
 import io.twinlog.protocol.Version;
@@ -158,6 +159,21 @@ public final class Tables {
             calls.core().catalog().learn(schema);
             return schema;
         });
+    }
+
+    /** The time that the deadlines in the table's hidden column {@link Table#TTL} go by. It need not be near that of any wall clock. */
+    public long expiryTimeMillis(Table table) {
+        ByteSource answer = new ByteSource(
+                calls.await(() -> calls.call(new Command.ReadSchema())).encoded());
+        Schema.read(answer);
+        if (!answer.hasRemaining()) {
+            // A lock manager of release 0.4 keeps it in the table's definition.
+            return System.currentTimeMillis() + table.clockLeadMillis();
+        } else if (!answer.readBoolean()) {
+            throw TwinlogException.of(
+                    ErrorCode.UNAVAILABLE, "the seats' clocks are still being compared after a reset");
+        }
+        return answer.readLong();
     }
 
     /** The newest schema that this client has heard of, without asking. */

@@ -8,10 +8,14 @@ import io.twinlog.client.Scan;
 import io.twinlog.client.Transaction;
 import io.twinlog.client.Twinlog;
 import io.twinlog.command.ClientOptions;
+import io.twinlog.core.cluster.ClusterStatus.SeatStatus;
+import io.twinlog.protocol.Version;
+import io.twinlog.server.admin.Operator;
 import io.twinlog.server.json.Json;
 import io.twinlog.server.json.Records;
 import io.twinlog.server.security.Credential;
 import io.twinlog.server.security.CredentialReader;
+import io.twinlog.server.security.CredentialRows;
 import io.twinlog.server.security.Rights;
 import io.twinlog.server.security.SecretFiles;
 import io.twinlog.server.security.Tokens;
@@ -31,12 +35,15 @@ import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 /** {@code twinlog credentials}. A token is made here, and only its hash is sent to the cluster. */
-@Command(name = "credentials", description = "Add, change, rotate, revoke and list the credentials of clients.")
+@Command(
+        name = "credentials",
+        description = "Add, change, rotate, revoke, confirm and list the credentials of clients.")
 public final class CredentialsCommand {
     private static final String TABLE = Credential.TABLE.name();
     private static final String RIGHTS_HELP = "Such as read:users,write:conn*. The right admin:* runs the cluster.";
 
-    private static final String TO_HELP = "Write the token to this file, which if new only its owner can read.";
+    private static final String TO_HELP =
+            "Write the token to this file, which only its owner can read, unless it was shared with a group alone.";
     private static final int MOST_OLD_TOKENS = 16;
 
     @Spec
@@ -48,21 +55,21 @@ public final class CredentialsCommand {
             @Parameters(paramLabel = "RIGHTS", description = RIGHTS_HELP) String rights,
             @Option(names = "--to", paramLabel = "FILE", description = TO_HELP) @Nullable Path file,
             @Mixin ClientOptions client)
-            throws InterruptedException, IOException {
+            throws InterruptedException {
         if (name.equals(Credential.ROOT)) {
             throw new IllegalArgumentException("the root credential comes from each node's --root-hash");
         }
         String token = Tokens.generate();
         Credential credential = new Credential(name, Tokens.hash(token), Rights.parse(rights));
-        change(client, tx -> {
+        Consumer<Transaction> add = tx -> {
             oldTokens(tx, name).forEach(old -> tx.delete(TABLE, old));
             tx.insert(
                     TABLE,
                     key(name)
                             .and("hash", credential.hash())
                             .and("rights", credential.rights().toString()));
-        });
-        handOut(client, token, file);
+        };
+        change(client, false, add, () -> handOut(client, token, file));
     }
 
     @Command(description = "Replace a credential's rights. Its clients reconnect, and keep their leases.")
@@ -72,7 +79,7 @@ public final class CredentialsCommand {
             @Mixin ClientOptions client)
             throws InterruptedException {
         String granted = Rights.parse(rights).toString();
-        change(client, tx -> {
+        takeAway(client, tx -> {
             find(tx, name);
             tx.update(TABLE, key(name).and("rights", granted));
         });
@@ -84,9 +91,9 @@ public final class CredentialsCommand {
             @Option(names = "--retire", description = "End every older token at once, as after a leak.") boolean retire,
             @Option(names = "--to", paramLabel = "FILE", description = TO_HELP) @Nullable Path file,
             @Mixin ClientOptions client)
-            throws InterruptedException, IOException {
+            throws InterruptedException {
         String token = Tokens.generate();
-        change(client, tx -> {
+        Consumer<Transaction> rotate = tx -> {
             String oldHash = find(tx, name).getString("hash");
             List<Columns> older = oldTokens(tx, name);
             if (retire) {
@@ -102,8 +109,8 @@ public final class CredentialsCommand {
                                 .and("rights", ""));
             }
             tx.update(TABLE, key(name).and("hash", Tokens.hash(token)));
-        });
-        handOut(client, token, file);
+        };
+        change(client, retire, rotate, () -> handOut(client, token, file));
         if (!retire) {
             spec.commandLine()
                     .getErr()
@@ -113,7 +120,7 @@ public final class CredentialsCommand {
 
     @Command(description = "End every token of a credential but the newest, and the connections that use them.")
     void retire(@Parameters(paramLabel = "NAME") String name, @Mixin ClientOptions client) throws InterruptedException {
-        change(client, tx -> {
+        takeAway(client, tx -> {
             find(tx, name);
             oldTokens(tx, name).forEach(old -> tx.delete(TABLE, old));
         });
@@ -121,11 +128,18 @@ public final class CredentialsCommand {
 
     @Command(description = "Remove a credential with all its tokens, and end its connections.")
     void revoke(@Parameters(paramLabel = "NAME") String name, @Mixin ClientOptions client) throws InterruptedException {
-        change(client, tx -> {
+        takeAway(client, tx -> {
             find(tx, name);
             oldTokens(tx, name).forEach(old -> tx.delete(TABLE, old));
             tx.delete(TABLE, key(name));
         });
+    }
+
+    @Command(
+            description =
+                    "Let the credentials that a restore brought back work again. First revoke any that should not.")
+    void confirm(@Mixin ClientOptions client) throws InterruptedException {
+        change(client, false, tx -> oldTokens(tx, "").forEach(mark -> tx.delete(TABLE, mark)), () -> {});
     }
 
     @Command(description = "Show each credential's name and rights, and how many of its old tokens still work.")
@@ -142,6 +156,9 @@ public final class CredentialsCommand {
                     old.merge(name.substring(0, mark), 1, Integer::sum);
                 }
             });
+        }
+        if (old.containsKey("")) {
+            spec.commandLine().getErr().println("None of these works now: " + CredentialRows.AWAITING_CONFIRMATION);
         }
         if (client.json()) {
             out().println(Json.text(Records.json(rights)));
@@ -182,26 +199,42 @@ public final class CredentialsCommand {
                 .toList();
     }
 
-    /** Returns once every node that follows the log has had time to read the change. */
-    private static void change(ClientOptions client, Consumer<Transaction> write) throws InterruptedException {
+    private static void takeAway(ClientOptions client, Consumer<Transaction> write) throws InterruptedException {
+        change(client, true, write, () -> {});
+    }
+
+    /**
+     * Returns once every node that follows the log has had time to read the change.
+     *
+     * @param takesAway if so, it fails unless every seat confirms the change
+     */
+    private static void change(
+            ClientOptions client, boolean takesAway, Consumer<Transaction> write, Runnable onCommitted)
+            throws InterruptedException {
         try (Twinlog db = open(client)) {
-            db.transact(tx -> {
-                write.accept(tx);
-                return true;
-            });
+            // The change may end the right to ask for them.
+            List<SeatStatus> seats =
+                    takesAway ? new Operator(db).lockManagerStatus().join().seats() : List.of();
+            Version version = db.transact(tx -> {
+                        write.accept(tx);
+                        return true;
+                    })
+                    .version();
+            onCommitted.run();
             Thread.sleep(3L * CredentialReader.REFRESH_MILLIS);
+            Confirmations.await(db, seats, version);
         }
     }
 
-    private void handOut(ClientOptions client, String token, @Nullable Path file) throws IOException {
+    private void handOut(ClientOptions client, String token, @Nullable Path file) {
         if (file == null) {
             out().println(client.json() ? Json.text(Records.json(Map.of("token", token))) : token);
             return;
         }
         try {
-            SecretFiles.write(file, token + "\n");
+            SecretFiles.writeToken(file, token);
         } catch (IOException e) {
-            throw new IOException(
+            throw new IllegalStateException(
                     "the token is set, but cannot be written to " + file + " (" + e
                             + "); get another with 'credentials rotate'",
                     e);

@@ -1,8 +1,10 @@
 package io.twinlog.core.transactions;
 
 import io.twinlog.core.port.FeatureLevel;
+import io.twinlog.core.state.ExpiryClock;
 import io.twinlog.core.state.SchemaChange;
 import io.twinlog.core.state.TableRef;
+import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
@@ -33,10 +35,20 @@ public final class SchemaChanges {
             case Command.DropTable drop -> dropTable(drop.table());
             case Command.CreateIndex create -> createIndex(create.table(), create.definition());
             case Command.DropIndex drop -> dropIndex(drop.table(), drop.index());
-            case Command.ReadSchema _ ->
-                (workspace, result) -> workspace.schema().withoutRowData().write(result);
+            case Command.ReadSchema _ -> SchemaChanges::read;
             default -> throw new IllegalArgumentException(command + " is not about the schema");
         };
+    }
+
+    /** The time by which rows expire follows the schema, if it runs. */
+    private static void read(Workspace workspace, ByteSink result) {
+        workspace.schema().withoutRowData().write(result);
+        ExpiryClock clock = workspace.state.expiryClock();
+        boolean running = clock.isRunning();
+        result.writeBoolean(running);
+        if (running) {
+            result.writeLong(clock.nowMillis());
+        }
     }
 
     private static Operation createTable(TableDefinition definition) {

@@ -66,7 +66,7 @@ public final class Input {
     }
 
     /** This object without one of its fields. */
-    Input without(String fieldName) {
+    public Input without(String fieldName) {
         if (!object().has(fieldName)) {
             return this;
         }

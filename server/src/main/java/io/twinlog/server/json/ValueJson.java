@@ -103,11 +103,15 @@ public final class ValueJson {
     /** Every column, in the order of the definition. The values come by slot. */
     public static void writeRow(Table table, List<Value> values, JsonGenerator out) throws IOException {
         out.writeStartObject();
+        writeRowFields(table, values, out);
+        out.writeEndObject();
+    }
+
+    public static void writeRowFields(Table table, List<Value> values, JsonGenerator out) throws IOException {
         for (Column column : table.definition().columns()) {
             out.writeFieldName(column.name());
             write(table.valueAt(values, table.slotOf(column.name())), out);
         }
-        out.writeEndObject();
     }
 
     static void writeColumns(Table table, Iterable<String> columns, List<Value> values, JsonGenerator out)

@@ -109,7 +109,9 @@ public final class CredentialReader {
         changeRead = changeBeingRead;
         // Each change has the whole grace, or a stream of them would bar a node that keeps up.
         unreadMillis = isBarred() && !standing.change.equals(changeRead) ? unreadMillis : 0;
-        if (!isBarred()) {
+        if (rows.awaitConfirmation()) {
+            credentials.bar(CredentialRows.AWAITING_CONFIRMATION);
+        } else if (!isBarred()) {
             credentials.replace(rows.accepted());
         }
     }

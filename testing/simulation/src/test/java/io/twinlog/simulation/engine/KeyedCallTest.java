@@ -23,6 +23,7 @@ import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.StepResult;
 import io.twinlog.protocol.TableChange;
 import io.twinlog.protocol.Version;
+import io.twinlog.simulation.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -266,13 +267,20 @@ class KeyedCallTest extends EngineScenario {
     }
 
     @Test
-    void copiesThatComeAtOnceAllGetTheAnswerThoughNoMoreWatchesCanBeOpened() {
-        await(claim(db, MEMORY, 0));
-        List<CompletableFuture<Result>> copies =
-                many(8 * Limits.WATCHES_PER_CONNECTION, number -> claim(db, MEMORY, 1 + number / 4096));
-        await(allOf(copies));
-        assertThat(copies.stream().map(copy -> copy.join().version()).distinct())
-                .hasSize(2);
+    void aCopyThatCanOpenNoWatchWaitsForTheFirstToNoteItsVersion() {
+        for (SimulatedNode node : cluster.nodes()) {
+            await(allOf(many(Limits.WATCHES_PER_CONNECTION, _ -> on(node).watchAsync(DISK, List.of(), null, _ -> {}))));
+        }
+        Twinlog slow = cluster.connect();
+        await(claim(slow, MEMORY, 1));
+        cluster.runFor(10 * MILLISECOND);
+        cluster.clients()
+                .getLast()
+                .openSockets()
+                .forEach(socket -> socket.otherEnd().stall(100 * MILLISECOND));
+        CompletableFuture<Result> first = claim(slow, MEMORY, 2);
+        cluster.runFor(10 * MILLISECOND);
+        assertSame(await(claim(db, MEMORY, 2)), await(first));
     }
 
     @Test

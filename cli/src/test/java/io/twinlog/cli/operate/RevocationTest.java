@@ -1,0 +1,197 @@
+package io.twinlog.cli.operate;
+
+import static io.twinlog.cli.operate.Fixtures.PATIENCE;
+import static io.twinlog.cli.operate.Fixtures.createTables;
+import static io.twinlog.cli.operate.Fixtures.row;
+import static io.twinlog.cli.operate.Fixtures.run;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.twinlog.client.Columns;
+import io.twinlog.client.Steps;
+import io.twinlog.client.Twinlog;
+import io.twinlog.core.cluster.Seat;
+import io.twinlog.launcher.LocalCluster;
+import io.twinlog.launcher.NodeSpec;
+import io.twinlog.launcher.Waiting;
+import io.twinlog.server.admin.Operator;
+import io.twinlog.server.json.Json;
+import io.twinlog.server.json.Records;
+import io.twinlog.server.security.Tokens;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
+
+/** A token that has been ended works on no node, or the command says where it may. */
+@Timeout(300)
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class RevocationTest {
+    private final HttpClient http =
+            HttpClient.newBuilder().proxy(HttpClient.Builder.NO_PROXY).build();
+    private Path folder;
+    private LocalCluster cluster;
+    private Twinlog root;
+
+    @BeforeAll
+    void start(@TempDir Path temporary) throws IOException {
+        folder = temporary;
+        String token = Tokens.generate();
+        Files.writeString(folder.resolve("root.token"), token);
+        Path hash = Files.writeString(folder.resolve("root.hash"), Tokens.hash(token) + "\n");
+        cluster = LocalCluster.up(
+                folder.resolve("cluster"),
+                NodeSpec.onLoopback(3).stream()
+                        .map(node -> node.withFlags(List.of("--root-hash", hash.toString(), "--memory", "1g")))
+                        .toList());
+        root = Twinlog.options(cluster.seatAddresses())
+                .token(token)
+                .timeout(PATIENCE)
+                .connect();
+        createTables(root);
+    }
+
+    @AfterAll
+    void stop() {
+        root.close();
+        cluster.close();
+        http.shutdownNow();
+    }
+
+    private String credentials(String arguments) {
+        return run(
+                new CommandLine(new CredentialsCommand()),
+                "%s --connect %s --token-file %s --timeout-ms 60000"
+                        .formatted(arguments, String.join(",", cluster.seatAddresses()), folder.resolve("root.token")));
+    }
+
+    private NodeSpec follower() {
+        String manager = new Operator(root).lockManagerStatus().join().node();
+        return cluster.node(manager.equals("n3") ? "n2" : "n3");
+    }
+
+    private int staleRead(NodeSpec node, String token) {
+        String body = """
+                {"read": "stale", "steps": [{"op": "get", "table": "clients", "key": {"k": "a"}}]}""";
+        HttpRequest request = HttpRequest.newBuilder(URI.create("http://" + node.http() + "/v1/tx"))
+                .header("Authorization", "Bearer " + token)
+                .POST(HttpRequest.BodyPublishers.ofString(body))
+                .build();
+        return http.sendAsync(request, HttpResponse.BodyHandlers.discarding())
+                .handle((response, _) -> response == null ? 0 : response.statusCode())
+                .join();
+    }
+
+    private void await(NodeSpec node, String token, int status) {
+        assertThat(Waiting.until(() -> staleRead(node, token) == status, PATIENCE))
+                .as("%s answers %d", node.name(), status)
+                .isTrue();
+    }
+
+    @Test
+    @Order(1)
+    void aCredentialThatExpiresLeavesLaterOnesWorking() {
+        credentials("add visitor read:*");
+        Steps expire = new Steps();
+        expire.update("_credentials", Columns.with("name", "visitor")).ttl(Duration.ofHours(1));
+        root.run(expire);
+        await(follower(), credentials("add later read:*"), 200);
+    }
+
+    @Test
+    @Order(2)
+    void aTokenIsNotLeftInAFileThatEveryoneCanReadThoughAGroupMayBeGivenIt() throws IOException {
+        Path file = Files.createFile(folder.resolve("touched.token"));
+        Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-r--r--"));
+        credentials("add touched read:* --to " + file);
+        assertThat(Files.getPosixFilePermissions(file)).isEqualTo(PosixFilePermissions.fromString("rw-------"));
+
+        Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-r-----"));
+        credentials("rotate touched --to " + file);
+        assertThat(Files.getPosixFilePermissions(file)).isEqualTo(PosixFilePermissions.fromString("rw-r-----"));
+    }
+
+    @Test
+    @Order(3)
+    void theCommandFailsAndNamesASeatThatHasNotConfirmed() {
+        NodeSpec silent = follower();
+        String token = credentials("add unheard read:*");
+        await(silent, token, 200);
+        cluster.pause(silent.name());
+        try {
+            assertThatThrownBy(() -> credentials("revoke unheard"))
+                    .hasMessageContaining("not confirmed by " + silent.name());
+        } finally {
+            cluster.resume(silent.name());
+        }
+        await(silent, token, 401);
+        cluster.awaitReady();
+    }
+
+    @Test
+    @Order(4)
+    void aNodeThatCannotReadAChangeTakesOnlyRoot() throws IOException, InterruptedException {
+        NodeSpec full = follower();
+        String token = credentials("add leaked read:*");
+        String other = credentials("add other read:*");
+        await(full, other, 200);
+        limitFileSize(full, "8192");
+        try {
+            for (int row = 0; row < 120; row++) {
+                root.put("users", Columns.with("k", "large" + row).and("v", "v".repeat(500_000)));
+            }
+            await(full, token, 200);
+            credentials("revoke leaked");
+            root.put("clients", row("a"));
+            assertThat(staleRead(full, token)).isIn(401, 503);
+            await(full, Files.readString(folder.resolve("root.token")), 200);
+        } finally {
+            limitFileSize(full, "unlimited");
+        }
+        await(full, other, 200);
+        await(full, token, 401);
+        cluster.awaitReady();
+    }
+
+    private void limitFileSize(NodeSpec node, String bytes) throws IOException, InterruptedException {
+        long process = cluster.handle(node.name()).orElseThrow().pid();
+        assertThat(new ProcessBuilder("prlimit", "--pid=" + process, "--fsize=" + bytes + ":")
+                        .start()
+                        .waitFor())
+                .isZero();
+    }
+
+    @Test
+    @Order(5)
+    void aRemovedSeatTakesOnlyRoot() {
+        NodeSpec removed = follower();
+        String token = credentials("add stranded read:*");
+        await(removed, token, 200);
+        List<Seat> staying = cluster.nodes().stream()
+                .filter(node -> !node.equals(removed))
+                .map(node -> new Seat(node.name(), node.seat()))
+                .toList();
+        new Operator(root)
+                .changeSeats(Json.text(Records.json(Map.of("seats", staying))))
+                .join();
+        await(removed, token, 503);
+    }
+}
