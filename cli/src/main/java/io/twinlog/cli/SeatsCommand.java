@@ -3,6 +3,7 @@ package io.twinlog.cli;
 import io.twinlog.client.Twinlog;
 import io.twinlog.command.Progress;
 import io.twinlog.core.cluster.Seat;
+import io.twinlog.launcher.Waiting;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import io.twinlog.server.admin.AdminActions;
@@ -10,10 +11,13 @@ import io.twinlog.server.admin.NodeStatus;
 import io.twinlog.server.admin.Operator;
 import io.twinlog.server.json.Json;
 import io.twinlog.server.json.Records;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -27,6 +31,7 @@ import picocli.CommandLine.Parameters;
         })
 final class SeatsCommand {
     private static final String SEAT = "NAME=HOST:PORT";
+    private static final Duration EARLIER_CHANGE_LIMIT = Duration.ofSeconds(10);
 
     abstract static class Order extends ClientCommand {
         int await(CompletableFuture<AdminActions.Ordered> order) {
@@ -38,24 +43,40 @@ final class SeatsCommand {
 
         int change(Twinlog db, List<String> leaving, List<String> joining) {
             Operator operator = new Operator(db);
-            NodeStatus status = operator.lockManagerStatus().join();
-            if (!status.outgoingSeats().isEmpty()) {
-                throw ErrorCode.UNAVAILABLE.failure("the seats are already changing");
-            }
+            NodeStatus status = settledStatus(operator);
             Map<String, Seat> seats = new LinkedHashMap<>();
             status.seats().forEach(seat -> seats.put(seat.name(), new Seat(seat.name(), seat.address())));
+            List<Seat> joiners = joining.isEmpty() ? List.of() : Seat.parseList(String.join(",", joining));
+            // A seat that is gone is no error in the repeat of an order that was carried out.
+            boolean mayBeRepeat = seats.values().containsAll(joiners);
             for (String name : leaving) {
                 if (seats.remove(name) == null) {
-                    throw ErrorCode.BAD_REQUEST.failure("there is no seat " + Failure.quote(name));
+                    String absence = "there is no seat " + Failure.quote(name);
+                    if (!mayBeRepeat) {
+                        throw ErrorCode.BAD_REQUEST.failure(absence);
+                    }
+                    System.err.println("twinlog: " + absence + " to remove");
                 }
             }
-            for (Seat seat : joining.isEmpty() ? List.<Seat>of() : Seat.parseList(String.join(",", joining))) {
+            for (Seat seat : joiners) {
                 if (!seats.computeIfAbsent(seat.name(), _ -> seat).equals(seat)) {
                     throw ErrorCode.BAD_REQUEST.failure(
                             "the seat " + seat.name() + " exists at another address; 'seats replace' moves it");
                 }
             }
-            return await(operator.changeSeats(Json.text(Records.json(Map.of("seats", seats.values())))));
+            return await(operator.editSeats(status, seats.values()));
+        }
+
+        private static NodeStatus settledStatus(Operator operator) {
+            AtomicReference<NodeStatus> status = new AtomicReference<>();
+            if (!Waiting.until(
+                    () -> status.updateAndGet(_ -> operator.lockManagerStatus().join())
+                            .outgoingSeats()
+                            .isEmpty(),
+                    EARLIER_CHANGE_LIMIT)) {
+                throw ErrorCode.UNAVAILABLE.failure("the seats are still changing");
+            }
+            return Objects.requireNonNull(status.get());
         }
     }
 

@@ -14,6 +14,7 @@ import java.io.PrintStream;
 import java.security.Security;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,9 +39,10 @@ public final class ServerCommand implements Callable<Integer> {
     private ServerOptions options = new ServerOptions();
 
     private final BackgroundOutput log = new BackgroundOutput(System.err);
+    private final CompletableFuture<Boolean> mayGo = new CompletableFuture<>();
 
     @Override
-    public Integer call() throws IOException, InterruptedException {
+    public Integer call() throws IOException, InterruptedException, ReflectiveOperationException {
         // Another node may return at a new address, so this JVM must not repeat what a name stood for before.
         Security.setProperty("networkaddress.cache.ttl", "0");
         Security.setProperty("networkaddress.cache.negative.ttl", "0");
@@ -51,7 +53,7 @@ public final class ServerCommand implements Callable<Integer> {
         }
         Server server = Server.start(settings, SystemClock.ofWholeProcess(), this::halt);
         System.setErr(new PrintStream(log, true, System.err.charset()));
-        Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(server), "stop"));
+        StopSignals.handle(() -> stop(server), this::force);
         LOG.info(
                 "{} listens on {}, and for HTTP on {}",
                 server.name(),
@@ -68,9 +70,18 @@ public final class ServerCommand implements Callable<Integer> {
     }
 
     private void stop(Server server) {
+        server.askToLeave(() -> mayGo.complete(true));
+        mayGo.join();
         server.leave();
         LOG.info("{} stops", server.name());
         exit(0);
+    }
+
+    private void force() {
+        if (!mayGo.isDone()) {
+            LOG.warn("A second signal ends the wait");
+            mayGo.complete(true);
+        }
     }
 
     /** A node that has found itself wrong must not vote or answer again. A restart makes it a sound one. */

@@ -204,7 +204,7 @@ public final class LocalCluster implements AutoCloseable {
         end(targets, ProcessHandle::destroyForcibly);
     }
 
-    /** SIGTERM, to all at once. Returns when they are gone. */
+    /** SIGTERM, to all at once. Returns when they are gone, and throws if one stays because the memory tables need it. */
     public void stop(String... targets) {
         resume(targets);
         end(targets, ProcessHandle::destroy);
@@ -241,7 +241,7 @@ public final class LocalCluster implements AutoCloseable {
         running.values().forEach(signal);
         running.forEach((node, handle) -> {
             if (!Waiting.until(() -> NodeProcess.hasEnded(handle), STOP_LIMIT)) {
-                throw new LaunchException(node.name() + " is still running after " + STOP_LIMIT.toSeconds() + " s");
+                throw failure(node, "is still running after " + STOP_LIMIT.toSeconds() + " s");
             }
         });
     }

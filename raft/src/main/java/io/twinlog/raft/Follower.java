@@ -34,6 +34,9 @@ final class Follower {
     /** The first entry that is committed here and known to differ from this leader's. */
     private long conflictIndex = NO_CONFLICT;
 
+    /** What earlier leaders sent must be stored up to here before more is taken; zero if it need not. */
+    private long backlogEnd;
+
     private long leaderCommit;
     private long acknowledged;
     private boolean replyDue;
@@ -46,6 +49,16 @@ final class Follower {
         this.state = state;
         this.log = state.log;
         this.host = host;
+        long unstored = Entry.sizeInBytes(log.entriesAfter(state.durableIndex(), log.lastIndex(), Long.MAX_VALUE));
+        this.backlogEnd = unstored > tuning.inFlightBytes() ? log.lastIndex() : 0;
+    }
+
+    /** Each leader sends a window of entries ahead, so a disk that stores nothing would otherwise get one more in each term. */
+    private boolean backlogged() {
+        if (state.durableIndex() >= Math.min(backlogEnd, log.lastIndex())) {
+            backlogEnd = 0;
+        }
+        return backlogEnd != 0;
     }
 
     /** A dead leader's last messages may arrive after the news of its death, and must not buy it another silence. */
@@ -63,6 +76,11 @@ final class Follower {
             onCommit(append.commit());
             return;
         }
+        if (backlogged()) {
+            // A rejection would only have the leader send the same again.
+            replyDue = true;
+            return;
+        }
         if (!log.matches(previous)) {
             long hint = previous.index() > log.lastIndex() ? log.lastIndex() : log.commitIndex();
             host.send(leader, new Rejected(state.term(), append.attempt(), previous.index(), hint));
@@ -75,7 +93,9 @@ final class Follower {
 
     void onRelayed(Relayed relayed) {
         long after = relayed.previous().index();
-        if (after <= matched) {
+        if (backlogged()) {
+            replyDue = true;
+        } else if (after <= matched) {
             takeIfMatching(relayed);
             takeHeld();
         } else if (relayed.entries().isEmpty()) {

@@ -7,12 +7,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.client.Twinlog;
 import io.twinlog.launcher.LocalCluster;
+import io.twinlog.launcher.Waiting;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.assertj.core.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -68,5 +71,24 @@ class PlannedRestartTest {
             assertThat(keys(db, "users")).hasSize(count);
             assertThat(db.epoch()).isEqualTo(epoch);
         }
+    }
+
+    @Test
+    void aNodeThatHoldsTheMajorityStopsOnlyAtASecondSignal() {
+        try (LocalCluster cluster = LocalCluster.up(folder, 3)) {
+            cluster.kill("n3");
+            ProcessHandle node = cluster.handle("n2").orElseThrow();
+            node.destroy();
+            assertThat(Waiting.until(() -> logOf(cluster, "n2").contains("waits for n3"), Duration.ofMinutes(1)))
+                    .isTrue();
+            assertThat(Waiting.until(() -> !node.isAlive(), Duration.ofSeconds(1)))
+                    .isFalse();
+            cluster.stop("n2");
+            assertThat(logOf(cluster, "n2")).contains("A second signal").endsWith("n2 stops\n");
+        }
+    }
+
+    private static String logOf(LocalCluster cluster, String node) {
+        return Assertions.contentOf(cluster.logFile(node).toFile());
     }
 }

@@ -10,7 +10,7 @@ import java.util.function.LongConsumer;
  * An ordered, checksummed key-value store on disk. A node has two, which cannot hold each other up: one for the disk
  * log and the node's identity, one for the disk tables. A crash keeps a prefix of the batches written, which includes
  * all that were synced. After a failure ({@link Listener}) the callbacks of pending and later calls are never run,
- * until the store is reopened or set aside.
+ * until the store is reopened or set aside. But reads go on after a write that the disk refused.
  */
 public interface Store {
     /** Writes finish in order; several may share a flush. With {@code sync}, this and all before it are durable. */
@@ -32,11 +32,19 @@ public interface Store {
         scan(from, to, maxRows, maxBytes, page -> done.accept(Optional.of(page)));
     }
 
+    /** For how long the disk has been at work on a read that it has yet to answer. */
+    default long slowestReadNanos() {
+        return 0;
+    }
+
     /** A view of the store with every write before this call and no later one, to be read here while writes go on. */
     void snapshot(Consumer<Snapshot> done);
 
     /** A frozen image of the store with every write before this call, to stream to another node or a backup. */
     void checkpoint(Consumer<Checkpoint> done);
+
+    /** Reads all that a checkpoint would hold, in the background, and reports {@link Fault#UNREAD_DAMAGE} if it finds any. */
+    default void examine() {}
 
     /** Starts to receive a checkpoint, beside the present content. Ends any earlier unfinished one. */
     Installation install();
@@ -106,7 +114,11 @@ public interface Store {
         /** A checksum failed, at start-up or later. */
         CORRUPT,
         /** A write failed, as on a full disk. What was synced is intact. */
-        WRITE_FAILED
+        WRITE_FAILED,
+        /** A checkpoint that was being installed is damaged. The store's content is intact, and it stops as after a failed write. */
+        BAD_COPY,
+        /** A part of the files that the running store has not needed is damaged. This is no failure, and the store goes on. */
+        UNREAD_DAMAGE
     }
 
     interface Listener {

@@ -35,6 +35,7 @@ public final class AdminActions implements AdminHandler {
     static final String OBEYS_CREDENTIALS = "credentials-obeyed";
     static final String DECLARE_LOST = "seats-lost";
     static final String CHANGE_SEATS = "seats-change";
+    static final String EDIT_SEATS = "seats-edit";
 
     /** Lists are made on the loop, so they must be short. */
     private static final int LISTED = 1000;
@@ -115,6 +116,11 @@ public final class AdminActions implements AdminHandler {
             case VERIFY -> node.integrity().verify(report -> answer.accept(Records.json(report)));
             case DECLARE_LOST -> node.cluster().declareLost(seats(command).list(this::knownSeat), ordered);
             case CHANGE_SEATS -> node.cluster().changeSeats(readSeats(seats(command)), ordered);
+            case EDIT_SEATS -> {
+                Input edit = Json.parse(command.argument()).allowOnly(List.of("from", "seats"));
+                node.cluster()
+                        .changeSeats(edit.field("from").list(Input::text), readSeats(edit.field("seats")), ordered);
+            }
             default -> throw ErrorCode.BAD_REQUEST.failure("there is no action " + Failure.quote(command.action()));
         }
     }

@@ -86,8 +86,15 @@ public final class BackupSource implements AdminHandler {
                 index,
                 // Verifying takes long, and the tables may be replaced by older ones meanwhile, so the index is checked
                 // again.
-                () -> tables.verify(() -> ifStillPossible(
-                        begun, index, () -> tables.checkpointForBackup(made -> lend(made, begun, sequence)))));
+                () -> tables.verify(() -> ifStillPossible(begun, index, () -> checkpoint(begun, sequence))));
+    }
+
+    private void checkpoint(Backup begun, long sequence) {
+        tables.checkpointForBackup(made -> lend(made, begun, sequence), why -> {
+            if (begun.equals(backup)) {
+                end("has damaged tables: " + why);
+            }
+        });
     }
 
     /** A store that has failed never calls back, so its callers would wait for their whole timeout. */

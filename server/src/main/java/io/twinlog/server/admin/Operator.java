@@ -1,20 +1,29 @@
 package io.twinlog.server.admin;
 
 import io.twinlog.client.Twinlog;
+import io.twinlog.core.cluster.ClusterStatus.SeatStatus;
+import io.twinlog.core.cluster.Seat;
 import io.twinlog.core.integrity.VerifyReport;
+import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Version;
 import io.twinlog.server.admin.AdminActions.Leases;
 import io.twinlog.server.admin.AdminActions.Locks;
 import io.twinlog.server.admin.AdminActions.Ordered;
+import io.twinlog.server.json.Json;
 import io.twinlog.server.json.Records;
 import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** An operator's requests, made through a client, for HTTP and the command line alike. */
 public final class Operator {
     /** A new seat must first copy every table. */
     private static final Duration ORDER_TIMEOUT = Duration.ofMinutes(10);
+
+    private static final Duration SECOND_OPINION_TIMEOUT = Duration.ofSeconds(2);
 
     private final Twinlog client;
 
@@ -69,12 +78,37 @@ public final class Operator {
         return ask(client.withTimeout(ORDER_TIMEOUT), AdminActions.CHANGE_SEATS, json, Ordered.class);
     }
 
+    /** Changes the seats only if they are still those of the status. A node of 0.4 cannot check that. */
+    public CompletableFuture<Ordered> editSeats(NodeStatus seen, Collection<Seat> seats) {
+        if (seen.features().level() < FeatureLevel.RELEASE_0_5) {
+            return changeSeats(Json.text(Records.json(Map.of("seats", seats))));
+        }
+        List<String> from = seen.seats().stream().map(SeatStatus::name).toList();
+        String json = Json.text(Records.json(Map.of("from", from, "seats", seats)));
+        return ask(client.withTimeout(ORDER_TIMEOUT), AdminActions.EDIT_SEATS, json, Ordered.class);
+    }
+
+    /** A node that is cut off, or has yet to join, knows of no lock manager while the others do. */
+    private CompletableFuture<NodeStatus> orFromAnotherSeat(NodeStatus first) {
+        if (first.lockManager() != null) {
+            return CompletableFuture.completedFuture(first);
+        }
+        CompletableFuture<NodeStatus> found = new CompletableFuture<>();
+        var _ = CompletableFuture.allOf(first.seats().stream()
+                        .map(seat -> new Operator(client.onNode(seat.address()).withTimeout(SECOND_OPINION_TIMEOUT))
+                                .status()
+                                .thenApply(status -> status.lockManager() != null && found.complete(status)))
+                        .toArray(CompletableFuture<?>[]::new))
+                .whenComplete((_, _) -> found.complete(first));
+        return found;
+    }
+
     private <T> CompletableFuture<T> askLockManager(String action, Class<T> type) {
         return askLockManager(action, type, status());
     }
 
     private <T> CompletableFuture<T> askLockManager(String action, Class<T> type, CompletableFuture<NodeStatus> seen) {
-        return seen.thenCompose(status -> {
+        return seen.thenCompose(this::orFromAnotherSeat).thenCompose(status -> {
             NodeStatus.LockManager manager = status.lockManager();
             if (manager == null) {
                 throw ErrorCode.UNAVAILABLE.failure("there is no lock manager: " + status.waitingFor());

@@ -92,7 +92,10 @@ public final class TwinlogServer implements AutoCloseable {
             }
             if (verdict.awaitWhetherPlanned()) {
                 closeClients();
-                server.leave();
+                server.askToLeave(verdict::noteSpare);
+                if (verdict.awaitSpare()) {
+                    server.leave();
+                }
             }
         } catch (IOException | RuntimeException | Error failure) {
             if (started.isDone()) {
@@ -206,7 +209,8 @@ public final class TwinlogServer implements AutoCloseable {
 
     /**
      * A planned stop. The node hands over any leadership, and frees its threads, sockets, files and memory. If its going
-     * would empty the memory tables, it first waits a while for another seat to rejoin.
+     * would empty the memory tables, it first waits until another seat has rejoined, every running node is closing, or
+     * {@link #kill} is called.
      */
     @Override
     public void close() {

@@ -3,20 +3,25 @@ package io.twinlog.server.embedded;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The word that a node is to end, and how. The first word counts. Giving it allocates nothing and loads no class, so it works
+ * The word that a node is to end, and how. A planned end waits for its turn, and any other overrules it. Giving the word allocates nothing and loads no class, so it works
  * with a full heap, which a future does not.
  */
 final class Verdict {
     private boolean given;
-    private boolean planned;
+    private boolean sudden;
+    private boolean spare;
     private @Nullable Throwable bug;
 
     synchronized void end(boolean asPlanned) {
-        if (!given) {
-            given = true;
-            planned = asPlanned;
-            notifyAll();
-        }
+        given = true;
+        sudden |= !asPlanned;
+        notifyAll();
+    }
+
+    /** The cluster can do without the node. */
+    synchronized void noteSpare() {
+        spare = true;
+        notifyAll();
     }
 
     synchronized void halt(Throwable cause) {
@@ -36,12 +41,25 @@ final class Verdict {
 
     synchronized boolean awaitWhetherPlanned() {
         while (!given) {
-            try {
-                wait();
-            } catch (InterruptedException ignored) {
-                // An interrupt is ignored, because only a verdict ends a node.
-            }
+            pause();
         }
-        return planned;
+        return !sudden;
+    }
+
+    /** Returns false if the plan was overruled meanwhile. */
+    synchronized boolean awaitSpare() {
+        while (!spare && !sudden) {
+            pause();
+        }
+        return !sudden;
+    }
+
+    @SuppressWarnings("WaitNotInLoop")
+    private synchronized void pause() {
+        try {
+            wait();
+        } catch (InterruptedException ignored) {
+            // An interrupt is ignored, because only a verdict ends a node.
+        }
     }
 }

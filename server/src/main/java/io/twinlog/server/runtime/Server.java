@@ -95,8 +95,10 @@ public final class Server implements NodeHandle, AutoCloseable {
                     settings.cluster().seats().stream().map(Seat::toString).toList();
             own(DataFolder.lock(settings.data())).claimFor(name(), seats);
         }
-        loop = new Loop("loop", onBug);
-        workers = new WorkerThreads(loop, settings.workers(), onBug);
+        // These two are owned twice: here for a start that fails early, and below so that they end before the node
+        // does.
+        loop = own(new Loop("loop", onBug));
+        workers = own(new WorkerThreads(loop, settings.workers(), onBug));
         Store logStore = openStore(StoreKind.LOG, settings.memory().logStoreBytes());
         Store tableStore = openStore(StoreKind.TABLES, settings.memory().tableStoreBytes());
 
@@ -166,12 +168,16 @@ public final class Server implements NodeHandle, AutoCloseable {
         return reader;
     }
 
+    /** Calls back on the loop once {@link #leave} would not lose the memory tables. Until then the node serves on. */
+    public void askToLeave(Runnable mayGo) {
+        loop.execute(() -> node.cluster().awaitTurnToStop(mayGo));
+    }
+
     /**
      * A planned stop: gives up any leadership, so that the others need no election, answers the HTTP requests in flight,
      * and closes every connection. The stores are left alone. They are always ready for a crash, and may be hung.
      */
     public void leave() {
-        StopGuard.awaitSafeMoment(this);
         CompletableFuture<Boolean> done = new CompletableFuture<>();
         loop.execute(() -> node.cluster().handOver(() -> done.complete(true)));
         if (!done.completeOnTimeout(false, HAND_OVER_SECONDS, TimeUnit.SECONDS).join()) {

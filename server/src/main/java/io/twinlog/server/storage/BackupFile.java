@@ -9,7 +9,6 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
 import java.util.function.LongConsumer;
 
@@ -32,11 +31,10 @@ public final class BackupFile {
         return level == FeatureLevel.LOWEST ? "twinlog-backup 1\n" : "twinlog-backup 2, feature level " + level + "\n";
     }
 
-    /** The file appears only once it is whole and durable, and only its owner may read it. */
+    /** The file appears only once it is whole and durable, replaces none, and only its owner may read it. */
     public static void write(Path file, int level, Source source) throws IOException {
-        Path draft = file.resolveSibling(file.getFileName() + ".partial");
-        Files.deleteIfExists(draft);
-        Files.createFile(draft, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+        Path draft = Files.createTempFile(file.resolveSibling(""), file.getFileName() + ".", ".partial");
+        draft.toFile().deleteOnExit();
         try {
             try (DataOutputStream out = new DataOutputStream(Files.newOutputStream(draft))) {
                 out.writeBytes(firstLine(level));
@@ -50,6 +48,9 @@ public final class BackupFile {
                 sequence.checkWhole();
             }
             Folders.sync(draft);
+            if (Folders.exists(file)) {
+                throw new IOException(file + " exists already");
+            }
             Folders.rename(draft, file);
         } finally {
             Files.deleteIfExists(draft);

@@ -59,8 +59,9 @@ final class CheckpointWriter {
             table.open(growing.toString());
             table.verifyChecksum();
         } catch (RocksDBException e) {
-            // This is no DamageException, because this node's own files are sound.
-            throw new IOException("the copy of the tables is damaged at its source: " + e.getMessage(), e);
+            throw DamageException.from(e) instanceof DamageException damage
+                    ? new BadCopyException(damage)
+                    : new IOException(e.getMessage(), e);
         }
     }
 

@@ -2,14 +2,18 @@ package io.twinlog.server.storage;
 
 import io.twinlog.core.port.Store.Fault;
 import java.io.IOException;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Brings the results of a store's work back to the loop, for one stretch of its life: from its opening, or its being
- * set aside, to its first fault. Nothing is delivered after that fault.
+ * set aside, to its first fault. After that only reads are delivered, and only if it was a write that
+ * the disk refused.
  */
 final class Completions {
     interface Work {
@@ -17,10 +21,19 @@ final class Completions {
         Runnable perform() throws IOException;
     }
 
+    private static final class Read {
+        /** Zero until a thread takes it. */
+        volatile long begunAt;
+    }
+
+    /** Those that have not ended, in the order in which they begin. */
+    private final SequencedSet<Read> reads = new LinkedHashSet<>();
+
     private final Executor loop;
     private final BiConsumer<Fault, String> faults;
     private final CompletableFuture<String> end = new CompletableFuture<>();
     private boolean failed;
+    private boolean unreadable;
     private boolean superseded;
     private boolean filesSuspect;
 
@@ -51,26 +64,52 @@ final class Completions {
 
     void submit(Executor threads, Work work) {
         if (!failed) {
-            threads.execute(() -> run(work));
+            threads.execute(() -> run(work, null));
         }
     }
 
-    void run(Work work) {
+    void submitRead(Executor threads, Work work) {
+        if (readable()) {
+            Read read = new Read();
+            reads.add(read);
+            threads.execute(() -> {
+                read.begunAt = System.nanoTime();
+                run(work, read);
+            });
+        }
+    }
+
+    /** Time in the queue does not count, since that comes from the load and not from the disk. */
+    long slowestReadNanos() {
+        long begunAt = reads.isEmpty() ? 0 : reads.getFirst().begunAt;
+        return begunAt == 0 ? 0 : System.nanoTime() - begunAt;
+    }
+
+    private boolean readable() {
+        return !unreadable && !(failed && superseded);
+    }
+
+    private void run(Work work, @Nullable Read read) {
         try {
             Runnable result = work.perform();
             loop.execute(() -> {
-                if (!failed) {
+                reads.remove(read);
+                if (read == null ? !failed : readable()) {
                     result.run();
                 }
             });
         } catch (IOException e) {
-            loop.execute(() -> fail(e));
+            loop.execute(() -> {
+                reads.remove(read);
+                fail(e, read != null);
+            });
         }
     }
 
-    private void fail(IOException cause) {
+    private void fail(IOException cause, boolean inRead) {
         boolean news = !failed && !superseded;
         failed = true;
+        unreadable |= inRead || cause instanceof DamageException;
         filesSuspect |= cause instanceof SuspectFilesException;
         if (news) {
             faults.accept(DamageException.faultOf(cause), String.valueOf(cause.getMessage()));

@@ -14,7 +14,11 @@ final class DamageException extends IOException {
     }
 
     static Fault faultOf(IOException failure) {
-        return failure instanceof DamageException ? Fault.CORRUPT : Fault.WRITE_FAILED;
+        return switch (failure) {
+            case DamageException _ -> Fault.CORRUPT;
+            case BadCopyException _ -> Fault.BAD_COPY;
+            default -> Fault.WRITE_FAILED;
+        };
     }
 
     /**

@@ -103,7 +103,7 @@ public final class DataFolder implements AutoCloseable {
         }
         Path file = path.resolve(SEAT_FILE);
         List<String> claim = Stream.concat(Stream.of(name), seats.stream()).toList();
-        List<String> earlier = Files.exists(file) ? Files.readAllLines(file, StandardCharsets.ISO_8859_1) : List.of();
+        List<String> earlier = Folders.exists(file) ? Files.readAllLines(file, StandardCharsets.ISO_8859_1) : List.of();
         if (!earlier.isEmpty() && !earlier.getFirst().equals(name)) {
             throw new IOException("the data folder " + path + " belongs to the seat "
                     + Failure.quote(earlier.getFirst()) + ", not to " + name);
@@ -139,12 +139,12 @@ public final class DataFolder implements AutoCloseable {
         }
     }
 
-    boolean hasStore(StoreKind kind) {
-        return Files.exists(path.resolve(kind.label()));
+    boolean hasStore(StoreKind kind) throws IOException {
+        return Folders.exists(path.resolve(kind.label()));
     }
 
-    boolean restoring() {
-        return Files.exists(path.resolve(RESTORING_FILE));
+    boolean restoring() throws IOException {
+        return Folders.exists(path.resolve(RESTORING_FILE));
     }
 
     /** No node starts on the folder until {@link #endRestore}. */

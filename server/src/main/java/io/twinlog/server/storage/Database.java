@@ -221,10 +221,17 @@ final class Database implements AutoCloseable {
         }
     }
 
-    /** Flushes, then links the live files into a new folder. RocksDB asks for an absolute path. */
+    /**
+     * Flushes, then links the live files into a new folder. RocksDB asks for an absolute path. The copy gets a mark of
+     * its own, because a list of files that is damaged near its end would otherwise open as an older database.
+     */
     void checkpoint(Path folder) throws IOException {
         try (Checkpoint checkpoint = Checkpoint.create(rocks)) {
+            long written = rocks.getLatestSequenceNumber();
             checkpoint.createCheckpoint(folder.toAbsolutePath().toString());
+            try (SyncMark copied = new SyncMark(folder)) {
+                copied.advance(written);
+            }
         } catch (RocksDBException e) {
             throw DamageException.from(e);
         }

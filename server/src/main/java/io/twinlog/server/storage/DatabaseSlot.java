@@ -26,10 +26,19 @@ final class DatabaseSlot {
 
     /** After one failure all later uses fail alike, so that no write can follow a lost one. */
     <T> T use(Use<T> use) throws IOException {
+        return use(use, false);
+    }
+
+    /** A database that has failed can still be read, for as long as it is open. */
+    <T> T read(Use<T> read) throws IOException {
+        return use(read, true);
+    }
+
+    private <T> T use(Use<T> use, boolean onlyReads) throws IOException {
         permits.acquireUninterruptibly();
         try {
             IOException earlier = failure;
-            if (earlier != null) {
+            if (earlier != null && (!onlyReads || database == null)) {
                 throw earlier;
             }
             if (database == null) {

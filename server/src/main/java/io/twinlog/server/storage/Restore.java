@@ -3,7 +3,6 @@ package io.twinlog.server.storage;
 import io.twinlog.core.cluster.disk.RestoreMark;
 import io.twinlog.core.port.FeatureLevel;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -28,7 +27,7 @@ public final class Restore {
             tables.clean();
             CheckpointWriter files = new CheckpointWriter(tables.newScratch());
             int level = BackupFile.read(backup, files, progress);
-            tables.replaceWith(files.finish());
+            tables.replaceWithCopy(files.finish());
             verifyAndMark(folder, level);
         }
     }
@@ -36,7 +35,7 @@ public final class Restore {
     /** Returns notes for the operator, on any set-aside files that were used or could not be read. */
     public static List<String> fromSurvivor(Path data) throws IOException {
         for (StoreKind kind : StoreKind.values()) {
-            if (!Files.isDirectory(data.resolve(kind.label()))) {
+            if (!Folders.exists(data.resolve(kind.label()))) {
                 throw new IOException(data + " holds no node's data");
             }
         }

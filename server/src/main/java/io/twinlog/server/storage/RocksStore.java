@@ -43,6 +43,9 @@ public final class RocksStore implements Store, AutoCloseable {
     private final ExecutorService copier;
 
     private Completions completions;
+    /** The stretch in which an examination is running, or has found damage. */
+    private @Nullable Completions examining;
+
     private @Nullable WriteGroup openGroup;
     private @Nullable Installation installation;
     private @Nullable TallyFile tally;
@@ -66,8 +69,11 @@ public final class RocksStore implements Store, AutoCloseable {
     }
 
     private Completions newCompletions() {
-        return new Completions(
-                loop, (fault, detail) -> listener.onStoreFault(this, fault, kind.label() + " store: " + detail));
+        return new Completions(loop, this::report);
+    }
+
+    private void report(Fault fault, String detail) {
+        listener.onStoreFault(this, fault, kind.label() + " store: " + detail);
     }
 
     /** Queues work behind every write so far, and before every later one. */
@@ -150,10 +156,15 @@ public final class RocksStore implements Store, AutoCloseable {
     }
 
     private <T> void read(DatabaseSlot.Use<T> read, Consumer<T> done) {
-        completions.submit(readers, () -> {
-            T result = slot.use(read);
+        completions.submitRead(readers, () -> {
+            T result = slot.read(read);
             return () -> done.accept(result);
         });
+    }
+
+    @Override
+    public long slowestReadNanos() {
+        return completions.slowestReadNanos();
     }
 
     @Override
@@ -207,14 +218,56 @@ public final class RocksStore implements Store, AutoCloseable {
         }));
     }
 
-    /** A checkpoint that holds no rows of a dropped table. */
-    public void checkpointForBackup(Consumer<Checkpoint> done) {
+    @Override
+    public void examine() {
+        Completions stretch = completions;
+        if (stretch.equals(examining)) {
+            return;
+        }
+        examining = stretch;
+        Path files = folder.newScratch();
+        onWriter(() -> slot.use(database -> {
+            database.checkpoint(files);
+            return () -> stretch.submit(readers, () -> {
+                try (Database copy = folder.openCopy(files)) {
+                    copy.verify();
+                    return () -> examining = null;
+                } catch (DamageException damage) {
+                    return () -> reportUnread(stretch, damage);
+                } finally {
+                    Folders.delete(files);
+                }
+            });
+        }));
+    }
+
+    private void reportUnread(Completions stretch, DamageException damage) {
+        if (stretch.equals(completions)) {
+            report(Fault.UNREAD_DAMAGE, String.valueOf(damage.getMessage()));
+        }
+    }
+
+    /**
+     * A checkpoint that can be opened, and holds no rows of a dropped table.
+     *
+     * @param damaged gets the reason, in place of a checkpoint that cannot be opened
+     */
+    public void checkpointForBackup(Consumer<Checkpoint> done, Consumer<String> damaged) {
         Path made = folder.newScratch();
         Completions stretch = completions;
         onWriter(() -> slot.use(database -> {
             boolean holdsDroppedRows = database.holdsDroppedRows();
             database.checkpoint(made);
             return () -> stretch.submit(readers, () -> {
+                try {
+                    folder.openCopy(made).close();
+                } catch (DamageException damage) {
+                    Folders.delete(made);
+                    return () -> {
+                        reportUnread(stretch, damage);
+                        damaged.accept(String.valueOf(damage.getMessage()));
+                    };
+                }
                 Path files = holdsDroppedRows ? folder.withoutDroppedRows(made) : made;
                 Checkpoint checkpoint = new FrozenFiles(files, new CheckpointReader(files), stretch);
                 return () -> done.accept(checkpoint);
@@ -303,7 +356,7 @@ public final class RocksStore implements Store, AutoCloseable {
         @Override
         public void finish(Runnable done) {
             end(() -> {
-                folder.replaceWith(files.finish());
+                folder.replaceWithCopy(files.finish());
                 slot.swap(folder::open);
                 return done;
             });

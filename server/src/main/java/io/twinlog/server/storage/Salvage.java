@@ -4,11 +4,11 @@ import io.twinlog.core.cluster.disk.RestoreMark;
 import io.twinlog.core.port.WriteBatch;
 import io.twinlog.protocol.StoredRow;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Collectors;
 
 /**
  * Finds, among a stopped node's present files and those that it set aside, the tables and the log that together reach
@@ -28,6 +28,7 @@ final class Salvage implements AutoCloseable {
     private final StoreFolder tables;
     private final StoreFolder log;
     private final List<String> notes = new ArrayList<>();
+    private final List<Path> unreadableLogs = new ArrayList<>();
     private final List<Database> opened = new ArrayList<>();
 
     private Salvage(Path data, long memoryBytes) {
@@ -46,6 +47,7 @@ final class Salvage implements AutoCloseable {
                 salvage.notes.addFirst(data + " holds no data to start from, and is unchanged.");
                 return new IOException(String.join(" ", salvage.notes));
             });
+            salvage.checkNoLogIsPassedOver(best);
             bestLog = best.logWhole() ? best.log().path() : salvage.copyReadableLog(best);
         }
         if (!best.tables().whole()) {
@@ -54,6 +56,16 @@ final class Salvage implements AutoCloseable {
         salvage.use(salvage.tables, best.tables().path());
         salvage.use(salvage.log, bestLog);
         return salvage.notes;
+    }
+
+    /** The tables are flushed seldom, so a log that cannot be opened may hold most of the data. Only an operator gives it up. */
+    private void checkNoLogIsPassedOver(Pair best) throws IOException {
+        if (!unreadableLogs.isEmpty() && best.reach() == best.applied()) {
+            throw new IOException(String.join(" ", notes) + " The tables alone reach only to entry " + best.applied()
+                    + ", and nothing was changed. To give up all later commits, move "
+                    + unreadableLogs.stream().map(Path::toString).collect(Collectors.joining(" and "))
+                    + " out of the data folder, and run this again.");
+        }
     }
 
     private Optional<Pair> bestPair() throws IOException {
@@ -74,7 +86,7 @@ final class Salvage implements AutoCloseable {
     private List<Candidate> candidates(StoreFolder folder, StoreKind kind) throws IOException {
         folder.clean();
         folder.finishSwap();
-        List<Path> paths = new ArrayList<>(Files.exists(folder.current()) ? List.of(folder.current()) : List.of());
+        List<Path> paths = new ArrayList<>(Folders.exists(folder.current()) ? List.of(folder.current()) : List.of());
         paths.addAll(folder.listSetAside());
         paths.add(folder.newEmpty());
         List<Candidate> found = new ArrayList<>();
@@ -83,6 +95,9 @@ final class Salvage implements AutoCloseable {
                 found.add(inspect(path, kind));
             } catch (IOException unreadable) {
                 notes.add(path + " cannot be read: " + unreadable.getMessage() + ".");
+                if (kind == StoreKind.LOG) {
+                    unreadableLogs.add(path);
+                }
             }
         }
         return found;
@@ -92,6 +107,10 @@ final class Salvage implements AutoCloseable {
         try {
             opened.add(Database.openToRead(path, kind, memoryBytes));
             opened.getLast().verify();
+            if (kind == StoreKind.LOG) {
+                // Verifying skips the files that hold a log's values.
+                var _ = headOf(opened.getLast());
+            }
             return new Candidate(path, opened.getLast(), true);
         } catch (DamageException damage) {
             Database remains = Database.openRemains(path, kind, memoryBytes);

@@ -18,9 +18,10 @@ final class StoreFolder {
     private static final String SCRATCH = "scratch-";
     private static final String SET_ASIDE = "set-aside";
     private static final String KEPT = "kept";
-    private static final long CLEARING_BYTES = 8 << 20;
+    private static final long COPY_BYTES = 8 << 20;
     private static final int PROBE_BYTES = 64 << 10;
 
+    private final Path data;
     private final Path root;
     private final Path current;
     private final Path next;
@@ -28,8 +29,10 @@ final class StoreFolder {
     private final StoreKind kind;
     private final long memoryBytes;
     private int scratchCount;
+    private boolean emptied;
 
     StoreFolder(Path data, StoreKind kind, long memoryBytes) {
+        this.data = data;
         this.root = data.resolve(kind.label());
         this.current = root.resolve("current");
         this.next = root.resolve("next");
@@ -44,7 +47,7 @@ final class StoreFolder {
 
     /** Opens the database, after finishing a swap if one was decided, or making an empty one if there is none. */
     Database open() throws IOException {
-        if (!Files.exists(current) && !Files.exists(next)) {
+        if (!Folders.exists(current) && !Folders.exists(next)) {
             replaceWith(newEmpty());
         }
         finishSwap();
@@ -52,7 +55,7 @@ final class StoreFolder {
     }
 
     void finishSwap() throws IOException {
-        if (Files.exists(next)) {
+        if (Folders.exists(next)) {
             Folders.delete(current);
             Folders.rename(next, current);
         }
@@ -73,7 +76,7 @@ final class StoreFolder {
 
     /** The next {@link #open} finds an empty database. */
     void setAside() throws IOException {
-        if (Files.exists(current)) {
+        if (Folders.exists(current)) {
             Folders.rename(current, unusedName(SET_ASIDE));
         }
     }
@@ -96,7 +99,7 @@ final class StoreFolder {
     }
 
     void discardSetAside() throws IOException {
-        boolean keep = Files.exists(keepMark);
+        boolean keep = Folders.exists(keepMark);
         for (Path database : listSetAside()) {
             if (keep) {
                 Path kept = unusedName(KEPT);
@@ -109,9 +112,9 @@ final class StoreFolder {
         Files.deleteIfExists(keepMark);
     }
 
-    private Path unusedName(String stem) {
+    private Path unusedName(String stem) throws IOException {
         Path path = root.resolve(stem);
-        for (int number = 2; Files.exists(path); number++) {
+        for (int number = 2; Folders.exists(path); number++) {
             path = root.resolve(stem + "-" + number);
         }
         return path;
@@ -125,6 +128,14 @@ final class StoreFolder {
     long probe(boolean scratchIsVoid) {
         Path probe = root.resolve(SCRATCH + "probe");
         try {
+            if (Folders.list(data).isEmpty()) {
+                // Its lock and its mark of format are gone too, and only a start makes those.
+                if (!emptied) {
+                    LOG.error("The data folder {} has been emptied. Restart the node, which is then rebuilt", data);
+                }
+                emptied = true;
+                return 0;
+            }
             if (scratchIsVoid) {
                 clean();
             }
@@ -136,10 +147,25 @@ final class StoreFolder {
         }
     }
 
+    /** Opens a checkpoint of this store, which reads its list of files. Throws a {@link DamageException} if that is damaged. */
+    Database openCopy(Path checkpoint) throws IOException {
+        return Database.openToRead(checkpoint, kind, COPY_BYTES);
+    }
+
+    /** Makes a copy from elsewhere the next database, unless it cannot be opened. Then the present one stays. */
+    void replaceWithCopy(Path copy) throws IOException {
+        try {
+            openCopy(copy).close();
+        } catch (DamageException damage) {
+            throw new BadCopyException(damage);
+        }
+        replaceWith(copy);
+    }
+
     /** Replaces a checkpoint with one that holds no rows of dropped tables. No snapshot of the store can keep them here. */
     Path withoutDroppedRows(Path checkpoint) throws IOException {
         Path cleared = newScratch();
-        try (Database copy = Database.open(checkpoint, kind, CLEARING_BYTES)) {
+        try (Database copy = Database.open(checkpoint, kind, COPY_BYTES)) {
             copy.reclaim();
             copy.checkpoint(cleared);
         }

@@ -20,7 +20,7 @@ final class SurfaceScan {
     static void check(Path database) throws IOException {
         ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES);
         try {
-            if (!Files.notExists(database)) {
+            if (Folders.exists(database)) {
                 for (Path file : Folders.list(database)) {
                     if (!Files.isDirectory(file)) {
                         check(file, buffer);

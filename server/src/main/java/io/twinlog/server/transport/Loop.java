@@ -115,6 +115,10 @@ public final class Loop implements Executor, AutoCloseable {
     @Override
     public void close() {
         var ended = events.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+        if (thread.getState() == Thread.State.NEW) {
+            // Only that thread can close the selector.
+            thread.start();
+        }
         // Watch the thread too, because a full heap can keep the future from completing.
         while (thread.isAlive() && !ended.isDone()) {
             ended.awaitUninterruptibly(100);

@@ -210,4 +210,20 @@ class TwinlogServerTest {
             java.destroyForcibly();
         }
     }
+
+    @Test
+    void aKillEndsTheWaitOfAnEarlierClose() throws Exception {
+        startCluster(3);
+        nodes.getFirst().kill();
+        TwinlogServer node = nodes.getLast();
+        Twinlog client = node.connect();
+        CompletableFuture<Void> closed = CompletableFuture.runAsync(node::close, Thread::startVirtualThread);
+        while (!client.isClosed()) {
+            Thread.sleep(10);
+        }
+        assertThat(closed).isNotDone();
+        assertThat(CompletableFuture.runAsync(node::kill, Thread::startVirtualThread))
+                .succeedsWithin(PATIENCE);
+        assertThat(closed).succeedsWithin(PATIENCE);
+    }
 }

@@ -234,7 +234,7 @@ class DamageTest {
             List<Boolean> installed = new ArrayList<>();
             installation.finish(() -> installed.add(true));
             joiner.runUntil(() -> !installed.isEmpty() || !joiner.faults.isEmpty());
-            assertThat(joiner.faults).containsExactly(Store.Fault.WRITE_FAILED);
+            assertThat(joiner.faults).containsExactly(Store.Fault.BAD_COPY);
             joiner.awaitDone(joiner.store::reopen);
             assertThat(joiner.get("own")).contains("1");
         }
@@ -248,5 +248,63 @@ class DamageTest {
         try (DrivenStore tables = new DrivenStore(data, StoreKind.TABLES)) {
             assertThat(tables.awaitFault()).isEqualTo(Store.Fault.CORRUPT);
         }
+    }
+
+    @Test
+    void aCopyThatCannotBeOpenedReplacesNothing(@TempDir Path other) throws IOException {
+        writeTables();
+        try (DrivenStore source = new DrivenStore(data, StoreKind.TABLES);
+                DrivenStore joiner = new DrivenStore(other, StoreKind.TABLES)) {
+            joiner.put("own", "1", true);
+            Store.Installation installation = joiner.store.install();
+            for (byte[] encoded : source.checkpointParts()) {
+                CheckpointPart part = CheckpointPart.decode(encoded);
+                if (part.file().startsWith("MANIFEST")) {
+                    part.content()[40] ^= 1;
+                }
+                installation.write(part.encode(), () -> {});
+            }
+            installation.finish(() -> {});
+            assertThat(joiner.awaitFault()).isEqualTo(Store.Fault.BAD_COPY);
+            joiner.awaitDone(joiner.store::reopen);
+            assertThat(joiner.get("own")).contains("1");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void anExaminationFindsDamageThatTheRunningStoreHasNotMet(boolean inManifest) throws IOException {
+        writeTables();
+        try (DrivenStore tables = new DrivenStore(data, StoreKind.TABLES)) {
+            assertThat(tables.get("row8999")).isPresent();
+            flip(inManifest ? manifest() : file(StoreKind.TABLES, ".sst"), 20);
+            tables.store.examine();
+            assertThat(tables.awaitFault()).isEqualTo(Store.Fault.UNREAD_DAMAGE);
+            assertThat(tables.get("row8999")).contains("value8999");
+        }
+    }
+
+    /** Damage to the length of a record would pass for a torn tail, and so for an older database. */
+    @Test
+    void noBackupIsMadeOfTablesWhoseListOfFilesIsDamaged() throws IOException {
+        try (DrivenStore tables = new DrivenStore(data, StoreKind.TABLES)) {
+            tables.put("earlier", "1", true);
+            long lastRecord = Files.size(manifest());
+            tables.put("acknowledged", "1", true);
+            for (long offset : new long[] {40, lastRecord + 5}) {
+                flip(manifest(), offset);
+                List<Object> outcomes = new ArrayList<>();
+                tables.store.checkpointForBackup(outcomes::add, outcomes::add);
+                tables.runUntil(() -> !outcomes.isEmpty());
+                assertThat(outcomes).singleElement().isInstanceOf(String.class);
+                flip(manifest(), offset);
+            }
+            assertThat(tables.faults).containsOnly(Store.Fault.UNREAD_DAMAGE);
+        }
+    }
+
+    private Path manifest() throws IOException {
+        Path folder = data.resolve("tables/current");
+        return folder.resolve(Files.readString(folder.resolve("CURRENT")).strip());
     }
 }

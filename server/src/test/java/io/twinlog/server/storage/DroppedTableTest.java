@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
+import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -62,7 +63,8 @@ class DroppedTableTest {
                 var _ = tables.<Store.Snapshot>await(tables.store::snapshot);
             }
             drop(tables, false);
-            List<byte[]> parts = tables.partsOf(tables.await(tables.store::checkpointForBackup));
+            List<byte[]> parts =
+                    tables.partsOf(tables.await(done -> tables.store.checkpointForBackup(done, Assertions::fail)));
             assertThat(parts.stream().mapToInt(part -> part.length).sum()).isLessThan(ROW_BYTES);
             assertThat(tables.get("z-kept")).contains("2");
 

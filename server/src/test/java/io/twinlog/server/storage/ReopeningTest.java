@@ -64,4 +64,28 @@ class ReopeningTest {
             assertThat(parts).isEmpty();
         }
     }
+
+    @ParameterizedTest
+    @EnumSource
+    void itCanBeReadWhileItTakesNoWrites(StoreKind kind) throws IOException {
+        try (DrivenStore driven = new DrivenStore(data, kind)) {
+            driven.put("synced", "1", true);
+            refuseAWrite(driven);
+            assertThat(driven.get("synced")).contains("1");
+            assertThat(driven.scan("s", "t", 10, 1000).rows()).hasSize(1);
+            assertThat(driven.store.slowestReadNanos()).isZero();
+        }
+    }
+
+    @Test
+    void aDataFolderThatWasEmptiedStaysEmptyForTheNextStart() throws IOException {
+        try (DrivenStore tables = new DrivenStore(data, StoreKind.TABLES)) {
+            tables.put("row", "1", true);
+            Folders.delete(data.resolve("tables"));
+            tables.store.write(new WriteBatch().put(bytes("row"), bytes("2")), true, () -> {});
+            tables.awaitFault();
+            assertThat(probe(tables)).isZero();
+            assertThat(data).isEmptyDirectory();
+        }
+    }
 }

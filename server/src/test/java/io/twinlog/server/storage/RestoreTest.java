@@ -98,4 +98,23 @@ class RestoreTest {
                 .hasMessageContaining("cut short");
         assertThat(Folders.list(folder)).isEqualTo(before);
     }
+
+    @Test
+    void aBackupThatOverlapsAnotherToTheSameFileLeavesItWhole() throws IOException {
+        Path shared = folder.resolve("shared");
+        BackupFile.write(shared, FeatureLevel.LOWEST, number -> {
+            if (number == 1) {
+                assertThatThrownBy(() -> write(shared, parts.subList(0, 1))).hasMessageContaining("cut short");
+            }
+            return number < parts.size() ? parts.get(number) : new byte[0];
+        });
+        restore(shared);
+    }
+
+    @Test
+    void aBackupNeverReplacesOneThatWasFinishedMeanwhile() throws IOException {
+        List<Path> before = Folders.list(folder);
+        assertThatThrownBy(() -> write(backup, parts)).hasMessageContaining("exists already");
+        assertThat(Folders.list(folder)).isEqualTo(before);
+    }
 }

@@ -95,13 +95,27 @@ class SetAsideTest {
     }
 
     @Test
-    void recoverUsesTheTablesIfNothingOfTheLogCanBeRead() throws IOException {
+    void recoverUsesTheTablesAloneOnlyOnceAnUnreadableLogIsMovedAway(@TempDir Path elsewhere) throws IOException {
         fill("first", 5, 9);
         Files.delete(current(StoreKind.LOG).resolve("CURRENT"));
 
-        assertThat(Restore.fromSurvivor(data)).anyMatch(note -> note.contains("cannot be read"));
+        assertThatThrownBy(() -> Restore.fromSurvivor(data)).hasMessageContainingAll("cannot be read", "to entry 5");
+        Files.move(current(StoreKind.LOG), elsewhere.resolve("log"));
+        Restore.fromSurvivor(data);
 
         assertHolds(5, 4);
+    }
+
+    @Test
+    void recoverFindsDamageInWhatALogHoldsBeforeItsEntries() throws IOException {
+        fill("first", 5, 9);
+        try (DrivenStore log = new DrivenStore(data, StoreKind.LOG)) {
+            log.put("\0i", "identity".repeat(20), true);
+        }
+        new DrivenStore(data, StoreKind.LOG).close();
+        spoil(StoreKind.LOG, ".blob", "identity");
+
+        assertThatThrownBy(() -> Restore.fromSurvivor(data)).hasMessageContaining("cannot be read");
     }
 
     @Test

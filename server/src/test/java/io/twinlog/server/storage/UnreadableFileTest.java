@@ -1,17 +1,21 @@
 package io.twinlog.server.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import io.twinlog.core.port.Store;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
 
@@ -69,5 +73,54 @@ class UnreadableFileTest {
     void theWordsOfAnErrorDecideNothing(Status.SubCode subCode, String words, Store.Fault fault) {
         RocksDBException error = new RocksDBException(words, new Status(Status.Code.IOError, subCode, words));
         assertThat(DamageException.faultOf(DamageException.from(error))).isEqualTo(fault);
+    }
+
+    /** A link to itself fails every look-up, as a lost path to the disk does. */
+    @ParameterizedTest
+    @EnumSource(StoreKind.class)
+    void aDatabaseThatCannotBeLookedUpIsNotReplacedByAnEmptyOne(StoreKind kind) throws IOException {
+        try (DrivenStore store = new DrivenStore(data, kind)) {
+            store.put("row", "1", true);
+        }
+        Path current = data.resolve(kind.label()).resolve("current");
+        Files.move(current, data.resolve("sound"));
+        Files.createSymbolicLink(current, current);
+        try (DrivenStore store = new DrivenStore(data, kind)) {
+            List<Store.Page> pages = new ArrayList<>();
+            store.store.scan(new byte[0], new byte[] {-1}, 1, 1, pages::add);
+            store.runUntil(() -> !pages.isEmpty() || !store.faults.isEmpty());
+            assertThat(store.faults).containsExactly(Store.Fault.WRITE_FAILED);
+            Files.delete(current);
+            Files.move(data.resolve("sound"), current);
+            store.awaitDone(store.store::reopen);
+            assertThat(store.get("row")).contains("1");
+        }
+    }
+
+    @Test
+    void aFailedLookUpIsNotAbsence() throws IOException {
+        Path loop = Files.createSymbolicLink(data.resolve("loop"), data.resolve("loop"));
+        assertThatIOException().isThrownBy(() -> Folders.exists(loop.resolve("file")));
+        assertThat(Folders.exists(data.resolve("absent/file"))).isFalse();
+    }
+
+    /** The system opens this folder of a process that has ended and is not yet reaped, and then fails to list it. */
+    @Test
+    void aListingThatFailsHalfWayIsAnOrdinaryFailureOfTheDisk() throws IOException {
+        Process parent = new ProcessBuilder("sh", "-c", "sleep 600 & echo $!; exec cat").start();
+        try {
+            long child = Long.parseLong(parent.inputReader().readLine());
+            // The shell would reap its child, and cat does not.
+            parent.getOutputStream().write('\n');
+            parent.getOutputStream().flush();
+            assertThat(parent.inputReader().readLine()).isEmpty();
+            ProcessHandle.of(child).orElseThrow().destroyForcibly();
+            while (!Files.readString(Path.of("/proc/" + child + "/stat")).contains(") Z ")) {
+                Thread.onSpinWait();
+            }
+            assertThatIOException().isThrownBy(() -> Folders.list(Path.of("/proc/" + child + "/net")));
+        } finally {
+            parent.destroyForcibly();
+        }
     }
 }

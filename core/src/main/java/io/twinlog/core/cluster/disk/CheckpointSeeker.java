@@ -4,7 +4,10 @@ import io.twinlog.core.cluster.membership.Context;
 import io.twinlog.core.cluster.membership.Peer;
 import io.twinlog.core.cluster.membership.Peers;
 import io.twinlog.core.cluster.messages.DiskPhase;
+import io.twinlog.core.cluster.messages.PeerMessage.BadCheckpoint;
 import io.twinlog.core.cluster.messages.PeerMessage.CheckpointPart;
+import io.twinlog.core.port.FeatureLevel;
+import io.twinlog.core.port.Lane;
 import io.twinlog.core.port.NodeLog;
 import io.twinlog.raft.Raft;
 import java.util.HashSet;
@@ -20,10 +23,13 @@ final class CheckpointSeeker {
     private final Context context;
     private final Peers peers;
 
-    /** The sources whose checkpoints could not be stored. The fault may be in their files. */
+    /** The sources that gave no sound checkpoint. They are asked again once no other is left. */
     private final Set<String> suspects = new HashSet<>();
 
     private @Nullable CheckpointFetch fetch;
+    /** The source of the last fetch. A checkpoint may still prove damaged once its fetch is complete. */
+    private @Nullable String source;
+
     private long tryAgainAt;
 
     CheckpointSeeker(Context context, Peers peers) {
@@ -41,9 +47,8 @@ final class CheckpointSeeker {
     long poll(Raft raft, Consumer<CheckpointFetch> onComplete) {
         if (fetch != null && fetch.failed()) {
             LOG.debug("A checkpoint's source failed");
+            suspects.add(fetch.source());
             abandon();
-            // A suspect may be the only one that can serve.
-            suspects.clear();
             tryAgainAt = context.now() + context.pace.heartbeat();
             // No source may be ahead of us, and none can get ahead if the majority needs us.
             raft.abandonCopy();
@@ -52,17 +57,18 @@ final class CheckpointSeeker {
             if (context.now() < tryAgainAt) {
                 return tryAgainAt;
             }
-            Peer source = peers.chooseSource(
+            Peer chosen = peers.chooseSource(
                     peer -> peer.standing().diskPhase() == DiskPhase.ACTIVE
                             && peer.standing().diskHealthy()
                             && !suspects.contains(peer.seat),
                     peer -> peer.standing().diskCaughtUp() && !peer.standing().leadsDisk());
-            if (source == null) {
+            if (chosen == null) {
                 suspects.clear();
                 tryAgainAt = context.now() + context.pace.urgent();
                 return tryAgainAt;
             }
-            fetch = new CheckpointFetch(context, source, raft.log().commitIndex() + 1);
+            source = chosen.seat;
+            fetch = new CheckpointFetch(context, chosen, raft.log().commitIndex() + 1);
         }
         CheckpointFetch running = fetch;
         if (!running.complete()) {
@@ -73,10 +79,14 @@ final class CheckpointSeeker {
         return 0;
     }
 
-    void onWriteFailed() {
-        if (fetch != null) {
-            LOG.warn("The fetch from {} ends, and another source is preferred for the next", fetch.source());
-            suspects.add(fetch.source());
+    /** The source cannot know of damage in files that it only passes on, so it is told. */
+    void onBadCopy() {
+        if (source != null) {
+            LOG.warn("The fetch from {} ends, and another source is preferred for the next", source);
+            suspects.add(source);
+            if (context.levels.current() >= FeatureLevel.RELEASE_0_5) {
+                context.send(source, Lane.CONTROL, new BadCheckpoint());
+            }
         }
     }
 

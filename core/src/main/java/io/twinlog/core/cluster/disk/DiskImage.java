@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param restoredLevel the feature level in its {@link RestoreMark}, or zero if it has none
  * @param logStart the stored entries begin after this
  * @param tail the stored entries after the applied one, or null if the stored log does not lead up to that
+ * @param tailIsPartial whether the tail is only the beginning of more than fits in memory. Then all of it may be applied
+ * @param condemnedDisk the id of a disk whose tables were found to differ from a majority's, or zero
  */
 record DiskImage(
         @Nullable Identity identity,
@@ -30,7 +32,9 @@ record DiskImage(
         LogMark applied,
         DiskTables.@Nullable Header header,
         List<StoredRow> engineState,
-        @Nullable List<Entry> tail) {
+        @Nullable List<Entry> tail,
+        boolean tailIsPartial,
+        long condemnedDisk) {
 
     List<Entry> entries() {
         return tail == null ? List.of() : tail;

@@ -1,8 +1,9 @@
 package io.twinlog.core.cluster.disk;
 
+import io.twinlog.core.cluster.ClusterSettings;
+import io.twinlog.core.cluster.membership.Context;
 import io.twinlog.core.cluster.messages.RaftCodec;
 import io.twinlog.core.cluster.messages.Sighting;
-import io.twinlog.core.port.Ports;
 import io.twinlog.core.port.Store;
 import io.twinlog.core.port.StoreKeys;
 import io.twinlog.protocol.ByteSource;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a {@link DiskImage}, one store call after another. */
@@ -29,9 +31,17 @@ final class DiskLoader {
     private final Consumer<DiskImage> loaded;
     private final Consumer<String> damaged;
 
-    DiskLoader(Ports ports, Consumer<DiskImage> loaded, Consumer<String> damaged) {
-        this.logStore = ports.logStore();
-        this.tableStore = ports.tableStore();
+    /** The tables are seldom further behind the log than this, unless they were lost. */
+    private final long mostTailBytes;
+
+    private long tailBytes;
+    private boolean tailIsPartial;
+
+    DiskLoader(Context context, Consumer<DiskImage> loaded, Consumer<String> damaged) {
+        this.logStore = context.ports.logStore();
+        this.tableStore = context.ports.tableStore();
+        ClusterSettings.Sizes sizes = context.settings.sizes();
+        this.mostTailBytes = sizes.tableFlushBytes() + 4L * sizes.inFlightBytes();
         this.loaded = loaded;
         this.damaged = damaged;
     }
@@ -45,22 +55,35 @@ final class DiskLoader {
                 LogKeys.LOG_START,
                 LogKeys.FLUSH_COUNT,
                 LogKeys.FORK,
-                LogKeys.COMMITTED);
+                LogKeys.COMMITTED,
+                LogKeys.CONDEMNED);
         logStore.get(
                 logKeys,
-                log -> tableStore.get(List.of(DiskTables.APPLIED, DiskTables.HEADER), tables -> readRows(log, tables)));
+                log -> tableStore.get(
+                        List.of(DiskTables.APPLIED, DiskTables.HEADER, DiskTables.CONDEMNED),
+                        tables -> readRows(log, tables)));
     }
 
     private void readRows(List<Optional<byte[]>> log, List<Optional<byte[]>> tables) {
         LogMark applied = decode(tables.getFirst(), LogMark::read).orElse(LogMark.START);
+        // A survivor that starts a new cluster applies its whole log.
+        long applicable = log.get(1).isPresent()
+                ? Long.MAX_VALUE
+                : decode(log.get(7), ByteSource::readLong).orElse(0L);
         byte[] engineEnd = {StoreKeys.ENGINE + 1};
         scan(
                 tableStore,
                 new byte[] {StoreKeys.ENGINE},
                 engineEnd,
                 new ArrayList<>(),
+                _ -> false,
                 engine -> scan(
-                        logStore, LogKeys.entry(applied.index()), LogKeys.ENTRIES_END, new ArrayList<>(), entries -> {
+                        logStore,
+                        LogKeys.entry(applied.index()),
+                        LogKeys.ENTRIES_END,
+                        new ArrayList<>(),
+                        page -> cutsTail(page, applicable),
+                        entries -> {
                             DiskImage image;
                             try {
                                 LogMark logStart =
@@ -81,7 +104,10 @@ final class DiskLoader {
                                         decode(tables.get(1), DiskTables.Header::read)
                                                 .orElse(null),
                                         engine,
-                                        tailAfter(applied.position(), logStart.position(), entries));
+                                        tailAfter(applied.position(), logStart.position(), entries),
+                                        tailIsPartial,
+                                        decode(log.get(8).or(tables::getLast), ByteSource::readLong)
+                                                .orElse(0L));
                             } catch (MalformedException malformed) {
                                 damaged.accept(String.valueOf(malformed.getMessage()));
                                 return;
@@ -110,13 +136,31 @@ final class DiskLoader {
         return entries;
     }
 
-    private static void scan(
-            Store store, byte[] from, byte[] to, List<StoredRow> rows, Consumer<List<StoredRow>> done) {
-        store.scan(from, to, PAGE_ROWS, PAGE_BYTES, page -> {
+    private boolean cutsTail(List<StoredRow> page, long applicable) {
+        // The first entry of a tail may have been applied, so its size alone must not end the reading.
+        tailBytes += page.stream()
+                        .skip(tailBytes == 0 ? 1 : 0)
+                        .mapToLong(row -> row.value().length)
+                        .sum()
+                + 1;
+        tailIsPartial = tailBytes > mostTailBytes
+                && Arrays.compareUnsigned(page.getLast().key(), LogKeys.entry(applicable)) <= 0;
+        return tailIsPartial;
+    }
+
+    /** @param enough is shown each page that others follow */
+    private void scan(
+            Store store,
+            byte[] from,
+            byte[] to,
+            List<StoredRow> rows,
+            Predicate<List<StoredRow>> enough,
+            Consumer<List<StoredRow>> done) {
+        store.scan(from, to, PAGE_ROWS, (int) Math.min(PAGE_BYTES, mostTailBytes), page -> {
             rows.addAll(page.rows());
-            if (page.more()) {
+            if (page.more() && !enough.test(page.rows())) {
                 byte[] last = rows.getLast().key();
-                scan(store, Arrays.copyOf(last, last.length + 1), to, rows, done);
+                scan(store, Arrays.copyOf(last, last.length + 1), to, rows, enough, done);
             } else {
                 done.accept(rows);
             }

@@ -49,6 +49,7 @@ final class DiskLog implements LogStorage {
     private long busyUntil = Long.MIN_VALUE;
 
     private long writeDueAt = Long.MAX_VALUE;
+    private long trialSince = Long.MAX_VALUE;
     private @Nullable Runnable heldAcknowledgement;
     private long slowAt = Peer.NEVER;
     private boolean failed;
@@ -100,7 +101,18 @@ final class DiskLog implements LogStorage {
     }
 
     private long overdueNanos() {
-        return Math.max(0, context.now() - writeDueAt);
+        return Math.max(0, context.now() - Math.min(writeDueAt, trialSince));
+    }
+
+    /** A disk that is given no entries cannot tell that it is full or hung, unless it tries. */
+    void tryWrite() {
+        if (trialSince == Long.MAX_VALUE && writeDueAt == Long.MAX_VALUE) {
+            trialSince = context.now();
+            store.write(new WriteBatch(), true, () -> {
+                slowAt = slow() ? context.now() : slowAt;
+                trialSince = Long.MAX_VALUE;
+            });
+        }
     }
 
     /** Whether no recent write has come near a stall. */

@@ -11,7 +11,7 @@ import io.twinlog.raft.RaftLog;
 
 /** This node's member of the disk group, from one reading of its stores until they are replaced. */
 public final class DiskMember {
-    /** A flush of the tables is much more work than one of the log, so it may take this many times as long. */
+    /** A flush of the tables, or a scan, is much more work than a flush of the log, so it may take this many times as long. */
     private static final int TABLE_STALL_FACTOR = 10;
 
     // A follower gathers up to this many small entries into one write of its tables.
@@ -61,10 +61,17 @@ public final class DiskMember {
     }
 
     boolean stalled() {
+        long read = Math.max(
+                context.ports.logStore().slowestReadNanos(),
+                context.ports.tableStore().slowestReadNanos());
         return logStalled()
-                || tables.waitedForWriteNanos()
+                || Math.max(read, tables.waitedForWriteNanos())
                         > TABLE_STALL_FACTOR
                                 * context.settings.timing().diskStall().toNanos();
+    }
+
+    public void tryWrite() {
+        log.tryWrite();
     }
 
     /** Whether this node leads, and has applied every entry of earlier leaders. */

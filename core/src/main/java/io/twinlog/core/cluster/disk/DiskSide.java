@@ -2,6 +2,7 @@ package io.twinlog.core.cluster.disk;
 
 import io.twinlog.core.cluster.DiskMachine;
 import io.twinlog.core.cluster.membership.Context;
+import io.twinlog.core.cluster.membership.Peer;
 import io.twinlog.core.cluster.membership.Peers;
 import io.twinlog.core.cluster.messages.Charter;
 import io.twinlog.core.cluster.messages.DiskPhase;
@@ -22,6 +23,7 @@ import io.twinlog.raft.Position;
 import io.twinlog.raft.Progress;
 import io.twinlog.raft.Raft;
 import io.twinlog.raft.RaftLog;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -56,6 +58,10 @@ public final class DiskSide {
     private @Nullable DiskMember member;
     private boolean joining;
     private int storedLevel;
+    private @Nullable Replay replay;
+    private long condemnedDisk;
+    /** Damage in the tables that the store itself has not met; empty if none is known. */
+    private String unreadDamage = "";
 
     public DiskSide(Context context, Peers peers, Witness witness, DiskTrust trust, DiskMachine machine) {
         this.context = context;
@@ -104,6 +110,9 @@ public final class DiskSide {
 
     /** Why this disk takes no part in the disk log, in one line; empty if it does. */
     public String obstacle() {
+        if (writeFailure.mended()) {
+            return "this node's disk takes writes again, and rejoins once a majority of the disks do";
+        }
         if (writeFailure.lasts()) {
             return "this node cannot write to its disk, and goes on by itself once it can: " + writeFailure.detail();
         }
@@ -118,7 +127,7 @@ public final class DiskSide {
                         ? "this node's disk waits for a majority of the seats to note its start"
                         : trust.obstacle();
             case COPYING -> "this node is fetching the disk tables";
-            case ACTIVE -> healthy() ? trust.obstacle() : "this node's disk does not finish its writes";
+            case ACTIVE -> healthy() ? trust.obstacle() : "this node's disk does not finish its reads or writes";
         };
     }
 
@@ -154,18 +163,31 @@ public final class DiskSide {
 
     private void open() {
         putDown();
-        new DiskLoader(context.ports, life.during(this::onLoaded), life.during(this::giveUp)).start();
+        new DiskLoader(context, life.during(this::onLoaded), life.during(this::giveUp)).start();
     }
 
-    /** The tables differ from those of a majority. */
+    /**
+     * The tables differ from those of a majority. Giving up takes several writes, so the verdict is first noted here and in
+     * both stores, either of which may be failing.
+     */
     public void distrust(String reason) {
         if (member != null) {
+            condemnedDisk = member.group.raft.self().id();
+            byte[] verdict = new ByteSink().writeLong(condemnedDisk).toByteArray();
+            context.ports.logStore().write(new WriteBatch().put(LogKeys.CONDEMNED, verdict), true, () -> {});
+            context.ports.tableStore().write(new WriteBatch().put(DiskTables.CONDEMNED, verdict), true, () -> {});
             giveUpKeepingFiles(reason);
         }
     }
 
     public void onCheckpointPull(String from, CheckpointPull pull) {
-        checkpoints.onPull(from, pull, writeFailure.lasts() ? null : member());
+        checkpoints.onPull(from, pull, writeFailure.lasts() || !unreadDamage.isEmpty() ? null : member());
+    }
+
+    public void onBadCheckpoint() {
+        if (member != null) {
+            context.ports.tableStore().examine();
+        }
     }
 
     public void onCheckpointPart(CheckpointPart part) {
@@ -173,13 +195,21 @@ public final class DiskSide {
     }
 
     public void onFault(Store store, Store.Fault fault, String detail) {
-        if (fault == Store.Fault.WRITE_FAILED) {
+        if (fault == Store.Fault.UNREAD_DAMAGE) {
+            LOG.error(
+                    "This node's disk is damaged, and is rebuilt as soon as the others can spare its vote: {}", detail);
+            unreadDamage = detail;
+            checkpoints.releaseAll();
+            context.requestReview();
+        } else if (fault != Store.Fault.CORRUPT) {
             // The member stays: it still answers heartbeats, so memory transactions go on even with every disk full.
             writeFailure.begin(detail);
             if (member != null && store.equals(context.ports.logStore())) {
                 member.logFailed();
             }
-            seeker.onWriteFailed();
+            if (fault == Store.Fault.BAD_COPY) {
+                seeker.onBadCopy();
+            }
             dropCheckpoints();
             context.requestReview();
         } else if (stores.onDamage(store)) {
@@ -207,7 +237,7 @@ public final class DiskSide {
     }
 
     public void review() {
-        writeFailure.review(this::recover);
+        writeFailure.review(this::mayReopen, this::recover);
         RaftLog log = log();
         if (identity != null && image != null && identity.charter() == null && !joining) {
             seekCluster(identity, image);
@@ -235,6 +265,27 @@ public final class DiskSide {
             store(identity, () -> {});
             startMember();
         }
+    }
+
+    /**
+     * Reopening ends the member, and the next one takes part only after a majority has flushed. While full disks rule that
+     * out, the present one keeps the leader in place, and with it the memory transactions.
+     */
+    private boolean mayReopen() {
+        List<Peer> present = peers.present();
+        List<String> able = present.stream()
+                .filter(peer -> !peer.report().diskRefuses())
+                .map(peer -> peer.seat)
+                .toList();
+        return member == null
+                || member.group.raft.leader() == null
+                || able.size() == present.size()
+                || context.roster().hasMajority(seat -> seat.equals(context.name()) || able.contains(seat));
+    }
+
+    /** Whether the disk finishes no writes, so that it could not help an election even if it were opened again. */
+    public boolean refuses() {
+        return writeFailure.lasts() ? !writeFailure.mended() : member != null && member.logStuck();
     }
 
     private void reviewBarred(Identity own, BootCheck check, RaftLog log) {
@@ -277,7 +328,12 @@ public final class DiskSide {
         }
         if (loaded.restoredLevel() != 0) {
             context.levels.adoptStored(loaded.restoredLevel());
-            new Restoration(context, machine, trust.tally).prepare(loaded, life.during(this::open));
+            if (charter != null && !loaded.entries().isEmpty()) {
+                // A lone survivor cannot know which of its last entries were acknowledged, so it applies them all.
+                replay(loaded, charter);
+            } else {
+                new Restoration(context, trust.tally).prepare(loaded, life.during(this::open));
+            }
         } else if (found == null && loaded.header() == null) {
             begin(Identity.blank(context.newId(), 0));
         } else if (found == null || found.diskId() == 0) {
@@ -292,12 +348,21 @@ public final class DiskSide {
             context.join(charter);
             peers.forgetOtherClusters();
             String mismatch = loaded.mismatch(charter);
-            if (mismatch == null) {
-                boot(found, charter, loaded);
-            } else {
+            if (found.diskId() == condemnedDisk || found.diskId() == loaded.condemnedDisk()) {
+                giveUpKeepingFiles("its tables were found to differ from a majority's");
+            } else if (mismatch != null) {
                 giveUpKeepingFiles(mismatch);
+            } else if (loaded.tailIsPartial() && loaded.tail() != null) {
+                replay(loaded, charter);
+            } else {
+                boot(found, charter, loaded);
             }
         }
+    }
+
+    private void replay(DiskImage loaded, Charter charter) {
+        replay = new Replay(context, machine, loaded, charter);
+        replay.run(this::open);
     }
 
     private void seekCluster(Identity homeless, DiskImage loaded) {
@@ -368,11 +433,24 @@ public final class DiskSide {
         if (!trust.inDoubt() && running.group.isSettledVoter() && running.group.caughtUp()) {
             stores.discardSetAside();
         }
+        if (!unreadDamage.isEmpty() && othersCanCommit(running.group.raft.log().configuration())) {
+            giveUp("it is damaged: " + unreadDamage);
+        }
+    }
+
+    private boolean othersCanCommit(Configuration voters) {
+        List<Member> working = peers.present().stream()
+                .filter(peer -> peer.standing().diskHealthy() && peer.standing().diskCaughtUp())
+                .filter(peer -> peer.report().disk().configuration().equals(voters))
+                .map(Peer::disk)
+                .toList();
+        return !voters.isJoint() && voters.hasQuorum(working::contains);
     }
 
     /** The term is stored first: no leader older than the checkpoint's source may be told that we hold its entries. */
     private void install(CheckpointFetch fetched, Ballot ballot) {
         putDown();
+        unreadDamage = "";
         Ballot next = fetched.sourceTerm() > ballot.term() ? new Ballot(fetched.sourceTerm(), null) : ballot;
         Runnable finish = () -> fetched.installation().finish(life.during(this::open));
         context.ports
@@ -394,6 +472,7 @@ public final class DiskSide {
         identity = null;
         trust.startAfresh();
         writeFailure.end();
+        unreadDamage = "";
         stores.doomBoth();
         recover();
     }
@@ -429,6 +508,10 @@ public final class DiskSide {
         image = null;
         enter(DiskPhase.OPENING);
         dropCheckpoints();
+        if (replay != null) {
+            replay.close();
+            replay = null;
+        }
         DiskMember running = member;
         member = null;
         if (running != null) {

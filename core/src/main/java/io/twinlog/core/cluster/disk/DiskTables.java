@@ -24,6 +24,8 @@ import org.slf4j.Logger;
 public final class DiskTables {
     static final byte[] APPLIED = {StoreKeys.CLUSTER, 'a'};
     static final byte[] HEADER = {StoreKeys.CLUSTER, 'h'};
+    /** As {@link LogKeys#CONDEMNED}. */
+    static final byte[] CONDEMNED = {StoreKeys.CLUSTER, 'd'};
 
     private static final Logger LOG = NodeLog.of(DiskTables.class);
     private static final int ENGINE_COMMAND = 0;

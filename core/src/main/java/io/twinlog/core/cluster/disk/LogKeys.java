@@ -17,6 +17,8 @@ final class LogKeys {
     static final byte[] COMMITTED = {0, 'k'};
     /** How this disk's history was found to differ from the cluster's. */
     static final byte[] FORK = {0, 'f'};
+    /** The id of this disk, once its tables have been found to differ from a majority's. */
+    static final byte[] CONDEMNED = {0, 'd'};
 
     static final byte[] ENTRIES_START = {1};
     static final byte[] ENTRIES_END = {2};

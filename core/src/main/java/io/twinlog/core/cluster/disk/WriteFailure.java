@@ -3,6 +3,7 @@ package io.twinlog.core.cluster.disk;
 import io.twinlog.core.cluster.membership.Context;
 import io.twinlog.core.cluster.membership.Peer;
 import io.twinlog.core.port.NodeLog;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 
 /**
@@ -21,6 +22,7 @@ final class WriteFailure {
     private long pause;
     private long probeAt;
     private boolean probing;
+    private boolean mended;
 
     WriteFailure(Context context) {
         this.context = context;
@@ -28,6 +30,11 @@ final class WriteFailure {
 
     boolean lasts() {
         return !detail.isEmpty();
+    }
+
+    /** Whether it lasts, although the last probe found that the disk takes writes. */
+    boolean mended() {
+        return lasts() && mended;
     }
 
     String detail() {
@@ -40,6 +47,7 @@ final class WriteFailure {
         }
         LOG.error("A write to the disk failed, so this node stores nothing until the disk takes writes: {}", refusal);
         detail = refusal;
+        mended = false;
         // A disk that passes the probe and then fails again is tried less and less often.
         long longest = LONGEST_PAUSE_PATIENCES * context.pace.patience();
         pause = context.now() - endedAt < longest ? Math.min(2 * pause, longest) : context.pace.patience();
@@ -53,8 +61,8 @@ final class WriteFailure {
         }
     }
 
-    /** Probes both stores if that is due. Once both take writes, the failure ends and the action runs. */
-    void review(Runnable recover) {
+    /** Probes both stores if that is due. Once both take writes and the time is right, the failure ends and the action runs. */
+    void review(BooleanSupplier rightTime, Runnable recover) {
         if (!lasts() || probing || context.now() < probeAt) {
             return;
         }
@@ -64,7 +72,8 @@ final class WriteFailure {
                 .probe(log -> context.ports.tableStore().probe(tables -> {
                     probing = false;
                     probeAt = context.now() + context.pace.patience();
-                    if (Math.min(log, tables) >= ROOM_TO_RECOVER_BYTES && lasts()) {
+                    mended = Math.min(log, tables) >= ROOM_TO_RECOVER_BYTES;
+                    if (mended() && rightTime.getAsBoolean()) {
                         LOG.info("The disk takes writes again, so this node reopens its files");
                         end();
                         recover.run();

@@ -1,6 +1,7 @@
 package io.twinlog.core.cluster.membership;
 
 import io.twinlog.core.cluster.ClusterSettings;
+import io.twinlog.core.cluster.Seat;
 import io.twinlog.core.cluster.messages.Charter;
 import io.twinlog.core.cluster.messages.PeerCodec;
 import io.twinlog.core.cluster.messages.PeerMessage;
@@ -10,9 +11,11 @@ import io.twinlog.core.port.NodeLog;
 import io.twinlog.core.port.Ports;
 import io.twinlog.raft.Member;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -33,6 +36,7 @@ public final class Context {
 
     public final long startedAt;
     private final Map<String, String> addresses = new HashMap<>();
+    private final Set<String> outdatedSettings = new HashSet<>();
     private final LinkedHashMap<String, String> visitors = new LinkedHashMap<>();
     private @Nullable Charter charter;
     private Roster roster;
@@ -131,6 +135,25 @@ public final class Context {
                 .toList();
     }
 
+    /** Whether this node's settings have a seat at another address than this, which the roster does not contradict. */
+    public boolean settingsDisagree(Seat seat) {
+        return (roster.seats().contains(seat) || !roster.allSeats().contains(seat.name()))
+                && settings.seats().stream().anyMatch(set -> set.name().equals(seat.name()) && !set.equals(seat));
+    }
+
+    /** Turns from a seat's address in the settings to the one that it has otherwise, or back. */
+    public void tryOtherAddress(String name) {
+        String before = addressOf(name);
+        if (!outdatedSettings.remove(name)) {
+            outdatedSettings.add(name);
+        }
+        indexAddresses();
+        if (!before.equals(addressOf(name))) {
+            LOG.warn("{} does not answer at {}, so it is tried at {}", name, before, addressOf(name));
+            ports.network().forget(before);
+        }
+    }
+
     /** Notes the address of a node, unless the roster or the settings give one. */
     public void meet(String name, String address) {
         if (!addresses.containsKey(name)) {
@@ -177,7 +200,10 @@ public final class Context {
     /** A node's own settings come before the roster, since the same seat may have other addresses from other places. */
     private void indexAddresses() {
         addresses.clear();
-        Stream.of(roster.outgoing(), roster.seats(), settings.seats(), roster.moved())
+        List<Seat> set = settings.seats().stream()
+                .filter(seat -> !outdatedSettings.contains(seat.name()))
+                .toList();
+        Stream.of(roster.outgoing(), roster.seats(), set, roster.moved())
                 .flatMap(List::stream)
                 .forEach(seat -> addresses.put(seat.name(), seat.address()));
     }

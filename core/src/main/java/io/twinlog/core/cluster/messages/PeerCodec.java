@@ -2,6 +2,7 @@ package io.twinlog.core.cluster.messages;
 
 import io.twinlog.core.cluster.OrderResult;
 import io.twinlog.core.cluster.Seat;
+import io.twinlog.core.cluster.messages.PeerMessage.BadCheckpoint;
 import io.twinlog.core.cluster.messages.PeerMessage.Beacon;
 import io.twinlog.core.cluster.messages.PeerMessage.ChangeSeats;
 import io.twinlog.core.cluster.messages.PeerMessage.CheckpointPart;
@@ -55,6 +56,7 @@ public final class PeerCodec {
     private static final int LINK_TRIAL = 16;
     private static final int STRIPED_PULL = 17;
     private static final int STRIPED_PULLED = 18;
+    private static final int BAD_CHECKPOINT = 19;
 
     private PeerCodec() {}
 
@@ -139,6 +141,7 @@ public final class PeerCodec {
             }
             case LinkTrial m ->
                 out.writeByte(LINK_TRIAL).writeVarLong(m.bytes()).writeVarLong(m.nanos());
+            case BadCheckpoint _ -> out.writeByte(BAD_CHECKPOINT);
             case WarmUp _ -> out.writeByte(WARM_UP);
             case Probe m ->
                 out.writeByte(PROBE)
@@ -222,6 +225,7 @@ public final class PeerCodec {
                 new OrderReply(in.readLong(), in.readBoolean(), new OrderResult(in.readBoolean(), in.readString()));
             case LARGE_PROBE -> new LargeProbe(in.readLong(), in.readBoolean(), in.readBytes());
             case LINK_TRIAL -> new LinkTrial(in.readVarInt(), in.readVarLong());
+            case BAD_CHECKPOINT -> new BadCheckpoint();
             case WARM_UP -> new WarmUp();
             case PROBE -> new Probe(in.readLong(), in.readBoolean(), in.readBoolean(), in.readBoolean());
             case PROBE_REPLY ->

@@ -140,6 +140,9 @@ public sealed interface PeerMessage {
     /** @param content empty past the end, and null if the source cannot give it */
     record CheckpointPart(long id, int part, long term, byte @Nullable [] content) implements PeerMessage {}
 
+    /** Tells the source of a checkpoint that it was damaged. From feature level 4. */
+    record BadCheckpoint() implements PeerMessage {}
+
     /** An operator's order, repeated to the disk log's leader until it is done. */
     sealed interface Order extends PeerMessage {
         long id();

@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param highestLevel the highest feature level that this node can follow
  * @param highestLevelWithPullers the same, counting the read replicas that it feeds
  * @param tableLimitBytes how large the memory tables may grow on this node
+ * @param departure this and what follows are sent only when they say something. Release 0.4 ignores them
+ * @param diskRefuses whether its disk is full or hung, and has not been found to take writes again
  */
 public record Report(
         @Nullable Charter charter,
@@ -25,7 +27,9 @@ public record Report(
         DiskTestimony diskTestimony,
         long tableLimitBytes,
         String rack,
-        Vouching vouching) {
+        Vouching vouching,
+        Departure departure,
+        boolean diskRefuses) {
 
     public byte[] encode() {
         ByteSink out = new ByteSink(2048);
@@ -41,6 +45,9 @@ public record Report(
         diskTestimony.write(out);
         out.writeVarLong(tableLimitBytes).writeString(rack);
         vouching.write(out);
+        if (departure != Departure.NONE || diskRefuses) {
+            out.writeByte(departure.ordinal()).writeBoolean(diskRefuses);
+        }
         return out.toByteArray();
     }
 
@@ -66,6 +73,8 @@ public record Report(
                 DiskTestimony.read(in),
                 in.readVarLong(),
                 in.readString(),
-                Vouching.read(in, standing));
+                Vouching.read(in, standing),
+                in.hasRemaining() ? in.readEnum(Departure.values()) : Departure.NONE,
+                in.hasRemaining() && in.readBoolean());
     }
 }

@@ -63,6 +63,8 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
     /** Why this node takes no further part; null while it does. */
     private @Nullable String halted;
 
+    private Runnable afterHalt = () -> {};
+
     private String explanation = "";
     private long explainAgainAt;
 
@@ -99,6 +101,7 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
         halted = reason;
         LOG.error("The node halts: {}", halted);
         tables.distrust();
+        afterHalt.run();
     }
 
     /**
@@ -152,6 +155,16 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
         return participant.status();
     }
 
+    /** Calls back once this node can stop without losing the memory tables, which may be never. Then it must stop. */
+    public void awaitTurnToStop(Runnable mayGo) {
+        if (halted == null && participant instanceof SeatedNode node) {
+            afterHalt = mayGo;
+            node.awaitTurnToStop(mayGo);
+        } else {
+            mayGo.run();
+        }
+    }
+
     /** Gives up the lead for good, before a planned stop. Calls back once another node has it, or none can. */
     public void handOver(Runnable done) {
         if (halted == null && participant instanceof SeatedNode node) {
@@ -163,11 +176,23 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
 
     /** Takes the operator's word that silent seats have lost their memory. If that loses the majority, the epoch ends. */
     public void declareLost(List<String> seats, Consumer<OrderResult> done) {
-        order(new DeclareLost(context.newId(), context.roster().epoch().number(), seats), DECLARE_LOST_LIMIT, done);
+        order(
+                new DeclareLost(context.newId(), context.roster().epoch().number(), seats),
+                DECLARE_LOST_LIMIT,
+                result -> {
+                    String wait = result.done() ? "" : participant.waitingFor();
+                    done.accept(
+                            wait.isEmpty() ? result : new OrderResult(false, result.message() + ". Status: " + wait));
+                });
     }
 
     /** Makes these the cluster's seats. New ones must be running. A known name with a new address moves that seat. */
     public void changeSeats(List<Seat> seats, Consumer<OrderResult> done) {
+        changeSeats(Seat.names(context.roster().seats()), seats, done);
+    }
+
+    /** @param from the seats that the list was worked out from. The order fails if another has changed them since */
+    public void changeSeats(List<String> from, List<Seat> seats, Consumer<OrderResult> done) {
         List<Seat> checked;
         try {
             checked = Seat.checkedList(seats);
@@ -175,10 +200,7 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
             done.accept(new OrderResult(false, String.valueOf(invalid.getMessage())));
             return;
         }
-        order(
-                new ChangeSeats(context.newId(), Seat.names(context.roster().seats()), checked),
-                CHANGE_SEATS_LIMIT,
-                done);
+        order(new ChangeSeats(context.newId(), from.stream().sorted().toList(), checked), CHANGE_SEATS_LIMIT, done);
     }
 
     @Override

@@ -1,11 +1,13 @@
 package io.twinlog.core.cluster.roles;
 
+import io.twinlog.core.cluster.Seat;
 import io.twinlog.core.cluster.disk.Witness;
 import io.twinlog.core.cluster.membership.Context;
 import io.twinlog.core.cluster.membership.DeathWatch;
 import io.twinlog.core.cluster.membership.Lead;
 import io.twinlog.core.cluster.membership.Peer;
 import io.twinlog.core.cluster.membership.Peers;
+import io.twinlog.core.cluster.messages.Departure;
 import io.twinlog.core.cluster.messages.PeerMessage.Beacon;
 import io.twinlog.core.cluster.messages.PeerMessage.WarmUp;
 import io.twinlog.core.cluster.messages.Report;
@@ -13,7 +15,9 @@ import io.twinlog.core.cluster.messages.Standing;
 import io.twinlog.core.port.Lane;
 import io.twinlog.core.port.NodeLog;
 import io.twinlog.protocol.MalformedException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +32,7 @@ final class Gossip {
     private final Witness witness;
     private final DeathWatch deathWatch;
     private final Supplier<Report> ownReport;
+    private final Map<String, Long> unansweredSince = new HashMap<>();
     private @Nullable Standing announced;
 
     Gossip(Context context, Peers peers, Witness witness, DeathWatch deathWatch, Supplier<Report> ownReport) {
@@ -44,8 +49,10 @@ final class Gossip {
         }
         context.meet(from, beacon.fromAddress());
         Peer peer = peers.get(from);
+        checkAddress(peer, beacon);
         Beacon before = peer.lastBeacon();
         Standing stood = before == null ? null : peer.standing();
+        Departure departed = before == null ? Departure.NONE : peer.report().departure();
         boolean newProcess = before == null || before.process() != beacon.process();
         Report report;
         try {
@@ -67,6 +74,11 @@ final class Gossip {
             context.send(from, Lane.MEMORY_LOG, new WarmUp());
             context.send(from, Lane.DISK_LOG, new WarmUp());
         }
+        if (report.departure() != departed) {
+            // It waits for a report that was made after its own.
+            peer.sendBeaconAt(0);
+            context.requestReview();
+        }
         context.racks.learn(from, report.rack(), context.roster());
         if (peer.inOurCluster()) {
             context.learn(peer.report().roster());
@@ -74,6 +86,17 @@ final class Gossip {
         }
         if (newProcess || !calm(peer.standing()) || !peer.standing().equals(stood)) {
             context.requestReview();
+        }
+    }
+
+    /** The settings may be from before a seat was removed and added again. Then we hear it, and it never hears us. */
+    private void checkAddress(Peer peer, Beacon beacon) {
+        if (peer.inTouch() || !context.settingsDisagree(new Seat(peer.seat, beacon.fromAddress()))) {
+            unansweredSince.remove(peer.seat);
+        } else if (context.now() - unansweredSince.computeIfAbsent(peer.seat, _ -> context.now())
+                > 2 * context.pace.patience()) {
+            unansweredSince.remove(peer.seat);
+            context.tryOtherAddress(peer.seat);
         }
     }
 

@@ -19,6 +19,7 @@ import io.twinlog.core.cluster.memory.MemoryFetch;
 import io.twinlog.core.cluster.memory.MemoryMember;
 import io.twinlog.core.cluster.messages.DiskPhase;
 import io.twinlog.core.cluster.messages.PeerMessage;
+import io.twinlog.core.cluster.messages.PeerMessage.BadCheckpoint;
 import io.twinlog.core.cluster.messages.PeerMessage.Beacon;
 import io.twinlog.core.cluster.messages.PeerMessage.CheckpointPart;
 import io.twinlog.core.cluster.messages.PeerMessage.CheckpointPull;
@@ -66,6 +67,8 @@ final class SeatedNode implements Participant {
     private final Checkup checkup;
     private final HandOvers handOvers;
     private final Leadership leadership;
+    private final StopGuard stopGuard;
+    private final TakeOver takeOver;
     private String diskTrouble = "";
     private List<String> loggedWait = List.of();
     private long reviewAt;
@@ -91,6 +94,8 @@ final class SeatedNode implements Participant {
         this.checkup = new Checkup(context, peers);
         this.handOvers = new HandOvers(context, peers, checkup);
         this.leadership = new Leadership(context);
+        this.takeOver = new TakeOver(context, peers);
+        this.stopGuard = new StopGuard(context, peers, members);
         this.levelRaiser = new LevelRaiser(context, peers, disk);
     }
 
@@ -124,6 +129,13 @@ final class SeatedNode implements Participant {
         }
     }
 
+    void awaitTurnToStop(Runnable mayGo) {
+        stopGuard.wish(() -> {
+            stopping = true;
+            mayGo.run();
+        });
+    }
+
     void handOver(Runnable done) {
         stopping = true;
         stopBy = context.now() + 2 * context.pace.patience();
@@ -150,6 +162,7 @@ final class SeatedNode implements Participant {
             case Declined declined when fetch != null -> fetch.onDeclined(declined);
             case CheckpointPull pull -> disk.onCheckpointPull(from, pull);
             case CheckpointPart part -> disk.onCheckpointPart(part);
+            case BadCheckpoint _ -> disk.onBadCheckpoint();
             case Order order -> carryOut(order, reply -> context.send(from, Lane.CONTROL, reply));
             case OrderReply reply -> orders.onReply(reply);
             case Probe probe -> checkup.onProbe(from, probe);
@@ -312,7 +325,9 @@ final class SeatedNode implements Participant {
                 disk.testimony(),
                 tables.limitBytes(),
                 context.settings.links().rack(),
-                disk.vouching());
+                disk.vouching(),
+                stopGuard.departure(),
+                disk.refuses());
     }
 
     private Testimony testimony() {
@@ -330,6 +345,7 @@ final class SeatedNode implements Participant {
         }
         disk.review();
         levelRaiser.review();
+        stopGuard.review();
         Standing own = standing();
         evidence.noteMemoryLeader(members.memoryLed());
         DiskMember member = disk.member();
@@ -352,6 +368,7 @@ final class SeatedNode implements Participant {
             memory.raft.standFirst();
         }
         if (stopping
+                || stopGuard.waits()
                 || !members.led()
                 || !disk.healthy()
                 || disk.inDoubt()
@@ -375,13 +392,14 @@ final class SeatedNode implements Participant {
 
     private void reviewDisk(DiskMember member, Standing own) {
         member.group.raft.setWilling(willing());
-        member.group.raft.setReluctant(checkup.wasSick());
+        member.group.raft.setReluctant(checkup.wasSick() || !own.diskHealthy());
         if (own.leadsDisk()) {
             if (!stopping) {
                 voters.tendDisk(member);
             }
             steward.review(member, own);
         }
+        takeOver.review(member, own);
         handOvers.reviewDiskLeadership(member, members.memoryGroup(), own);
     }
 

@@ -116,7 +116,7 @@ final class StatusView {
                 .toList();
         boolean mayLoseOne = node.members.led()
                 && voting.stream()
-                        .allMatch(lost -> roster.hasMajority(seat -> voting.contains(seat) && !seat.equals(lost)))
+                        .allMatch(lost -> canGoOn(reports, seat -> voting.contains(seat) && !seat.equals(lost)))
                 && !voting.isEmpty();
         DiskMember disk = node.disk.member();
         String waitingFor = waitingFor();
@@ -137,6 +137,12 @@ final class StatusView {
                 tables.windowBytes(),
                 null,
                 links(voting));
+    }
+
+    private boolean canGoOn(Map<String, Report> reports, Predicate<String> stays) {
+        Map<String, Report> staying = new TreeMap<>(reports);
+        staying.keySet().removeIf(stays.negate());
+        return Survivors.canElect(context.roster(), staying);
     }
 
     private LinkStatus links(List<String> voting) {

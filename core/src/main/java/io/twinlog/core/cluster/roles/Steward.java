@@ -66,7 +66,7 @@ final class Steward {
         }
         return switch (order) {
             case DeclareLost declaration -> declareLost(declaration, disk, own);
-            case ChangeSeats change -> changeSeats(change, disk);
+            case ChangeSeats change -> changeSeats(change, disk, own);
         };
     }
 
@@ -93,7 +93,7 @@ final class Steward {
         return waiting(order, "a new epoch needs a majority of the seats to answer");
     }
 
-    private OrderReply changeSeats(ChangeSeats order, DiskMember disk) {
+    private OrderReply changeSeats(ChangeSeats order, DiskMember disk, Standing own) {
         Roster roster = context.roster();
         List<String> current = Seat.names(roster.seats());
         List<String> wanted = Seat.names(order.seats());
@@ -102,6 +102,14 @@ final class Steward {
         }
         for (Seat seat : order.seats()) {
             context.meet(seat.name(), seat.address());
+            Peer peer = peers.get(seat.name());
+            if (!roster.allSeats().contains(seat.name())
+                    && peer.heard()
+                    && !seat.address().equals(ownAddress(peer))) {
+                // Until it has a seat it is answered at its own address, so it would catch up and then be out of reach.
+                return finished(
+                        order, false, seat.name() + " runs at " + ownAddress(peer) + ", not at " + seat.address());
+            }
             OrderReply moving = move(order, seat, disk);
             if (moving != null) {
                 return moving;
@@ -132,9 +140,10 @@ final class Steward {
                         .map(peer -> new Roster.Joiner(peer.process(), peer.disk()))
                         .toList());
         if (!next.hasMajority(seat -> seat.equals(context.name())
-                || (caughtUp(peers.get(seat))
+                ? own.diskHealthy()
+                : (caughtUp(peers.get(seat))
                         && (!current.contains(seat) || peers.get(seat).up())))) {
-            return waiting(order, "a majority of the old seats, and of the new, must be up");
+            return waiting(order, "a majority of the old seats, and of the new, must be up with working disks");
         }
         LOG.info("The seats change from {} to {}", current, wanted);
         amend(disk, next);
@@ -149,8 +158,7 @@ final class Steward {
         String answeringAs =
                 seat.name().equals(context.name()) ? context.settings.self().address() : null;
         if (answeringAs == null && peers.get(seat.name()).inTouch()) {
-            answeringAs =
-                    Objects.requireNonNull(peers.get(seat.name()).lastBeacon()).fromAddress();
+            answeringAs = ownAddress(peers.get(seat.name()));
         }
         if (answeringAs == null) {
             LOG.info("Seat {} moves to {}", seat.name(), seat.address());
@@ -165,9 +173,14 @@ final class Steward {
                         seat.name() + " still runs at " + answeringAs + ": stop it first, or use a new name");
     }
 
+    private static String ownAddress(Peer peer) {
+        return Objects.requireNonNull(peer.lastBeacon()).fromAddress();
+    }
+
     private boolean caughtUp(Peer peer) {
         return peer.inTouch()
                 && peer.inOurEpoch()
+                && peer.standing().diskHealthy()
                 && peer.standing().diskCaughtUp()
                 && peer.standing().memoryCaughtUp();
     }

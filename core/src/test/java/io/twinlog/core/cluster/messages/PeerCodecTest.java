@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.twinlog.core.cluster.OrderResult;
 import io.twinlog.core.cluster.Seat;
+import io.twinlog.core.cluster.messages.PeerMessage.BadCheckpoint;
 import io.twinlog.core.cluster.messages.PeerMessage.Beacon;
 import io.twinlog.core.cluster.messages.PeerMessage.ChangeSeats;
 import io.twinlog.core.cluster.messages.PeerMessage.CheckpointPart;
@@ -128,7 +129,9 @@ class PeerCodecTest {
                 new DiskTestimony(9, DiskTestimony.Trust.OLD, 10, List.of("n1"), List.of("n3")),
                 1 << 30,
                 "east-1",
-                new Vouching(true, 11));
+                new Vouching(true, 11),
+                Departure.CLAIMED,
+                true);
     }
 
     private static List<PeerMessage> messages() {
@@ -171,6 +174,7 @@ class PeerCodecTest {
                 new Declined(1, true, "b:2"),
                 new News(CHARTER, ROSTER, Map.of("n1", "east-1")),
                 new CheckpointPull(1, 2, 3),
+                new BadCheckpoint(),
                 new CheckpointPart(1, 2, 3, null),
                 new DeclareLost(1, 2, List.of("n1")),
                 new ChangeSeats(1, List.of("n1"), SEATS),

@@ -74,6 +74,10 @@ public final class Disk {
         readsHungUntil = readsToo ? writesHungUntil : 0;
     }
 
+    public void hangReads(long duration) {
+        readsHungUntil = world.now() + duration;
+    }
+
     public void setFull(boolean isFull) {
         full = isFull;
     }
@@ -99,7 +103,7 @@ public final class Disk {
         rotten = true;
     }
 
-    boolean isRotten() {
+    public boolean isRotten() {
         return rotten;
     }
 

@@ -35,8 +35,12 @@ public final class DiskStore implements Store {
     private List<Job> queue = new ArrayList<>();
     private boolean writing;
     private boolean failed;
-    /** Rises with each fault, which ends all work that began before it. */
+    /** Rises with each fault, which ends all writes that began before it. */
     private int generation;
+
+    private boolean unreadable;
+    private int readGeneration;
+    private long readsHungSince = Long.MAX_VALUE;
 
     private @Nullable Listener listener;
     private @Nullable Installation installing;
@@ -149,12 +153,37 @@ public final class DiskStore implements Store {
 
     /** A read looks at the disk at one moment and is reported at a later one, so it may be both too new and stale. */
     private <T> void read(Supplier<T> look, long extraNanos, Consumer<T> done) {
-        if (!failed) {
-            later(disk.accessTime(), disk::readsHung, () -> {
+        if (!unreadable) {
+            readStep(disk.accessTime(), () -> {
                 T seen = look.get();
-                later(disk.accessTime() + extraNanos, disk::readsHung, () -> task.deliver(() -> done.accept(seen)));
+                readStep(disk.accessTime() + extraNanos, () -> task.deliver(() -> done.accept(seen)));
             });
         }
+    }
+
+    private void readStep(long delay, Runnable step) {
+        int started = readGeneration;
+        world.after(delay, () -> {
+            if (!task.alive() || readGeneration != started) {
+                return;
+            }
+            readsHungSince = disk.readsHung() ? Math.min(readsHungSince, world.now()) : Long.MAX_VALUE;
+            if (disk.readsHung()) {
+                readStep(HANG_CHECK, step);
+            } else if (failed || checkForDamage()) {
+                step.run();
+            }
+        });
+    }
+
+    @Override
+    public long slowestReadNanos() {
+        return Math.max(0, world.now() - readsHungSince);
+    }
+
+    private void endReads() {
+        readGeneration++;
+        readsHungSince = Long.MAX_VALUE;
     }
 
     @Override
@@ -184,6 +213,15 @@ public final class DiskStore implements Store {
     }
 
     @Override
+    public void examine() {
+        read(disk::isRotten, rotten -> {
+            if (rotten && listener != null) {
+                listener.onStoreFault(this, Fault.UNREAD_DAMAGE, "block checksum mismatch");
+            }
+        });
+    }
+
+    @Override
     public Installation install() {
         installing = new Receiver();
         return installing;
@@ -201,7 +239,9 @@ public final class DiskStore implements Store {
 
     private void beginAgain(Runnable change, Runnable done) {
         endPendingWork();
+        endReads();
         failed = false;
+        unreadable = false;
         writing = true;
         int started = generation;
         world.after(disk.flushTime(), () -> {
@@ -212,6 +252,8 @@ public final class DiskStore implements Store {
                 if (world.dice().nextBoolean()) {
                     change.run();
                 }
+                unreadable = true;
+                endReads();
                 failAsFull();
                 return;
             }
@@ -281,6 +323,10 @@ public final class DiskStore implements Store {
 
     private void fail(Fault fault, String detail) {
         failed = true;
+        if (fault == Fault.CORRUPT) {
+            unreadable = true;
+            endReads();
+        }
         endPendingWork();
         Listener told = listener;
         if (told != null) {
@@ -316,7 +362,11 @@ public final class DiskStore implements Store {
             }
             int from = (int) Math.min(image.length, (long) part * partBytes);
             int to = Math.min(image.length, from + partBytes);
-            DiskStore.this.read(() -> disk.isRotten() ? ROTTEN_PART : Arrays.copyOfRange(image, from, to), done);
+            DiskStore.this.read(() -> disk.isRotten() ? ROTTEN_PART : Arrays.copyOfRange(image, from, to), content -> {
+                if (!failed) {
+                    done.accept(content);
+                }
+            });
         }
 
         @Override
@@ -332,7 +382,7 @@ public final class DiskStore implements Store {
         public void write(byte[] part, Runnable done) {
             checkCurrent();
             if (Arrays.equals(part, ROTTEN_PART)) {
-                fail(Fault.WRITE_FAILED, "the copy of the tables is damaged at its source");
+                fail(Fault.BAD_COPY, "the copy of the tables is damaged at its source");
             }
             image.writeRaw(part);
             submit(new Job(() -> {}, false, done));

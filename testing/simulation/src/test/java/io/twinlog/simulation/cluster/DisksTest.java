@@ -178,16 +178,19 @@ class DisksTest {
     }
 
     @Test
-    void aCheckpointThatIsDamagedAtItsSourceIsFetchedFromAnother() {
+    void aCheckpointThatIsDamagedAtItsSourceIsFetchedFromAnotherAndTheSourceIsRebuiltAfterwards() {
         ToyCluster all = agedCluster();
         ToyNode node = all.followers().getFirst();
-        all.followers().getLast().tableDisk.rot();
+        ToyNode damaged = all.followers().getLast();
+        damaged.tableDisk.rot();
         node.kill();
         node.wipe();
         node.start();
+        all.await("the source to be rebuilt", () -> all.logged(GIVES_UP) == 1, 30 * SECOND);
         all.expectAgreement(all.nodes);
-        assertThat(all.logged("Fetching the disk tables")).isEqualTo(2);
-        assertThat(all.logged(GIVES_UP)).isZero();
+        assertThat(all.logged("Fetching the disk tables")).isEqualTo(3);
+        assertThat(all.logged(GIVES_UP)).isOne();
+        assertThat(damaged.tableDisk.isRotten()).isFalse();
     }
 
     @Test

@@ -1,0 +1,159 @@
+package io.twinlog.simulation.cluster;
+
+import static io.twinlog.simulation.world.Time.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinlog.core.cluster.ClusterSettings;
+import io.twinlog.simulation.world.Disk;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Disks that are full or hung, together with some other trouble. */
+class FailingDisksTest {
+    private static final long LONG = 1000 * SECOND;
+
+    /** Its disk log is never cut, so a node that has been away needs no copy. */
+    private static ToyCluster withLongLog(int seats) {
+        ToyCluster all = new ToyCluster(1, seats);
+        for (ToyNode node : all.nodes) {
+            ClusterSettings.Sizes sizes = node.settings.sizes();
+            node.settings = node.settings.with(sizes.withDiskLogBytes(1 << 30));
+            node.start();
+        }
+        all.awaitReady(all.nodes);
+        return all;
+    }
+
+    private static void expectDiskCommitsWithout(ToyCluster all, ToyNode sick) {
+        all.await(
+                "another lock manager",
+                () -> all.nodes.stream().anyMatch(node -> node != sick && node.cluster.leadership() != 0),
+                30 * SECOND);
+        long before = all.ledger.diskEntries;
+        all.await("disk commits", () -> all.ledger.diskEntries > before + 1, 30 * SECOND);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aLeaderWithABadDiskIsReplacedWhileAFollowerIsFarBehind(boolean hung) {
+        ToyCluster all = withLongLog(3);
+        ToyNode leader = all.leader();
+        ToyNode away = all.followers().getFirst();
+        away.kill();
+        all.world.runFor(5 * SECOND);
+        if (hung) {
+            leader.logDisk.hang(LONG, true);
+        } else {
+            leader.logDisk.setFull(true);
+        }
+        all.world.runFor(SECOND);
+        away.start();
+        expectDiskCommitsWithout(all, leader);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aHungLeaderWithACutLinkIsReplacedOnlyIfTheFarDiskWorks(boolean works) {
+        ToyCluster all = ToyCluster.running(1, 3);
+        ToyNode leader = all.leader();
+        ToyNode far = all.followers().getFirst();
+        all.network.cut(leader.host, far.host);
+        all.world.runFor(2 * SECOND);
+        far.logDisk.setFull(!works);
+        leader.logDisk.hang(LONG, false);
+        if (works) {
+            expectDiskCommitsWithout(all, leader);
+        } else {
+            all.world.runFor(20 * SECOND);
+            assertThat(all.leader()).isSameAs(leader);
+            all.awaitCommits();
+        }
+    }
+
+    @Test
+    void aLeaderWhoseReadsHangIsReplaced() {
+        ToyCluster all = withLongLog(3);
+        ToyNode leader = all.leader();
+        ToyNode away = all.followers().getFirst();
+        away.kill();
+        all.world.runFor(5 * SECOND);
+        leader.logDisk.hangReads(LONG);
+        away.start();
+        expectDiskCommitsWithout(all, leader);
+        all.awaitReady(List.of(away));
+    }
+
+    @Test
+    void memoryCommitsGoOnWhenOnlyTheLeadersFullDiskIsFreed() {
+        ToyCluster all = ToyCluster.running(1, 3);
+        ToyNode leader = all.leader();
+        List<ToyNode> followers = all.followers();
+        all.nodes.forEach(node -> node.logDisk.setFull(true));
+        all.world.runFor(5 * SECOND);
+        leader.logDisk.setFull(false);
+        all.world.runFor(20 * SECOND);
+        all.awaitCommits();
+        followers.getFirst().logDisk.setFull(false);
+        expectDiskCommitsWithout(all, followers.getLast());
+    }
+
+    @Test
+    void aFullDiskHoldsNoMoreEntriesWithEachNewLeader() {
+        ToyCluster all = withLongLog(5);
+        ToyNode full = all.followers().getFirst();
+        full.logDisk.setFull(true);
+        all.world.runFor(30 * SECOND);
+        long held = 0;
+        for (int failovers = 0; failovers < 6; failovers++) {
+            held = failovers == 3 ? full.cluster.status().disk().lastIndex() : held;
+            all.leader().restart();
+            all.awaitReady(all.nodes.stream().filter(node -> node != full).toList());
+        }
+        assertThat(full.cluster.status().disk().lastIndex()).isEqualTo(held);
+        full.logDisk.setFull(false);
+        all.expectAgreement(all.nodes);
+    }
+
+    @Test
+    void lostTablesAreRebuiltFromALongLogWithoutReadingItAllAtOnce() {
+        ToyCluster all = withLongLog(3);
+        all.world.runFor(40 * SECOND);
+        ToyNode node = all.followers().getFirst();
+        long entries = node.cluster.status().disk().lastIndex();
+        node.kill();
+        node.tableDisk.wipe();
+        all.isolate(List.of(node));
+        node.start();
+        all.world.runFor(5 * SECOND);
+        assertThat(node.tableDisk.rows())
+                .as("tables before any other node was heard")
+                .isNotEmpty();
+        all.network.heal();
+        all.expectAgreement(all.nodes);
+        assertThat(node.cluster.status().disk().appliedIndex()).isGreaterThan(entries);
+        assertThat(all.logged("gives up its vote")).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"both refuse", "the log hangs", "the tables hang"})
+    void aDiskThatWasFoundToDifferDoesNotForgetIt(String trouble) {
+        ToyCluster all = ToyCluster.running(1, 3);
+        ToyNode node = all.followers().getFirst();
+        List<Disk> disks = List.of(node.logDisk, node.tableDisk);
+        boolean refusing = trouble.equals("both refuse");
+        disks.forEach(disk -> disk.setFull(refusing));
+        if (!refusing) {
+            disks.get(trouble.equals("the log hangs") ? 0 : 1).hang(2 * SECOND, false);
+        }
+        node.task.deliver(() -> node.cluster.rebuildDisk("it differs"));
+        all.world.runFor(SECOND);
+        disks.forEach(disk -> disk.setFull(false));
+        if (!refusing) {
+            node.restart();
+        }
+        all.expectAgreement(all.nodes);
+        assertThat(node.tableDisk.kept()).hasSize(1);
+    }
+}

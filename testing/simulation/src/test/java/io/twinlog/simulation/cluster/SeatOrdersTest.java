@@ -1,0 +1,77 @@
+package io.twinlog.simulation.cluster;
+
+import static io.twinlog.simulation.world.Time.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinlog.core.cluster.ClusterSettings;
+import io.twinlog.core.cluster.OrderResult;
+import io.twinlog.core.cluster.Seat;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Orders to change the seats that are mistaken, out of date, or given at a bad time. */
+class SeatOrdersTest {
+    @Test
+    void aSeatIsNotAddedAtAnAddressWhereItsNodeIsNot() {
+        ToyCluster all = ToyCluster.running(1, 1);
+        ToyNode first = all.leader();
+        ToyNode joiner = all.addNode();
+        all.world.runFor(2 * SECOND);
+        List<Seat> mistyped =
+                List.of(first.seat(), new Seat("n2", all.network.addHost("typo").address()));
+        OrderResult result = all.order(done -> first.cluster.changeSeats(mistyped, done), first);
+        assertThat(result.message()).contains("n2 runs at " + joiner.host.address());
+        assertThat(result.done()).isFalse();
+        all.expectAgreement(List.of(first));
+    }
+
+    @Test
+    void anOrderThatWasWorkedOutFromOlderSeatsRemovesNone() {
+        ToyCluster all = ToyCluster.running(1, 1);
+        ToyNode first = all.leader();
+        all.addNode();
+        assertThat(all.changeSeats(first, all.nodes).done()).isTrue();
+        List<Seat> wanted = List.of(first.seat(), all.addNode().seat());
+        OrderResult result = all.order(done -> first.cluster.changeSeats(List.of("n1"), wanted, done), first);
+        assertThat(result.done()).isFalse();
+        assertThat(Seat.names(first.cluster.seats())).containsExactly("n1", "n2");
+    }
+
+    @Test
+    void aFullDiskDoesNotCountTowardsTheNewMajority() {
+        ToyCluster all = ToyCluster.running(1, 3);
+        ToyNode leader = all.leader();
+        ToyNode full = all.followers().getFirst();
+        full.logDisk.setFull(true);
+        all.world.runFor(SECOND);
+        assertThat(all.changeSeats(leader, List.of(leader, full)).message()).contains("working disks");
+        assertThat(leader.cluster.seats()).hasSize(3);
+    }
+
+    @Test
+    void aSeatThatReturnsAtANewAddressIsReachedByNodesWithOldSettings() {
+        ToyCluster all = ToyCluster.running(1, 3);
+        ToyNode old = all.nodes.removeLast();
+        assertThat(all.changeSeats(all.nodes.getFirst(), all.nodes).done()).isTrue();
+        old.cutPower();
+        ToyNode first = all.nodes.getFirst();
+        ToyCluster.configure(first, all.nodes);
+        first.restart();
+        all.awaitReady(all.nodes);
+        for (int tries = 0; all.leader() != first && tries < 20; tries++) {
+            all.leader().restart();
+            all.awaitReady(all.nodes);
+        }
+        assertThat(all.leader()).isSameAs(first);
+
+        ToyNode returned = new ToyNode(all, "elsewhere");
+        List<Seat> seats = List.of(first.seat(), all.nodes.getLast().seat(), new Seat("n3", returned.host.address()));
+        returned.settings = ClusterSettings.defaults("n3", seats);
+        all.nodes.add(returned);
+        returned.start();
+        OrderResult result = all.order(done -> first.cluster.changeSeats(seats, done), first);
+        assertThat(result.done()).as(result.message() + all.nodes).isTrue();
+        all.await("a spare node", () -> first.cluster.status().mayLoseOne(), 30 * SECOND);
+        all.expectAgreement(all.nodes);
+    }
+}
