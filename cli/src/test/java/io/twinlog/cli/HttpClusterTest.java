@@ -1,10 +1,16 @@
 package io.twinlog.cli;
 
 import static io.twinlog.cli.Http.json;
+import static io.twinlog.client.Terms.value;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.twinlog.client.Twinlog;
 import io.twinlog.launcher.LocalCluster;
+import io.twinlog.server.json.WatchLines;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.List;
@@ -200,5 +206,34 @@ class HttpClusterTest {
         http.send("POST", "/v1/seats/lost", "{\"seats\": [\"" + third + "\"]}").ok();
         cluster.awaitReady(follower);
         assertThat(http.get("/v1/ready").ok().get("epoch").asLong()).isGreaterThan(epoch);
+    }
+
+    @Test
+    void aNodeThatStopsSendsItsWatchersElsewhere() throws IOException, InterruptedException {
+        http.send("PUT", "/v1/tables/watched", TABLE.formatted("int64")).ok();
+        // On a real stop the connection may close before the last line, so this plays the node's part.
+        Twinlog own = Twinlog.options(cluster.seatAddresses()).connect();
+        ByteArrayOutputStream written = new ByteArrayOutputStream();
+        try (WatchLines lines =
+                WatchLines.open(own, "watched", null, null).join().servedUntil(() -> true)) {
+            own.close();
+            while (lines.writeNext(written)) {}
+        }
+        JsonNode last = json(written.toString(UTF_8).lines().toList().getLast());
+        assertThat(last.path("retryable").asBoolean()).isTrue();
+        assertThat(last.get("message").asText()).contains("stopping");
+    }
+
+    @Test
+    void theFirstStaleReadOnANodeThatIsLeftAloneWorks() {
+        new Http(cluster.node(third).http())
+                .send("PUT", "/v1/tables/unread", TABLE.formatted("int64"))
+                .ok();
+        cluster.restart(follower);
+        cluster.awaitReady();
+        cluster.pause(manager, third);
+
+        String read = "{\"read\": \"stale\", \"steps\": [{\"op\": \"scan\", \"table\": \"unread\"}]}";
+        assertThat(http.send("POST", "/v1/tx", read).ok().at("/results/0/rows")).isEmpty();
     }
 }

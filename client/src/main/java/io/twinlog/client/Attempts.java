@@ -13,11 +13,17 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs a transaction's function until it commits, fails for good, or runs out of time. */
 final class Attempts<T extends @Nullable Object> {
+    /** The client whose blocking transaction this thread is in. */
+    private static final ThreadLocal<@Nullable Client> INSIDE = new ThreadLocal<>();
+
     private final Calls calls;
     private final Call.Terms terms;
     private final OpenTransactions.Ticket ticket;
     private Attempt attempt;
     private int retries;
+
+    /** How the function's latest run ends. It fails if the time runs out first. */
+    private volatile @Nullable CompletableFuture<Ending<T>> running;
 
     private Attempts(Calls calls, Call.Terms terms, OpenTransactions.Ticket ticket) {
         this.calls = calls;
@@ -28,10 +34,16 @@ final class Attempts<T extends @Nullable Object> {
 
     static <T extends @Nullable Object> Committed<T> runHere(Calls calls, Function<Transaction, T> function) {
         Promise.requireMayBlock(calls.driver());
+        Client outer = INSIDE.get();
+        if (calls.client().equals(outer)) {
+            throw new IllegalStateException(
+                    "a transaction's function must not begin another, which would commit by itself: use the one that it was given");
+        }
         CompletableFuture<Attempts<T>> turn = calls.promise();
         whenItMayBegin(calls, turn, turn::complete);
         Attempts<T> attempts = Promise.await(turn);
         Throwable thrown = null;
+        INSIDE.set(calls.client());
         try {
             Optional<Committed<T>> committed;
             do {
@@ -43,6 +55,7 @@ final class Attempts<T extends @Nullable Object> {
             thrown = e;
             throw e;
         } finally {
+            INSIDE.set(outer);
             attempts.end(thrown);
         }
     }
@@ -59,9 +72,22 @@ final class Attempts<T extends @Nullable Object> {
             Calls calls, CompletableFuture<?> refused, Consumer<Attempts<T>> begin) {
         Call.Terms terms = calls.onAnyNode().terms();
         calls.client().transactions.enter(new OpenTransactions.Ticket(terms) {
+            private volatile @Nullable Attempts<T> begun;
+
             @Override
             protected void begin() {
-                begin.accept(new Attempts<>(calls, terms, this));
+                Attempts<T> attempts = new Attempts<>(calls, terms, this);
+                begun = attempts;
+                begin.accept(attempts);
+            }
+
+            @Override
+            protected void onOverdue(Reply.Failed why) {
+                Attempts<T> attempts = begun;
+                CompletableFuture<Ending<T>> function = attempts == null ? null : attempts.running;
+                if (function != null) {
+                    function.completeExceptionally(TwinlogException.of(why));
+                }
             }
 
             @Override
@@ -98,11 +124,11 @@ final class Attempts<T extends @Nullable Object> {
         Transaction tx = new Transaction(calls, attempt);
         CompletableFuture<Transaction> start = calls.promise();
         start.complete(tx);
-        return start.thenCompose(function)
-                .handle(Ending<T>::new)
-                .thenCompose(ending -> ending.thrown == null
-                        ? commit(tx, ending.value)
-                        : rollBack(tx, TwinlogException.unwrap(ending.thrown)));
+        CompletableFuture<Ending<T>> ended = start.thenCompose(function).handle(Ending<T>::new);
+        running = ended;
+        return ended.thenCompose(ending -> ending.thrown == null
+                ? commit(tx, ending.value)
+                : rollBack(tx, TwinlogException.unwrap(ending.thrown)));
     }
 
     private record Ending<V extends @Nullable Object>(

@@ -204,7 +204,12 @@ record Calls(
 
         @Override
         protected void done(Reply.Done done, Catalog.Names names) {
-            answer(new Result(done, names, statement()), null);
+            Result result = new Result(done, names, statement());
+            if (names.isInDoubt() && statement() != null) {
+                LateNames.settle(Calls.this, deadline(), result, named -> answer(named, null));
+            } else {
+                answer(result, null);
+            }
         }
 
         @Override

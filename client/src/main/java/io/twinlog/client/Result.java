@@ -39,6 +39,10 @@ public final class Result {
         this.names = names;
     }
 
+    Result with(Catalog.Names others) {
+        return new Result(done, others, statement);
+    }
+
     public long epoch() {
         return done.epoch();
     }

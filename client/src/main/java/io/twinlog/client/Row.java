@@ -32,7 +32,7 @@ public final class Row {
     /**
      * The table as it was when the row was read. It is looked up only when it is needed, so that a write which has committed never throws for want of it.
      *
-     * @throws IllegalStateException if it was made and dropped, or a name passed between its columns, while the answer was lost
+     * @throws IllegalStateException if it was replaced or renamed while the answer was lost, and no node remembers how it was
      */
     public Table table() {
         return names.table(tableId);

@@ -4,6 +4,7 @@ import io.twinlog.client.core.Catalog;
 import io.twinlog.client.core.Subscription;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.Reply;
+import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.StoredRow;
 import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Version;
@@ -105,9 +106,8 @@ public final class Watch implements AutoCloseable {
         }
 
         @Override
-        public void onChanges(Reply.Changes batch, Runnable finished) {
-            Catalog catalog = calls.core().catalog();
-            Catalog.Names names = catalog.namesOf(catalog.newest());
+        public void onChanges(Reply.Changes batch, Schema schema, Runnable finished) {
+            Catalog.Names names = calls.core().catalog().namesOf(schema);
             mailbox.execute(() -> {
                 try {
                     tell(decode(batch, names));

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twinlog.client.socket.SocketDriver;
+import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Outcome;
 import java.util.ArrayList;
 import java.util.List;
@@ -80,5 +81,23 @@ class CallersMistakesTest extends ScriptedTest {
             throw new IllegalStateException(e);
         }
         return Thread.currentThread().getThreadGroup();
+    }
+
+    @Test
+    void aFunctionThatNeverFinishesFailsAtItsDeadlineAndCommitsNothingLater() {
+        CompletableFuture<Boolean> finished = new CompletableFuture<>();
+        CompletableFuture<Committed<Boolean>> outcome = cluster.connect().transactAsync(tx -> {
+            tx.put("memory", KEY);
+            return finished;
+        });
+        cluster.pass(9_900);
+        assertThat(outcome).isNotDone();
+        cluster.pass(600);
+        assertThat(outcome).isDone();
+        assertThat(failure(outcome).code()).isEqualTo(ErrorCode.TIMED_OUT);
+
+        finished.complete(true);
+        cluster.pass(100);
+        assertThat(cluster.calls).isEmpty();
     }
 }

@@ -80,6 +80,12 @@ public sealed interface Command {
      */
     record Watch(String table, List<Value> prefix, @Nullable Version after) implements Local {}
 
+    /**
+     * From version 4. The result is a {@link Schema} of these tables alone, with the names that their columns had at a recent
+     * version. {@link ErrorCode#UNAVAILABLE} means that this node does not know them, although another may.
+     */
+    record ReadPastTables(Version at, List<Integer> tableIds) implements Local {}
+
     /** An operator's request to this node, such as {@code status}. The argument and the result are JSON. */
     record Admin(String action, String argument) implements Local {}
 }

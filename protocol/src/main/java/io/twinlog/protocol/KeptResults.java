@@ -122,7 +122,8 @@ public record KeptResults(Version version, @Nullable List<StepResult> steps, Lis
         return named.isEmpty() ? now : new Schema(now.revision(), now.nextId(), named);
     }
 
-    private static Table lessDropped(Table then, Table now) {
+    /** A table as it was, without the columns that it has lost since, whose values are blank wherever they leave a node. */
+    public static Table lessDropped(Table then, Table now) {
         Table table = then;
         for (int slot = 0; slot < Math.min(then.slotCount(), now.slotCount()); slot++) {
             String name = then.columnAt(slot).name();

@@ -54,6 +54,9 @@ public sealed interface Reply {
      */
     record Changes(long sequence, int tableId, List<Change> changes, Version through) implements Reply {}
 
+    /** From version 4. The changes that follow in this watch were made under these names. */
+    record WatchedTable(long sequence, Table table) implements Reply {}
+
     /** @param cause null unless it is a delete */
     record Change(
             long position,

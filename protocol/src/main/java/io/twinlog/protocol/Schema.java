@@ -1,5 +1,6 @@
 package io.twinlog.protocol;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,14 @@ public record Schema(long revision, int nextId, List<Table> tables) {
 
     public Schema {
         tables = List.copyOf(tables);
+    }
+
+    /** Some tables that belong to no one revision, to name the columns of rows by. */
+    public static Schema ofOnly(List<Table> tables) {
+        return new Schema(
+                0,
+                FIRST_TABLE_ID,
+                tables.stream().sorted(Comparator.comparingInt(Table::id)).toList());
     }
 
     public Optional<Table> find(String name) {

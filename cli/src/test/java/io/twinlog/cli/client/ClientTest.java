@@ -329,4 +329,11 @@ class ClientTest {
             assertThat(fresh.epoch()).isEqualTo(epoch);
         }
     }
+
+    @Test
+    void aTransactionInsideAnotherIsRefused() {
+        assertThatThrownBy(() -> db.transact(outer -> db.transact(inner -> 1)))
+                .hasMessageContaining("must not begin another");
+        assertThat(db.transact(next -> 2).value()).isEqualTo(2);
+    }
 }

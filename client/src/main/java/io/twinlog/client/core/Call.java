@@ -130,6 +130,10 @@ public abstract class Call extends Flight {
         return statement;
     }
 
+    protected final long deadline() {
+        return deadline;
+    }
+
     protected final int bytes() {
         return bytes;
     }

@@ -96,6 +96,11 @@ public final class Catalog {
             return last;
         }
 
+        /** Whether the schema changed while the answer was lost. */
+        public boolean isInDoubt() {
+            return first.revision() != last.revision();
+        }
+
         /** The table as the node that answered had it. After a stale read, that may be older than the names. */
         public Table tableAsServed(int id) {
             Table table = served.withId(id);

@@ -205,6 +205,7 @@ public final class ClientCore {
         }
         refuseIfRejected();
         session.tick(now);
+        transactions.tick(now);
         idle = !(busy || session.waiting() || localCalls.waiting() || locator.searching());
         long period =
                 locator.searchingEagerly(now) ? Timing.TICK_SEARCHING : idle ? Timing.TICK_IDLE : Timing.TICK_BUSY;
@@ -314,6 +315,8 @@ public final class ClientCore {
             } else if (reply instanceof Reply.Changes changes) {
                 watches.onChanges(changes);
                 wake();
+            } else if (reply instanceof Reply.WatchedTable watched) {
+                watches.onTable(watched);
             } else if (reply instanceof Reply.WatchEnded ended) {
                 sawEpoch(ended.version().epoch());
                 watches.onEnded(ended);

@@ -1,12 +1,15 @@
 package io.twinlog.client.core;
 
 import io.twinlog.client.port.Driver;
+import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Reply;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
@@ -22,6 +25,12 @@ public final class OpenTransactions {
     /** Callers may retry at once, so refusals could otherwise keep the event thread from the transactions that have begun. */
     private static final int REFUSALS_PER_PASS = 256;
 
+    /** A transaction that waits for a call ends with that call's error, which says more. So the others get this much longer. */
+    private static final long GRACE_NANOS = 100 * Timing.MS;
+
+    private static final Reply.Failed OVERDUE =
+            new Reply.Failed(0, 0, ErrorCode.TIMED_OUT, "the transaction's function did not finish in time");
+
     /** One transaction, through all its attempts. */
     public abstract static class Ticket extends Flight {
         private long tripNanos;
@@ -35,6 +44,9 @@ public final class OpenTransactions {
         protected abstract void begin();
 
         protected abstract void refuse(Reply.Failed why);
+
+        /** It has begun, and should have ended by now. It ends so, unless it is waiting for a call. */
+        protected abstract void onOverdue(Reply.Failed why);
     }
 
     private final Driver driver;
@@ -45,6 +57,9 @@ public final class OpenTransactions {
 
     /** The tickets that are too late and have yet to be refused. Only the event thread uses this queue. */
     private final Queue<Ticket> late = new ArrayDeque<>();
+
+    private final Set<Ticket> open = new LinkedHashSet<>();
+    private long lookedAt;
 
     private final AtomicInteger trips = new AtomicInteger();
     private final AtomicInteger count = new AtomicInteger();
@@ -95,6 +110,7 @@ public final class OpenTransactions {
         if (room) {
             window.onSent(ticket, inFlight, now);
             count.incrementAndGet();
+            open.add(ticket);
         }
         return room;
     }
@@ -105,6 +121,7 @@ public final class OpenTransactions {
         ticket.sentAt = now - ticket.tripNanos;
         count.decrementAndGet();
         synchronized (this) {
+            open.remove(ticket);
             if (answered) {
                 window.onRan(ticket.tripNanos == 0 ? null : ticket, now);
             } else {
@@ -174,6 +191,17 @@ public final class OpenTransactions {
         }
     }
 
+    void tick(long now) {
+        if (now - lookedAt >= GRACE_NANOS) {
+            lookedAt = now;
+            dueBy(now - GRACE_NANOS).forEach(ticket -> ticket.onOverdue(OVERDUE));
+        }
+    }
+
+    private synchronized List<Ticket> dueBy(long time) {
+        return open.stream().filter(ticket -> ticket.deadline <= time).toList();
+    }
+
     synchronized void onFailover() {
         window.onInterruption();
     }
@@ -185,5 +213,6 @@ public final class OpenTransactions {
         }
         refuse(Integer.MAX_VALUE);
         advance();
+        dueBy(Timing.NEVER).forEach(ticket -> ticket.onOverdue(ClientCore.CLOSURE));
     }
 }

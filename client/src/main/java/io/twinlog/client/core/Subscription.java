@@ -1,6 +1,7 @@
 package io.twinlog.client.core;
 
 import io.twinlog.protocol.Reply;
+import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Version;
 import java.util.List;
@@ -14,7 +15,7 @@ public final class Subscription {
         void onStarted(Version after);
 
         /** The changes count as unread until {@code finished} runs, on any thread. */
-        void onChanges(Reply.Changes changes, Runnable finished);
+        void onChanges(Reply.Changes changes, Schema names, Runnable finished);
 
         /** The stream goes on after this version. */
         void onReset(Version start);
@@ -39,6 +40,13 @@ public final class Subscription {
 
     @Nullable
     Connection connection;
+
+    /** The table as its node last gave it for this watch. Null before it has, and a node of 0.4.0 never does. */
+    @Nullable
+    Schema names;
+
+    /** Whether its listener's last event said that changes were missed. */
+    boolean toldOfLoss;
 
     long sequence;
     int tableId;

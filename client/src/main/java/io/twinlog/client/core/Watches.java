@@ -4,6 +4,7 @@ import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Request;
+import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.Version;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -100,6 +101,7 @@ public final class Watches {
             connection.lastUsed = timing.now();
             bySequence.remove(watch.sequence);
             watch.connection = null;
+            watch.names = null;
             watch.fedUntil = 0;
         }
     }
@@ -152,11 +154,20 @@ public final class Watches {
         Subscription watch = bySequence.get(failed.sequence());
         if (watch != null && failed.code().retryable()) {
             leaveNode(watch, failed.message());
+        } else if (watch != null && watch.started && failed.code() == ErrorCode.NO_SUCH_TABLE) {
+            endAsDroppedUnseen(watch);
         } else if (watch != null) {
             cancel(watch);
             watch.listener.onEnded(failed);
         }
         return watch != null;
+    }
+
+    void onTable(Reply.WatchedTable watched) {
+        Subscription watch = bySequence.get(watched.sequence());
+        if (watch != null) {
+            watch.names = Schema.ofOnly(List.of(watched.table()));
+        }
     }
 
     void onChanges(Reply.Changes changes) {
@@ -165,7 +176,7 @@ public final class Watches {
             return;
         }
         if (watch.tableId != 0 && watch.tableId != changes.tableId()) {
-            endAsDropped(watch);
+            endAsDroppedUnseen(watch);
             return;
         }
         watch.tableId = changes.tableId();
@@ -177,7 +188,11 @@ public final class Watches {
         if (unread.hasRoom(watch.unreadBytes.get(), bytes)) {
             watch.after = changes.through();
             addUnread(watch, bytes);
-            watch.listener.onChanges(changes, () -> addUnread(watch, -bytes));
+            watch.toldOfLoss = false;
+            Schema names = watch.names != null
+                    ? watch.names
+                    : Objects.requireNonNull(watch.connection).schema();
+            watch.listener.onChanges(changes, names, () -> addUnread(watch, -bytes));
         } else {
             watch.declinedBytes = bytes;
             stop(watch);
@@ -206,6 +221,7 @@ public final class Watches {
         } else {
             stop(watch);
             watch.gapsInARow = 0;
+            watch.toldOfLoss = true;
             if (ended.why() == Reply.WatchEnd.RESET) {
                 watch.after = new Version(at.epoch(), 0);
                 watch.listener.onReset(watch.after);
@@ -221,6 +237,14 @@ public final class Watches {
     private boolean worthAskingAnother(Subscription watch) {
         return watch.terms.node() == null
                 && watch.gapsInARow < Math.min(MOST_GAPS_DOUBTED, nodes.all().size() - 1);
+    }
+
+    /** The watch has resumed on a node that no longer knows its table, so nobody can say what the last changes were. */
+    private void endAsDroppedUnseen(Subscription watch) {
+        if (!watch.toldOfLoss) {
+            watch.listener.onGap(Objects.requireNonNull(watch.after));
+        }
+        endAsDropped(watch);
     }
 
     private void endAsDropped(Subscription watch) {

@@ -76,11 +76,7 @@ public final class Engine implements MemoryMachine, Desk, AutoCloseable {
         diskRows = new DiskRows(gate, ports.random().nextLong(), settings.cacheBytes(), settings.recentBytes());
         calls = new PeerCalls(logs, clock, ports.random().nextLong(), this::answerPeer);
         barrier = new ReadBarrier(logs, calls);
-        watches = new Watches(
-                logs,
-                settings.historyBytes(),
-                this::whenCurrent,
-                () -> memory().committed().schema());
+        watches = new Watches(logs, settings.historyBytes(), this::whenCurrent, this::memory);
         diskSource = new DiskSource(logs, clock, ports.tableStore(), disk, diskRows, calls);
         fetcher = new Fetcher(clock, diskSource, diskRows);
         cacheCopier = new CacheCopier(logs, clock, calls, diskRows, fetcher);
@@ -141,6 +137,9 @@ public final class Engine implements MemoryMachine, Desk, AutoCloseable {
         if (call.request().command() instanceof Command.Watch watch) {
             watchStarts.add(link, call, watch, isWhole());
             return true;
+        } else if (call.request().command() instanceof Command.ReadPastTables read) {
+            link.accept(PastTablesAnswer.to(call.request().sequence(), read, applier, connection.congested()));
+            return false;
         }
         return ifLeading(manager -> manager.leaseCalls().take(link, call));
     }

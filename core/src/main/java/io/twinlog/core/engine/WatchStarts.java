@@ -60,11 +60,7 @@ final class WatchStarts {
         try {
             Request.Call request = start.call.request();
             Workspace.checkEpoch(request.epoch(), applier.memory().epoch());
-            watches.start(
-                    start.link.connection(),
-                    request.sequence(),
-                    start.command,
-                    applier.memory().committed().schema());
+            watches.start(start.link.connection(), request.sequence(), start.command);
             end(start);
         } catch (Failure failure) {
             refuse(start, failure);

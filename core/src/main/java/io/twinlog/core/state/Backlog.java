@@ -92,7 +92,7 @@ public final class Backlog {
         while (record.next()) {
             SchemaChange change = record.schemaChange();
             if (record.kind() == MemoryEntry.Kind.PUBLISH) {
-                round.publishes.add(new Round.Publish(record.diskIndex(), change, record.writes()));
+                round.publishes.add(new Round.Publish(record.position(), record.diskIndex(), change, record.writes()));
                 if (change != null) {
                     // Later images may need its tables. An index that starts early only has more of its entries.
                     changesSchema = true;
@@ -190,7 +190,8 @@ public final class Backlog {
         Round round = rounds.removeFirst();
         started = false;
         readersGoNext = true;
-        round.publishes.forEach(each -> memory.publish(shut, each.diskIndex(), each.schemaChange(), each.writes()));
+        round.publishes.forEach(
+                each -> memory.publishAt(shut, each.position(), each.diskIndex(), each.schemaChange(), each.writes()));
         if (!round.entries.isEmpty()) {
             memory.commitAt(round.entries.getLast().lastPosition());
         }

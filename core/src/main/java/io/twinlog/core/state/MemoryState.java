@@ -25,6 +25,7 @@ public final class MemoryState {
     private final ImageWriter writer;
     private final PublishedRows diskRows;
     private final Outcomes outcomes = new Outcomes();
+    private final PastTables pastTables = new PastTables();
     private final ExpiryClock expiryClock = new ExpiryClock(this);
     private final Set<Integer> awaitingExpiry = new ConcurrentSkipListSet<>();
     private final CredentialChanges credentialChanges = new CredentialChanges();
@@ -92,6 +93,10 @@ public final class MemoryState {
         return tables;
     }
 
+    public PastTables pastTables() {
+        return pastTables;
+    }
+
     public Outcomes outcomes() {
         return outcomes;
     }
@@ -139,6 +144,7 @@ public final class MemoryState {
 
     void startAt(Gate.Shut shut, Cut start) {
         committed = start;
+        pastTables.startAt(start.position());
         moveTailToCommitted();
         tables.createMissing(shut, schema);
         diskRows.restartAt(shut, publishedDiskIndex);
@@ -154,14 +160,20 @@ public final class MemoryState {
         position = gathered;
     }
 
-    /** The part of a publish that is not memory rows. */
+    /** The part of a publish that is not memory rows. The lock manager gives it the next position. */
     public void publish(Gate.Shut shut, long diskIndex, @Nullable SchemaChange change, Writes writes) {
+        publishAt(shut, position + 1, diskIndex, change, writes);
+    }
+
+    void publishAt(Gate.Shut shut, long at, long diskIndex, @Nullable SchemaChange change, Writes writes) {
         if (diskIndex <= publishedDiskIndex) {
             throw new IllegalStateException("disk entry " + diskIndex + " is published after " + publishedDiskIndex);
         }
         publishedDiskIndex = diskIndex;
         if (change != null) {
-            schema = change.applyTo(schema);
+            Schema before = schema;
+            schema = change.applyTo(before);
+            pastTables.onChange(at, before, schema);
             tables.createMissing(shut, schema);
         }
         credentialChanges.onSchema(schema);
@@ -220,6 +232,7 @@ public final class MemoryState {
         position = committed.position();
         publishedDiskIndex = committed.publishedDiskIndex();
         schema = committed.schema();
+        pastTables.rollBackTo(position);
         credentialChanges.onSchema(schema);
     }
 }

@@ -14,7 +14,7 @@ final class Round {
     /** @param source its number among the sources of the round's images */
     record Entry(long index, byte[] bytes, long lastPosition, int source, int firstImage, int endImage) {}
 
-    record Publish(long diskIndex, @Nullable SchemaChange schemaChange, Writes writes) {}
+    record Publish(long position, long diskIndex, @Nullable SchemaChange schemaChange, Writes writes) {}
 
     final RowImages images;
     final List<Entry> entries = new ArrayList<>();

@@ -383,7 +383,10 @@ final class Compiler {
                     throw bad(column.step(), "it returns no single row, so its columns cannot be used");
                 }
                 int slot = table.slotOf(column.column());
-                yield new Operand.ColumnOf(column.step(), slot, table.keyColumns(), table.isAdded(slot));
+                Operand.ColumnOf found =
+                        new Operand.ColumnOf(column.step(), slot, table.keyColumns(), table.isAdded(slot));
+                boolean ofOwnRow = column.step() == rowTables.size() - 1;
+                yield ofOwnRow && found.added() ? new Operand.OwnColumn(found, table.encodedDefaultAt(slot)) : found;
             }
             case Expression.Context context -> new Operand.Context(context);
             case Expression.Sum sum -> new Operand.Sum(operand(sum.left()), operand(sum.right()));

@@ -43,6 +43,19 @@ sealed interface Operand {
         }
     }
 
+    /** An added column of the row that the step itself writes. An upsert that finds none starts from the default. */
+    record OwnColumn(ColumnOf found, byte[] encodedDefault) implements Operand {
+        @Override
+        public int evaluate(Frame frame) {
+            if (frame.hasFound(found.step)) {
+                return found.evaluate(frame);
+            }
+            int offset = frame.memory.size();
+            frame.memory.writeRaw(encodedDefault);
+            return frame.checked(offset);
+        }
+    }
+
     /** The moment at which a time to live that starts now runs out, or null for none. */
     record Expiry(Operand ttlMs) implements Operand {
         @Override

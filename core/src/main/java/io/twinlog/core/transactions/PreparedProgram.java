@@ -1,5 +1,6 @@
 package io.twinlog.core.transactions;
 
+import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.program.Program;
@@ -48,7 +49,10 @@ public final class PreparedProgram extends ProgramSource {
             programs.keep(this, compiled);
             return compiled;
         } catch (Failure failure) {
-            problem = new Problem(failure, new WeakReference<>(workspace.schema()));
+            // What is unavailable may become available under the same schema, as when the feature level rises.
+            if (failure.code() != ErrorCode.UNAVAILABLE) {
+                problem = new Problem(failure, new WeakReference<>(workspace.schema()));
+            }
             throw failure;
         }
     }

@@ -5,6 +5,7 @@ import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Table;
 import io.twinlog.protocol.Version;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One client's stream of one table's changes. */
 final class Watch {
@@ -21,6 +22,10 @@ final class Watch {
     long position;
     /** The next record of the history, while the watch is catching up. */
     long nextRecord;
+
+    /** What its client was last told to name the columns by. */
+    @Nullable
+    Table told;
 
     Watch(ClientConnection connection, long sequence, Table table, byte[] prefix, Version after) {
         this.connection = connection;

@@ -3,10 +3,13 @@ package io.twinlog.core.watches;
 import io.twinlog.core.callers.ClientConnection;
 import io.twinlog.core.cluster.Logs;
 import io.twinlog.core.state.MemoryEntry;
+import io.twinlog.core.state.MemoryState;
 import io.twinlog.core.state.OldRows;
+import io.twinlog.core.state.PastTables;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
+import io.twinlog.protocol.KeptResults;
 import io.twinlog.protocol.Keys;
 import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.Redaction;
@@ -14,6 +17,7 @@ import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.Table;
 import io.twinlog.protocol.Version;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -37,9 +41,14 @@ public final class Watches implements AutoCloseable {
     /** The most watches fit while their prefixes average 128 bytes. */
     private static final long MOST_HEAP_BYTES = 20 << 20;
 
+    private static final int MOST_SHOWN_TABLES = 32;
+
+    private record Shown(Table latest, Table table) {}
+
+    private final Map<Table, Shown> shownTables = new HashMap<>();
     private final Freshness freshness;
     private final History history;
-    private final Supplier<Schema> schemaNow;
+    private final Supplier<MemoryState> memory;
     private final Audience live = new Audience();
     private final SequencedSet<Watch> behind = new LinkedHashSet<>();
     private final Map<ClientConnection, Map<Long, Watch>> byConnection = new LinkedHashMap<>();
@@ -50,8 +59,8 @@ public final class Watches implements AutoCloseable {
     private long nextCatchUpNanos;
 
     /** @param whenCurrent runs an action once this node has applied all that was acknowledged until now, or never */
-    public Watches(Logs logs, long historyBytes, Consumer<Runnable> whenCurrent, Supplier<Schema> schema) {
-        this.schemaNow = schema;
+    public Watches(Logs logs, long historyBytes, Consumer<Runnable> whenCurrent, Supplier<MemoryState> memory) {
+        this.memory = memory;
         this.freshness = new Freshness(whenCurrent);
         this.history = new History(logs, historyBytes);
     }
@@ -69,10 +78,13 @@ public final class Watches implements AutoCloseable {
     }
 
     /** Answers the call, or throws a {@link Failure}. This node must have applied all that was acknowledged before it. */
-    public void start(ClientConnection connection, long sequence, Command.Watch command, Schema schema) {
-        Table table = schema.table(command.table());
-        byte[] prefix = Keys.encodePrefix(table, command.prefix());
+    public void start(ClientConnection connection, long sequence, Command.Watch command) {
         Version after = command.after() == null ? applied : command.after();
+        // A watch that resumes from before a drop has the last changes of that table still to get.
+        Table dropped =
+                after.epoch() == applied.epoch() ? past().droppedAfter(after.position(), command.table()) : null;
+        Table table = dropped != null ? dropped : schema().table(command.table());
+        byte[] prefix = Keys.encodePrefix(table, command.prefix());
         if (after.compareTo(applied) > 0) {
             throw ErrorCode.BAD_REQUEST.failure("version " + after + " is in the future; the latest is " + applied);
         }
@@ -98,6 +110,14 @@ public final class Watches implements AutoCloseable {
             watch.nextRecord = history.firstAfter(after.position());
             behind.add(watch);
         }
+    }
+
+    private Schema schema() {
+        return memory.get().committed().schema();
+    }
+
+    private PastTables past() {
+        return memory.get().pastTables();
     }
 
     public void cancel(ClientConnection connection, long sequence) {
@@ -149,17 +169,41 @@ public final class Watches implements AutoCloseable {
     }
 
     private void deliver(Audience.News news, long through) {
+        Watch watch = news.watch();
         if (news.tableDropped()) {
-            end(news.watch(), Reply.WatchEnd.TABLE_DROPPED);
-        } else {
-            news.watch().send(redacted(news.changes(), news.watch().table), through);
+            end(watch, Reply.WatchEnd.TABLE_DROPPED);
+            return;
         }
+        long position = news.changes().getLast().position();
+        Table latest = schema().withId(watch.table.id());
+        latest = latest != null
+                ? latest
+                : Objects.requireNonNullElse(past().droppedAfter(position, watch.table.name()), watch.table);
+        Table shown = shown(Objects.requireNonNullElse(past().at(position, latest.id()), latest), latest);
+        if (!shown.equals(watch.told)) {
+            watch.told = shown;
+            watch.connection.send(new Reply.WatchedTable(watch.sequence, shown));
+        }
+        watch.send(redacted(news.changes(), latest), through);
+    }
+
+    /** The table with the names of the changes' time, and without the columns that are blank in them. Its watches share it. */
+    private Table shown(Table then, Table latest) {
+        Shown known = shownTables.get(then);
+        if (known == null || !known.latest.equals(latest)) {
+            Schema alone = Schema.ofOnly(List.of(KeptResults.lessDropped(then, latest)));
+            known = new Shown(latest, alone.withoutRowData().tables().getFirst());
+            if (shownTables.size() == MOST_SHOWN_TABLES) {
+                shownTables.clear();
+            }
+            shownTables.put(then, known);
+        }
+        return known.table;
     }
 
     /** A watch has no use for kept results, so it gets none. */
-    private List<Reply.Change> redacted(List<Reply.Change> changes, Table watched) {
-        Schema schema = schemaNow.get();
-        Table table = Objects.requireNonNullElse(schema.withId(watched.id()), watched);
+    private List<Reply.Change> redacted(List<Reply.Change> changes, Table table) {
+        Schema schema = schema();
         if (!Redaction.isNeededFor(table)) {
             return changes;
         }
@@ -212,7 +256,9 @@ public final class Watches implements AutoCloseable {
                 return bytes;
             }
             History.Applied record = history.get(watch.nextRecord++);
-            if (record == null || new MemoryEntry(record.entry()).position() > watch.position) {
+            if (record == null
+                    || !past().reaches(watch.position)
+                    || new MemoryEntry(record.entry()).position() > watch.position) {
                 end(watch, Reply.WatchEnd.GAP);
                 return bytes;
             }

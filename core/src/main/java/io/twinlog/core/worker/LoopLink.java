@@ -104,6 +104,8 @@ final class LoopLink implements ClientConnection {
         long bytes = MESSAGE_BYTES;
         if (reply instanceof Reply.Done done) {
             bytes += done.result().length;
+        } else if (reply instanceof Reply.WatchedTable watched) {
+            bytes += watched.table().encodedBytes();
         } else if (reply instanceof Reply.Changes changes) {
             for (Reply.Change change : changes.changes()) {
                 bytes += MESSAGE_BYTES + change.key().length;

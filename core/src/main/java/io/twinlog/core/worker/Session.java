@@ -208,9 +208,12 @@ public final class Session {
         if (reply instanceof Reply.Done || reply instanceof Reply.Changes || reply instanceof Reply.Attached) {
             outbox.sendIfNewer(schema);
         }
-        outbox.send(reply);
-        if (version == 0 && reply instanceof Reply.Welcome welcome) {
-            version = welcome.version();
+        if (version >= Wire.PAST_TABLES_VERSION || !(reply instanceof Reply.WatchedTable)) {
+            outbox.send(reply);
+        }
+        boolean first = version == 0;
+        version = reply instanceof Reply.Welcome welcome ? welcome.version() : version;
+        if (first && version != 0) {
             tellTime();
             offerSchema();
             receive(ByteBuffer.allocate(0));

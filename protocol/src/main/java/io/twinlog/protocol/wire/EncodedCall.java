@@ -142,7 +142,7 @@ public final class EncodedCall {
 
     /** Whether its command is a {@link Command.Local}. */
     public boolean isLocal() {
-        return tag == Tags.READ || tag == Tags.WATCH || tag == Tags.ADMIN;
+        return tag == Tags.READ || tag == Tags.WATCH || tag == Tags.ADMIN || tag == Tags.READ_PAST_TABLES;
     }
 
     public boolean hasProgram() {

@@ -9,6 +9,7 @@ import io.twinlog.protocol.MalformedException;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.SchemaEdit;
+import io.twinlog.protocol.Table;
 import io.twinlog.protocol.Version;
 import java.util.Objects;
 import java.util.function.Function;
@@ -29,6 +30,7 @@ public final class ReplyCodec {
     private static final int CLOCK = 12;
     private static final int SCHEMA_EDITED = 13;
     private static final int UNPREPARED = 14;
+    private static final int WATCHED_TABLE = 15;
     private static final ErrorCode[] CODES = ErrorCode.values();
     private static final DeleteCause[] CAUSES = DeleteCause.values();
 
@@ -62,6 +64,8 @@ public final class ReplyCodec {
             changed.schema().write(out.writeByte(SCHEMA_CHANGED));
         } else if (reply instanceof Reply.SchemaEdited edited) {
             edited.edit().write(out.writeByte(SCHEMA_EDITED));
+        } else if (reply instanceof Reply.WatchedTable watched) {
+            watched.table().write(out.writeByte(WATCHED_TABLE).writeVarLong(watched.sequence()));
         } else if (reply instanceof Reply.Unprepared unprepared) {
             out.writeByte(UNPREPARED).writeVarLong(unprepared.id());
         } else {
@@ -92,6 +96,7 @@ public final class ReplyCodec {
             case ATTACHED -> new Reply.Attached(in.readVarLong(), in.readVarLong(), Version.read(in), in.readVarLong());
             case DETACHED -> new Reply.Detached(in.readVarLong(), in.readString(), in.readString());
             case SCHEMA_CHANGED -> new Reply.SchemaChanged(readTables(in, Schema::read));
+            case WATCHED_TABLE -> new Reply.WatchedTable(in.readVarLong(), readTables(in, Table::read));
             case UNPREPARED -> new Reply.Unprepared(in.readVarInt());
             case SCHEMA_EDITED -> new Reply.SchemaEdited(readTables(in, SchemaEdit::read));
             case WATCH_ENDED ->

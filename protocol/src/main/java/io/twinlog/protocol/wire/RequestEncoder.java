@@ -117,6 +117,10 @@ public final class RequestEncoder {
                 watch.after().write(out);
             }
             return Tags.WATCH;
+        } else if (command instanceof Command.ReadPastTables past) {
+            past.at().write(out);
+            out.writeList(past.tableIds(), (id, to) -> to.writeVarLong(id));
+            return Tags.READ_PAST_TABLES;
         } else if (command instanceof Command.Admin admin) {
             out.writeString(admin.action()).writeString(admin.argument());
             return Tags.ADMIN;

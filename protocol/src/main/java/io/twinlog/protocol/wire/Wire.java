@@ -25,6 +25,9 @@ public final class Wire {
     /** The first version whose programs may have checks. A node names it only once every node of its cluster speaks it. */
     public static final int CHECKS_VERSION = 3;
 
+    /** The first version in which a node tells what names a table's columns had at an earlier version. */
+    public static final int PAST_TABLES_VERSION = 4;
+
     public static final int LENGTH_BYTES = Integer.BYTES;
 
     /** Every message starts within this many bytes of its frame's start, which bounds the work of one frame. */

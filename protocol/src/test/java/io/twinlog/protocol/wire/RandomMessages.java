@@ -1,5 +1,6 @@
 package io.twinlog.protocol.wire;
 
+
 import io.twinlog.protocol.Column;
 import io.twinlog.protocol.ColumnType;
 import io.twinlog.protocol.Command;
@@ -72,7 +73,10 @@ final class RandomMessages {
             case 8 -> new Command.RenewLease(new LeaseId(version()));
             case 9 -> new Command.EndLease(new LeaseId(version()));
             case 10 -> new Command.Watch(text(), some(this::value), maybe(this::version));
-            case 11 -> new Command.Admin(text(), text());
+            case 11 ->
+                random.nextBoolean()
+                        ? new Command.Admin(text(), text())
+                        : new Command.ReadPastTables(version(), some(this::count));
             default -> new Command.Run(reference(), values());
         };
     }
@@ -92,7 +96,10 @@ final class RandomMessages {
             case 6 -> new Reply.Failed(number(), number(), one(ErrorCode.values()), text());
             case 7 ->
                 one(new Reply[] {
-                    new Reply.Pong(number(), number()), new Reply.Clock(number()), new Reply.Unprepared(count())
+                    new Reply.Pong(number(), number()),
+                    new Reply.Clock(number()),
+                    new Reply.Unprepared(count()),
+                    new Reply.WatchedTable(number(), table())
                 });
             case 8 -> changes(one(new Boolean[] {false, true}));
             default -> new Reply.WatchEnded(number(), one(Reply.WatchEnd.values()), version());

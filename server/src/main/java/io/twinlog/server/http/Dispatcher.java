@@ -64,6 +64,10 @@ final class Dispatcher {
         stopping = true;
     }
 
+    boolean isStopping() {
+        return stopping;
+    }
+
     boolean idle() {
         return unanswered.get() == 0;
     }

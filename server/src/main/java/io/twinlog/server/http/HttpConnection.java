@@ -95,7 +95,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<Arrival> {
                 case Answer.Lines lines -> {
                     stage = Stage.WATCHING;
                     channel.closeFuture().addListener(_ -> onEnded.run());
-                    parts.writer.stream(head, lines.source());
+                    parts.writer.stream(head, lines.source().servedUntil(dispatcher::isStopping));
                     if (inputEnded) {
                         var _ = channel.close();
                     }

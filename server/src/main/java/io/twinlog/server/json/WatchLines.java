@@ -3,6 +3,7 @@ package io.twinlog.server.json;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.twinlog.client.Row;
 import io.twinlog.client.Twinlog;
+import io.twinlog.client.TwinlogException;
 import io.twinlog.client.Watch;
 import io.twinlog.client.WatchEvent;
 import io.twinlog.protocol.DeleteCause;
@@ -18,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A watch as JSON lines, at the pace of the one thread that asks for them. */
@@ -45,6 +47,7 @@ public final class WatchLines implements AutoCloseable {
     private final Watch watch;
     private final HandOver handOver;
     private boolean endsWhenCutOff = true;
+    private BooleanSupplier isStopping = () -> false;
     private Version through;
     private long progressDueAt;
     private long followingAt = System.nanoTime();
@@ -75,6 +78,12 @@ public final class WatchLines implements AutoCloseable {
         return this;
     }
 
+    /** For a stream that a node serves. Its client closes when that node stops, and the reader should then go to another. */
+    public WatchLines servedUntil(BooleanSupplier nodeIsStopping) {
+        isStopping = nodeIsStopping;
+        return this;
+    }
+
     /** Waits at most a moment, and writes the lines that there are, if any. False after the last. */
     public boolean writeNext(OutputStream to) throws IOException, InterruptedException {
         boolean progressDue = System.nanoTime() - progressDueAt >= 0 && watch.isFollowing();
@@ -88,7 +97,7 @@ public final class WatchLines implements AutoCloseable {
                 writeLine("progress", through, _ -> {}, out);
                 return true;
             } else if (event == null) {
-                writeCutOff(out);
+                writeRetryable("no node that is in touch with a lock manager can be reached", out);
                 return false;
             }
             write(event, out);
@@ -108,8 +117,8 @@ public final class WatchLines implements AutoCloseable {
         return !endsWhenCutOff || System.nanoTime() - followingAt < LONGEST_SEARCH_NANOS;
     }
 
-    private void writeCutOff(JsonGenerator out) throws IOException {
-        String message = "no node that is in touch with a lock manager can be reached; watch again after this version";
+    private void writeRetryable(String why, JsonGenerator out) throws IOException {
+        String message = why + "; watch again after this version";
         writeLine(
                 "error",
                 through,
@@ -125,6 +134,9 @@ public final class WatchLines implements AutoCloseable {
             case WatchEvent.Changes batch -> writeChanges(batch, out);
             case WatchEvent.Reset reset -> skipTo(reset.start(), "reset", out);
             case WatchEvent.Gap gap -> skipTo(gap.resumesAfter(), "gap", out);
+            case WatchEvent.Ended ended
+            when ended.cause() instanceof TwinlogException.Closed && isStopping.getAsBoolean() ->
+                writeRetryable("this node is stopping", out);
             case WatchEvent.Ended ended -> {
                 String type = ended.cause().code() == ErrorCode.NO_SUCH_TABLE ? "dropped" : "error";
                 String message = ended.cause().detail();

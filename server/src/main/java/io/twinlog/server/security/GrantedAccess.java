@@ -60,7 +60,7 @@ final class GrantedAccess implements Access {
             case Command.DropTable drop -> require(Level.ADMIN, drop.table());
             case Command.CreateIndex create -> require(Level.ADMIN, create.table());
             case Command.DropIndex drop -> require(Level.ADMIN, drop.table());
-            case Command.ReadSchema _ -> {}
+            case Command.ReadSchema _, Command.ReadPastTables _ -> {}
             case Command.RenewLease _ -> {}
             case Command.EndLease _ -> {}
             case Command.GrantLease _ -> {

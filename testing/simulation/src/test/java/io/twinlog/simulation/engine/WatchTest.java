@@ -248,7 +248,7 @@ class WatchTest extends EngineScenario {
 
         heard.clear();
         watch(db, MEMORY, start);
-        assertHeard("ended: NO_SUCH_TABLE");
+        assertHeard("a: 1 to 2", "ended: NO_SUCH_TABLE");
     }
 
     @Test

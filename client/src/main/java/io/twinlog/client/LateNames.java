@@ -1,0 +1,52 @@
+package io.twinlog.client;
+
+import io.twinlog.client.core.Call;
+import io.twinlog.client.core.Catalog;
+import io.twinlog.client.core.Timing;
+import java.util.stream.Stream;
+import io.twinlog.protocol.ByteSource;
+import io.twinlog.protocol.Command;
+import io.twinlog.protocol.Schema;
+import io.twinlog.protocol.StepResult;
+import io.twinlog.protocol.wire.Wire;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Finds the names for the rows of an answer that was lost while the schema changed. The nodes remember their recent changes. */
+final class LateNames {
+    /** The call has succeeded, so its answer does not wait long for a node that remembers. */
+    private static final long PATIENCE_NANOS = 1000 * Timing.MS;
+
+    private LateNames() {}
+
+    /** If no node can tell, the result stays as it is, and reading a row whose names are in doubt throws. */
+    static void settle(Calls calls, long deadline, Result result, Consumer<Result> then) {
+        List<Integer> ids = result.steps().stream()
+                .flatMap(LateNames::tableOfRows)
+                .distinct()
+                .toList();
+        long now = calls.timing().now();
+        long time = Math.min(deadline - now, PATIENCE_NANOS);
+        if (ids.isEmpty() || time <= 0 || calls.client().catalog.protocolVersion() < Wire.PAST_TABLES_VERSION) {
+            then.accept(result);
+            return;
+        }
+        Call.Terms terms = new Call.Terms(now + time, time, 0, null, Call.Terms.ALWAYS);
+        calls.submit(new Command.ReadPastTables(result.version(), ids), null, false, terms, (tables, error) -> {
+            Catalog catalog = calls.client().catalog;
+            then.accept(
+                    tables == null
+                            ? result
+                            : result.with(catalog.namesOf(Schema.read(new ByteSource(tables.encoded())))));
+        });
+    }
+
+    private static Stream<Integer> tableOfRows(StepResult step) {
+        if (step instanceof StepResult.OneRow one && one.row() != null) {
+            return Stream.of(one.tableId());
+        } else if (step instanceof StepResult.Tally tally) {
+            return Stream.of(tally.tableId());
+        }
+        return step instanceof StepResult.Rows page ? Stream.of(page.tableId()) : Stream.empty();
+    }
+}

@@ -1,0 +1,91 @@
+package io.twinlog.core.state;
+
+import io.twinlog.protocol.Schema;
+import io.twinlog.protocol.Table;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The definitions that tables had until a column was renamed or dropped, or the table was. Rows hold no names, so a change or an
+ * answer from before then needs its definition to be read. The oldest are forgotten first. Only the loop may use it.
+ */
+public final class PastTables {
+    private static final long MOST_HEAP_BYTES = 2 << 20;
+    private static final int TABLE_HEAP_BYTES = 1 << 10;
+    private static final int COLUMN_HEAP_BYTES = 256;
+
+    /** @param until the position of the change, from which on the table was different or gone */
+    private record Former(Table table, long until, boolean dropped) {
+        long heapBytes() {
+            return TABLE_HEAP_BYTES + 4L * table.encodedBytes() + (long) COLUMN_HEAP_BYTES * table.slotCount();
+        }
+    }
+
+    private final Deque<Former> formers = new ArrayDeque<>();
+    private long heapBytes;
+    private long knownFrom;
+
+    void startAt(long position) {
+        formers.clear();
+        heapBytes = 0;
+        knownFrom = position;
+    }
+
+    void onChange(long position, Schema before, Schema after) {
+        for (Table table : before.tables()) {
+            Table now = after.withId(table.id());
+            if (now == null || !keepsNames(table, now)) {
+                formers.add(new Former(table, position, now == null));
+                heapBytes += formers.getLast().heapBytes();
+            }
+        }
+        while (heapBytes > MOST_HEAP_BYTES) {
+            Former oldest = formers.removeFirst();
+            heapBytes -= oldest.heapBytes();
+            knownFrom = oldest.until;
+        }
+    }
+
+    private static boolean keepsNames(Table table, Table later) {
+        return table.equals(later)
+                || IntStream.range(0, table.slotCount())
+                        .allMatch(slot -> table.columnAt(slot).equals(later.columnAt(slot)));
+    }
+
+    /** Forgets the changes after this position, which were never committed. */
+    void rollBackTo(long position) {
+        while (!formers.isEmpty() && formers.getLast().until > position) {
+            heapBytes -= formers.removeLast().heapBytes();
+        }
+    }
+
+    /** Whether every change after this position is known. */
+    public boolean reaches(long position) {
+        return position >= knownFrom;
+    }
+
+    /** The table with the names that it had at this position, or null if it has them still. It may have later additions. */
+    public @Nullable Table at(long position, int tableId) {
+        return firstAfter(position, former -> former.table.id() == tableId);
+    }
+
+    /** The first table of this name to be dropped after this position, as it was last. */
+    public @Nullable Table droppedAfter(long position, String name) {
+        return firstAfter(
+                position, former -> former.dropped && former.table.name().equals(name));
+    }
+
+    private @Nullable Table firstAfter(long position, Predicate<Former> wanted) {
+        Table found = null;
+        for (Former former : formers.reversed()) {
+            if (former.until <= position) {
+                break;
+            }
+            found = wanted.test(former) ? former.table : found;
+        }
+        return found;
+    }
+}

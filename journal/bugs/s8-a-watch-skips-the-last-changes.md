@@ -1,0 +1,13 @@
+# A watch that resumed after a drop skipped the table's last changes
+
+**Found by** an independent test of the clients.
+
+**How it showed.** It ended with `no_such_table` and no gap, although the changes were in every node's history.
+
+**Cause.** A node found the table by its name, in the schema of the present.
+
+**Fix.** Each node keeps `PastTables`, the definitions that were dropped or renamed, with their positions. A watch takes the table that had the name at its version. If the node no longer knows the table, the client reports a gap before the end.
+
+**Test.** `WatchedSchemaTest`.
+
+**Cost.** Up to 2 MiB of heap on each node.
