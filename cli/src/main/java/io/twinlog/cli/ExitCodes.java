@@ -9,6 +9,7 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.util.Optional;
 import picocli.CommandLine;
+import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.UnmatchedArgumentException;
 
@@ -39,7 +40,8 @@ final class ExitCodes {
         if (problem.isPresent()) {
             ErrorCode code = problem.get().code();
             command.getErr()
-                    .println("twinlog: " + TextTable.printable(problem.get().message()) + " [" + code.label() + "]");
+                    .println("twinlog: " + TextTable.printable(problem.get().message())
+                            + tlsHint(problem.get(), command) + " [" + code.label() + "]");
             return of(code);
         }
         Exception cause = error instanceof UncheckedIOException unchecked ? unchecked.getCause() : error;
@@ -53,6 +55,15 @@ final class ExitCodes {
         };
         command.getErr().println("twinlog: " + message);
         return cause instanceof IllegalArgumentException ? BAD_INPUT : FAILED;
+    }
+
+    /** To a command without TLS, a node with TLS looks like one that does not answer. */
+    private static String tlsHint(Problem problem, CommandLine command) {
+        OptionSpec authority = command.getCommandSpec().findOption("--tls-ca");
+        boolean plain = authority != null && authority.getValue() == null;
+        return plain && problem.message().contains("no node is answering")
+                ? ". If the nodes are running and use TLS, give --tls-ca"
+                : "";
     }
 
     private static int of(ErrorCode code) {

@@ -5,7 +5,6 @@ import io.twinlog.command.Progress;
 import io.twinlog.core.cluster.Seat;
 import io.twinlog.launcher.Waiting;
 import io.twinlog.protocol.ErrorCode;
-import io.twinlog.protocol.Failure;
 import io.twinlog.server.admin.AdminActions;
 import io.twinlog.server.admin.NodeStatus;
 import io.twinlog.server.admin.Operator;
@@ -47,24 +46,16 @@ final class SeatsCommand {
             Map<String, Seat> seats = new LinkedHashMap<>();
             status.seats().forEach(seat -> seats.put(seat.name(), new Seat(seat.name(), seat.address())));
             List<Seat> joiners = joining.isEmpty() ? List.of() : Seat.parseList(String.join(",", joining));
-            // A seat that is gone is no error in the repeat of an order that was carried out.
-            boolean mayBeRepeat = seats.values().containsAll(joiners);
-            for (String name : leaving) {
-                if (seats.remove(name) == null) {
-                    String absence = "there is no seat " + Failure.quote(name);
-                    if (!mayBeRepeat) {
-                        throw ErrorCode.BAD_REQUEST.failure(absence);
-                    }
-                    System.err.println("twinlog: " + absence + " to remove");
-                }
-            }
+            List<String> gone =
+                    leaving.stream().filter(name -> !seats.containsKey(name)).toList();
+            leaving.forEach(seats::remove);
             for (Seat seat : joiners) {
                 if (!seats.computeIfAbsent(seat.name(), _ -> seat).equals(seat)) {
                     throw ErrorCode.BAD_REQUEST.failure(
                             "the seat " + seat.name() + " exists at another address; 'seats replace' moves it");
                 }
             }
-            return await(operator.editSeats(status, seats.values()));
+            return await(operator.editSeats(status, gone, seats.values()));
         }
 
         private static NodeStatus settledStatus(Operator operator) {

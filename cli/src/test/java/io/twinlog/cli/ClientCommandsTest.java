@@ -5,13 +5,18 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.client.Twinlog;
 import io.twinlog.launcher.LocalCluster;
 import io.twinlog.launcher.NodeSpec;
+import io.twinlog.server.admin.BackupSource;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -212,6 +217,7 @@ class ClientCommandsTest {
         assertThat(json(twinlog("status --json").ok()).get("seats")).hasSize(2);
         twinlog("seats remove n3").failed(ExitCodes.BAD_INPUT);
         twinlog("seats remove n2").ok();
+        twinlog("seats remove n2").ok();
         cluster.forget("n2");
         twinlog("table create after --storage disk --key id:string").ok();
     }
@@ -271,5 +277,34 @@ class ClientCommandsTest {
         assertThat(ran.exitCode()).isNotZero();
         assertThat(ran.err()).contains(message, "rows imported before it: " + imported);
         assertThat(twinlog("scan --json " + name).ok()).hasLineCount(imported);
+    }
+
+    @Test
+    void aBackupThatNoNodeCanServeMayBeTriedAgain() {
+        try (Twinlog other = cluster.client().connect()) {
+            other.onNode(cluster.seatAddresses().getFirst()).admin(BackupSource.BEGIN, "0");
+            assertThat(twinlog("backup --to " + folder.resolve("refused.backup"))
+                            .failed(ExitCodes.REFUSED))
+                    .contains("no node can serve");
+        }
+    }
+
+    /** A node with TLS closes a connection that has none, without a word. */
+    @Test
+    void aNodeThatHangsUpMayWantTls() throws IOException {
+        try (ServerSocket node = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+            Thread.startVirtualThread(() -> {
+                while (!node.isClosed()) {
+                    try (Socket caller = node.accept()) {
+                        var _ = caller.getInputStream().read();
+                    } catch (IOException ended) {
+                        // The test is over, or the caller has gone.
+                    }
+                }
+            });
+            assertThat(run("status", "--timeout-ms", "1000", "--connect", "127.0.0.1:" + node.getLocalPort())
+                            .failed(ExitCodes.REFUSED))
+                    .contains("--tls-ca");
+        }
     }
 }

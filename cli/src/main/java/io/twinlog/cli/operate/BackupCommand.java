@@ -111,7 +111,7 @@ public final class BackupCommand implements Callable<Integer> {
             }
             Thread.sleep(BETWEEN_ROUNDS);
         }
-        throw new IOException("no node can serve a backup. " + String.join("; ", problems));
+        throw ErrorCode.UNAVAILABLE.failure("no node can serve a backup. " + String.join("; ", problems));
     }
 
     private void copy(Twinlog node, String address, long index) throws IOException {

@@ -117,7 +117,8 @@ public final class AdminActions implements AdminHandler {
             case DECLARE_LOST -> node.cluster().declareLost(seats(command).list(this::knownSeat), ordered);
             case CHANGE_SEATS -> node.cluster().changeSeats(readSeats(seats(command)), ordered);
             case EDIT_SEATS -> {
-                Input edit = Json.parse(command.argument()).allowOnly(List.of("from", "seats"));
+                Input edit = Json.parse(command.argument()).allowOnly(List.of("from", "gone", "seats"));
+                var _ = edit.field("gone").list(this::formerSeat);
                 node.cluster()
                         .changeSeats(edit.field("from").list(Input::text), readSeats(edit.field("seats")), ordered);
             }
@@ -154,6 +155,13 @@ public final class AdminActions implements AdminHandler {
         if (status.seats().stream().noneMatch(seat -> seat.name().equals(name.text()))
                 && !status.awaitedSeats().contains(name.text())) {
             throw name.bad("there is no seat " + Failure.quote(name.text()));
+        }
+        return name.text();
+    }
+
+    private String formerSeat(Input name) {
+        if (!node.cluster().wasSeat(name.text())) {
+            throw ErrorCode.BAD_REQUEST.failure("there is no seat " + Failure.quote(name.text()));
         }
         return name.text();
     }

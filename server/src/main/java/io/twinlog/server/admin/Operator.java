@@ -6,6 +6,7 @@ import io.twinlog.core.cluster.Seat;
 import io.twinlog.core.integrity.VerifyReport;
 import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Version;
 import io.twinlog.server.admin.AdminActions.Leases;
 import io.twinlog.server.admin.AdminActions.Locks;
@@ -78,14 +79,23 @@ public final class Operator {
         return ask(client.withTimeout(ORDER_TIMEOUT), AdminActions.CHANGE_SEATS, json, Ordered.class);
     }
 
-    /** Changes the seats only if they are still those of the status. A node of 0.4 cannot check that. */
-    public CompletableFuture<Ordered> editSeats(NodeStatus seen, Collection<Seat> seats) {
+    /**
+     * Changes the seats only if they are still those of the status. A node of 0.4 cannot check that.
+     *
+     * @param gone seats that were to leave and are not there. Each must have left earlier, as when an order is repeated
+     */
+    public CompletableFuture<Ordered> editSeats(NodeStatus seen, List<String> gone, Collection<Seat> seats) {
         if (seen.features().level() < FeatureLevel.RELEASE_0_5) {
+            if (!gone.isEmpty()) {
+                throw ErrorCode.BAD_REQUEST.failure("there is no seat " + Failure.quote(gone.getFirst()));
+            }
             return changeSeats(Json.text(Records.json(Map.of("seats", seats))));
         }
         List<String> from = seen.seats().stream().map(SeatStatus::name).toList();
-        String json = Json.text(Records.json(Map.of("from", from, "seats", seats)));
-        return ask(client.withTimeout(ORDER_TIMEOUT), AdminActions.EDIT_SEATS, json, Ordered.class);
+        String json = Json.text(Records.json(Map.of("from", from, "gone", gone, "seats", seats)));
+        NodeStatus.LockManager manager = seen.lockManager();
+        Twinlog asked = gone.isEmpty() || manager == null ? client : client.onNode(manager.address());
+        return ask(asked.withTimeout(ORDER_TIMEOUT), AdminActions.EDIT_SEATS, json, Ordered.class);
     }
 
     /** A node that is cut off, or has yet to join, knows of no lock manager while the others do. */

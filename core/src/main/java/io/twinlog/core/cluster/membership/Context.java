@@ -36,6 +36,7 @@ public final class Context {
 
     public final long startedAt;
     private final Map<String, String> addresses = new HashMap<>();
+    private final Set<String> formerSeats = new HashSet<>();
     private final Set<String> outdatedSettings = new HashSet<>();
     private final LinkedHashMap<String, String> visitors = new LinkedHashMap<>();
     private @Nullable Charter charter;
@@ -104,9 +105,17 @@ public final class Context {
 
     /** Takes a committed roster of this cluster, if it is newer. */
     public void learn(Roster committed) {
+        if (committed.changing()) {
+            formerSeats.addAll(Seat.names(committed.outgoing()));
+        }
         if (charter != null && committed.revision() > roster.revision()) {
             setRoster(committed);
         }
+    }
+
+    /** Whether this node has seen a change of the seats begin with this one among them. */
+    public boolean wasSeat(String name) {
+        return formerSeats.contains(name);
     }
 
     /** Asks for the slow work of the layer to be looked at in this pass of the loop, rather than at its next time. */

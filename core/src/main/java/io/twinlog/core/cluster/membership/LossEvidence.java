@@ -87,7 +87,10 @@ public final class LossEvidence {
     }
 
     private boolean lasted(long since, Duration required) {
-        return !required.isZero() && context.now() - Math.max(since, memoryLedAt) >= required.toNanos();
+        return !required.isZero()
+                && Duration.ofNanos(context.now() - Math.max(since, memoryLedAt))
+                                .compareTo(required)
+                        >= 0;
     }
 
     private static String describe(Map<String, String> lost) {

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /** Where the seats stand, as each last said. The rack of a seat that has named none, or has never been heard, is empty. */
 public final class Racks {
@@ -39,11 +40,11 @@ public final class Racks {
     }
 
     /** Whether the voting seats outside any one rack are a majority. It is false unless every one of them has named its rack. */
-    public boolean mayLoseAny(Roster roster, List<String> voting) {
+    public boolean mayLoseAny(List<String> voting, Predicate<Predicate<String>> canGoOnWith) {
         return !voting.isEmpty()
                 && voting.stream()
                         .map(this::of)
                         .allMatch(lost -> !lost.isEmpty()
-                                && roster.hasMajority(seat -> voting.contains(seat) && !of(seat).equals(lost)));
+                                && canGoOnWith.test(seat -> voting.contains(seat) && !of(seat).equals(lost)));
     }
 }

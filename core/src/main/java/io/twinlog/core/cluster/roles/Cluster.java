@@ -186,6 +186,11 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
                 });
     }
 
+    /** Tells a seat that was removed from a name that is mistyped, as far as this node remembers. */
+    public boolean wasSeat(String name) {
+        return context.wasSeat(name);
+    }
+
     /** Makes these the cluster's seats. New ones must be running. A known name with a new address moves that seat. */
     public void changeSeats(List<Seat> seats, Consumer<OrderResult> done) {
         changeSeats(Seat.names(context.roster().seats()), seats, done);

@@ -111,8 +111,7 @@ final class StatusView {
                 .filter(seat -> votes(seat.disk()) && votes(seat.memory()))
                 .map(SeatStatus::name)
                 // Nothing would commit while a voter that has fallen behind caught up.
-                .filter(seat ->
-                        Objects.requireNonNull(reports.get(seat)).standing().memoryCaughtUp())
+                .filter(seat -> isCurrent(Objects.requireNonNull(reports.get(seat))))
                 .toList();
         boolean mayLoseOne = node.members.led()
                 && voting.stream()
@@ -136,7 +135,13 @@ final class StatusView {
                 mayLoseOne,
                 tables.windowBytes(),
                 null,
-                links(voting));
+                links(voting, reports));
+    }
+
+    private static boolean isCurrent(Report report) {
+        return report.standing().memoryCaughtUp()
+                && report.standing().diskCaughtUp()
+                && report.vouching().confirmed();
     }
 
     private boolean canGoOn(Map<String, Report> reports, Predicate<String> stays) {
@@ -145,12 +150,12 @@ final class StatusView {
         return Survivors.canElect(context.roster(), staying);
     }
 
-    private LinkStatus links(List<String> voting) {
+    private LinkStatus links(List<String> voting, Map<String, Report> reports) {
         Group memory = node.members.memoryGroup();
         return new LinkStatus(
                 memory == null || !memory.raft.isLeader() ? null : memory.flow().rotating() ? "rotating" : "direct",
                 context.racks.named(context.roster()),
-                node.members.led() && context.racks.mayLoseAny(context.roster(), voting));
+                node.members.led() && context.racks.mayLoseAny(voting, stays -> canGoOn(reports, stays)));
     }
 
     List<String> awaitedSeats() {

@@ -156,4 +156,18 @@ class FailingDisksTest {
         all.expectAgreement(all.nodes);
         assertThat(node.tableDisk.kept()).hasSize(1);
     }
+
+    @Test
+    void aDiskThatIsFarBehindIsNoSpare() {
+        ToyCluster all = withLongLog(3);
+        ToyNode leader = all.leader();
+        ToyNode away = all.followers().getFirst();
+        away.kill();
+        all.world.runFor(60 * SECOND);
+        long missed = leader.cluster.status().disk().commitIndex();
+        away.logDisk.setSlowness(SECOND / 3);
+        away.start();
+        all.await("a spare node", () -> leader.cluster.status().mayLoseOne(), 60 * SECOND);
+        assertThat(away.cluster.status().disk().appliedIndex()).isGreaterThanOrEqualTo(missed);
+    }
 }

@@ -74,4 +74,15 @@ class SeatOrdersTest {
         all.await("a spare node", () -> first.cluster.status().mayLoseOne(), 30 * SECOND);
         all.expectAgreement(all.nodes);
     }
+
+    @Test
+    void aDeclarationThatIsNotEnoughSaysWhatIsStillAwaited() {
+        ToyCluster all = ToyCluster.running(1, 5);
+        ToyNode left = all.nodes.getFirst();
+        all.nodes.subList(1, 5).forEach(ToyNode::cutPower);
+        all.world.runFor(5 * SECOND);
+        OrderResult result = all.order(done -> left.cluster.declareLost(List.of("n2"), done), left);
+        assertThat(result.done()).isFalse();
+        assertThat(result.message()).contains("n3, n4, n5");
+    }
 }

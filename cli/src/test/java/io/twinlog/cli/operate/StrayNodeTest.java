@@ -1,0 +1,57 @@
+package io.twinlog.cli.operate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinlog.client.Twinlog;
+import io.twinlog.core.cluster.Seat;
+import io.twinlog.launcher.LocalCluster;
+import io.twinlog.launcher.NodeSpec;
+import io.twinlog.launcher.Waiting;
+import io.twinlog.server.admin.Operator;
+import io.twinlog.server.json.Json;
+import io.twinlog.server.json.Records;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(300)
+class StrayNodeTest {
+    @TempDir
+    Path folder;
+
+    /** Its seat is moved to an address where nothing runs, so no other node answers it. */
+    @Test
+    void theLockManagerIsFoundThroughANodeThatKnowsOfNone() {
+        try (LocalCluster cluster = LocalCluster.up(folder, 3);
+                Twinlog db = Fixtures.connect(cluster)) {
+            String nowhere = NodeSpec.onLoopback(1).getFirst().seat();
+            cluster.kill("n3");
+            List<Seat> seats = cluster.nodes().stream()
+                    .map(node -> new Seat(node.name(), node.name().equals("n3") ? nowhere : node.seat()))
+                    .toList();
+            Operator throughFirst = new Operator(db.onNode(cluster.node("n1").seat()));
+            assertThat(Waiting.until(
+                            () -> throughFirst
+                                    .changeSeats(Json.text(Records.json(Map.of("seats", seats))))
+                                    .handle((_, stillHeard) -> stillHeard == null)
+                                    .join(),
+                            Fixtures.PATIENCE))
+                    .isTrue();
+            cluster.start("n3");
+            assertThat(Waiting.until(() -> cluster.status("n3").isPresent(), Fixtures.PATIENCE))
+                    .isTrue();
+
+            Operator stray = new Operator(db.onNode(cluster.node("n3").seat()));
+            assertThat(stray.status().join().lockManager()).isNull();
+            assertThat(Waiting.until(
+                            () -> stray.leases()
+                                    .handle((_, error) -> error == null)
+                                    .join(),
+                            Fixtures.PATIENCE))
+                    .isTrue();
+        }
+    }
+}
