@@ -28,15 +28,13 @@ final class Asking {
     }
 
     Twinlog patiently() {
-        return new Twinlog(calls.inEpoch(0)).onlyWhile(() -> true).withTimeout(PATIENCE);
+        return new Twinlog(calls.inEpoch(0)).regardless().withTimeout(PATIENCE);
     }
 
     /** Its calls are sent only while the caller waits, but their outcome is awaited for longer. */
     Twinlog patientlyOnceSent() {
         Duration timeout = Duration.ofNanos(Math.max(PATIENCE.toNanos(), calls.timeoutNanos()));
-        return new Twinlog(calls)
-                .withTimeout(timeout)
-                .onlyWhile(() -> nanosLeft() > 0 && calls.wanted().getAsBoolean());
+        return new Twinlog(calls).withTimeout(timeout).onlyWhile(() -> nanosLeft() > 0);
     }
 
     long nanosLeft() {

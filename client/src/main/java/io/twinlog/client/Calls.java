@@ -54,7 +54,12 @@ record Calls(
     }
 
     Calls onlyWhile(BooleanSupplier condition) {
-        return new Calls(client, timeoutNanos, epoch, node, () -> holds(condition));
+        return new Calls(client, timeoutNanos, epoch, node, () -> wanted.getAsBoolean() && holds(condition));
+    }
+
+    /** For a call that must be made even if its caller has gone. */
+    Calls regardless() {
+        return new Calls(client, timeoutNanos, epoch, node, Call.Terms.ALWAYS);
     }
 
     private static boolean holds(BooleanSupplier condition) {

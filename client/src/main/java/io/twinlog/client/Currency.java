@@ -21,7 +21,9 @@ final class Currency {
     private final Mailbox mailbox;
     private final Deque<Mark> unreached = new ArrayDeque<>();
     private Version reached = Version.ZERO;
-    private boolean asking;
+    /** Until when a read may be on its way. A flag could stay set for good, if a full heap lost the answer. */
+    private long askingUntil = Long.MIN_VALUE;
+
     private volatile long currentAt;
 
     Currency(Calls calls, Mailbox mailbox) {
@@ -36,14 +38,14 @@ final class Currency {
 
     /** Starts a read, unless one is on its way. One that fails only lets the copy grow older. */
     void measure() {
-        if (!asking) {
-            asking = true;
+        if (timing.now() >= askingUntil) {
+            askingUntil = timing.now() + 2 * READ_TIMEOUT_NANOS;
             long askedAt = timing.wary();
             reads.run(
                     Prepared.NOTHING,
                     Arguments.none(),
                     (result, unusedError) -> mailbox.execute(() -> {
-                        asking = false;
+                        askingUntil = Long.MIN_VALUE;
                         if (result != null) {
                             mark(result.version(), askedAt);
                         }

@@ -153,8 +153,7 @@ public final class KeyedCall {
      */
     private CompletableFuture<Result> noteVersion(Asking asking, String table, Result result, byte[] tables) {
         boolean inMemory = table.equals(RequestRecord.IN_MEMORY);
-        Twinlog db =
-                (inMemory ? asking.patiently() : asking.onItsTerms().onlyWhile(() -> true)).inEpoch(result.epoch());
+        Twinlog db = (inMemory ? asking.patiently() : asking.onItsTerms().regardless()).inEpoch(result.epoch());
         Columns version = with("answer", result.version().toString());
         CompletableFuture<Result> note = tables.length == 0
                 ? record.note(db, table, version)

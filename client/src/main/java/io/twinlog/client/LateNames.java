@@ -3,7 +3,6 @@ package io.twinlog.client;
 import io.twinlog.client.core.Call;
 import io.twinlog.client.core.Catalog;
 import io.twinlog.client.core.Timing;
-import java.util.stream.Stream;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.Schema;
@@ -11,6 +10,7 @@ import io.twinlog.protocol.StepResult;
 import io.twinlog.protocol.wire.Wire;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Finds the names for the rows of an answer that was lost while the schema changed. The nodes remember their recent changes. */
 final class LateNames {

@@ -4,33 +4,43 @@ import io.twinlog.client.port.Driver;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Runs one listener's events in order, off the event thread, so that it may block and holds up no other listener. */
 final class Mailbox implements Executor {
     private final Driver driver;
     private final Queue<Runnable> events = new ConcurrentLinkedQueue<>();
-    private final AtomicInteger unfinished = new AtomicInteger();
+    private final AtomicBoolean draining = new AtomicBoolean();
+    private final Runnable drain = this::drain;
 
     Mailbox(Driver driver) {
         this.driver = driver;
     }
 
+    /** If this throws, the event is not taken. One that no thread can be made for runs before the next. */
     @Override
     public void execute(Runnable event) {
         events.add(event);
-        if (unfinished.getAndIncrement() == 0) {
-            driver.offload(this::drain);
+        if (draining.compareAndSet(false, true)) {
+            try {
+                driver.offload(drain);
+            } catch (OutOfMemoryError full) {
+                draining.set(false);
+                Calls.report(full);
+            }
         }
     }
 
     private void drain() {
         do {
-            try {
-                events.remove().run();
-            } catch (Throwable e) {
-                Calls.report(e);
+            for (Runnable event = events.poll(); event != null; event = events.poll()) {
+                try {
+                    event.run();
+                } catch (Throwable e) {
+                    Calls.report(e);
+                }
             }
-        } while (unfinished.decrementAndGet() > 0);
+            draining.set(false);
+        } while (!events.isEmpty() && draining.compareAndSet(false, true));
     }
 }

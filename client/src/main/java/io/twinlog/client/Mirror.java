@@ -35,6 +35,7 @@ public final class Mirror implements AutoCloseable {
     private volatile @Nullable RowMap rows;
 
     private volatile Version version = Version.ZERO;
+    private volatile long checkDueAt = Long.MAX_VALUE;
     private volatile boolean whole;
     private volatile boolean closed;
     private volatile @Nullable TwinlogException failure;
@@ -111,13 +112,27 @@ public final class Mirror implements AutoCloseable {
             throw (TwinlogException) TwinlogException.of(ClientCore.CLOSURE).fillInStackTrace();
         } else if (cause != null) {
             throw TwinlogException.of(cause.code(), "the mirror of " + name + " has ended: " + cause.detail());
-        } else if (currency.ageNanos() > Math.max(calls.timeoutNanos(), FOLLOWING_AGE_NANOS)) {
+        }
+        long age = currency.ageNanos();
+        if (age > FOLLOWING_AGE_NANOS) {
+            resumeLostChecks();
+        }
+        if (age > Math.max(calls.timeoutNanos(), FOLLOWING_AGE_NANOS)) {
             throw TwinlogException.of(
                     ErrorCode.UNAVAILABLE,
                     "the mirror of " + name + " was last known to be current " + age().toMillis() + " ms ago: "
                             + whyBehind());
         }
         return Optional.ofNullable(rows);
+    }
+
+    /** Each check sets the next, so one that meets a full heap is the last until a look-up notices. */
+    private void resumeLostChecks() {
+        long now = calls.timing().now();
+        if (!closed && checkDueAt < now - FOLLOWING_AGE_NANOS) {
+            checkDueAt = now;
+            mailbox.execute(this::check);
+        }
     }
 
     private String whyBehind() {
@@ -155,14 +170,20 @@ public final class Mirror implements AutoCloseable {
     }
 
     private void checkLater() {
+        checkDueAt = calls.timing().now() + CHECK_PERIOD_NANOS;
         var unused = calls.after(CHECK_PERIOD_NANOS).thenRunAsync(this::check, mailbox);
     }
 
     private void check() {
-        if (closed || calls.core().isClosed()) {
+        if (closed || calls.core().isClosed() || calls.timing().now() < checkDueAt) {
             return;
         }
         checkLater();
+        if (feed != null && feed.isBroken()) {
+            whole = false;
+            feed.close();
+            feed = null;
+        }
         if (feed != null) {
             currency.measure();
         } else {
@@ -200,7 +221,9 @@ public final class Mirror implements AutoCloseable {
             feed = null;
             TwinlogException error = cause instanceof TwinlogException known
                     ? known
-                    : TwinlogException.of(ErrorCode.INTERNAL, cause.toString());
+                    : TwinlogException.of(
+                            cause instanceof OutOfMemoryError ? ErrorCode.OVERLOADED : ErrorCode.INTERNAL,
+                            cause.toString());
             if (firstFilled.completeExceptionally(cause)
                     || !mayPass(error)
                     || calls.core().isClosed()) {

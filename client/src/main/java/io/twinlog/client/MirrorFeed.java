@@ -68,6 +68,11 @@ final class MirrorFeed {
     private @Nullable Watch watch;
     private long progressedAt;
     private int renamings;
+    private long askedAt;
+
+    /** It is set while the copy changes. If it stays set, an error such as a full heap has left the copy incomplete. */
+    private boolean torn;
+
     private boolean everWhole;
     private boolean closed;
 
@@ -81,7 +86,8 @@ final class MirrorFeed {
         this.prefix = prefix;
         this.listing = new Listing();
         this.progressedAt = calls.timing().now();
-        var unused = Watch.open(calls, table.name(), prefix, null, mailbox, this::onEvent)
+        this.askedAt = progressedAt;
+        var unused = Watch.open(calls, table.name(), prefix, null, mailbox, this::onEventOrTear)
                 .whenCompleteAsync(this::onWatchStarted, mailbox);
     }
 
@@ -99,6 +105,15 @@ final class MirrorFeed {
     /** When it last got a page, or its watch last moved. */
     long progressedAt() {
         return progressedAt;
+    }
+
+    /** Whether an error has cut some of its work short, so that it will never be whole again. */
+    boolean isBroken() {
+        boolean awaitsPage = listing != null && !listing.listed;
+        return torn
+                || (awaitsPage
+                        && calls.timing().now() - askedAt
+                                > 3 * calls.timeoutNanos() + 2 * calls.timing().longestBackoff());
     }
 
     void close() {
@@ -120,10 +135,15 @@ final class MirrorFeed {
         }
     }
 
-    private void onEvent(WatchEvent event) {
-        if (closed) {
-            return;
+    private void onEventOrTear(WatchEvent event) {
+        if (!closed && !torn) {
+            torn = true;
+            onEvent(event);
+            torn = false;
         }
+    }
+
+    private void onEvent(WatchEvent event) {
         if (event instanceof WatchEvent.Changes batch) {
             batch.changes().forEach(this::apply);
             watchedThrough = batch.through();
@@ -166,14 +186,17 @@ final class MirrorFeed {
      */
     private void fetch(Listing into, Scan next) {
         if (into == listing) {
-            long askedAt = calls.timing().wary();
+            askedAt = calls.timing().now();
+            long warilyAskedAt = calls.timing().wary();
             var unused = new Reads(calls, false)
                     .scanAsync(next.withOrigin(into.origin))
                     .whenCompleteAsync(
                             (page, error) -> {
-                                if (into == listing && error == null) {
-                                    onPage(into, page, askedAt);
-                                } else if (into == listing) {
+                                if (into == listing && error == null && !torn) {
+                                    torn = true;
+                                    onPage(into, page, warilyAskedAt);
+                                    torn = false;
+                                } else if (into == listing && error != null) {
                                     onPageFailed(into, next, TwinlogException.unwrap(error));
                                 }
                             },
@@ -206,13 +229,13 @@ final class MirrorFeed {
         }
     }
 
-    private void onPage(Listing into, Page page, long askedAt) {
+    private void onPage(Listing into, Page page, long warilyAskedAt) {
         progressedAt = calls.timing().now();
         renamings = 0;
         if (page.more()) {
             fetch(into, page.next(into.scan));
         } else {
-            currency.mark(page.version(), askedAt);
+            currency.mark(page.version(), warilyAskedAt);
         }
         for (Row row : page.rows()) {
             if (!into.changed.contains(RowMap.Key.of(row))) {

@@ -66,11 +66,15 @@ public final class Twinlog implements AutoCloseable {
     }
 
     /**
-     * A view whose writes are not sent, nor sent again after a failover, once the condition is false. It is asked on the
+     * A view whose writes are not sent, nor sent again after a failover, once the condition, or one of this view's, is false. It is asked on the
      * event thread, and one that throws counts as false. A call that was never sent fails as not applied, and any other with an unknown outcome.
      */
     public Twinlog onlyWhile(BooleanSupplier wanted) {
         return new Twinlog(calls.onlyWhile(wanted));
+    }
+
+    Twinlog regardless() {
+        return new Twinlog(calls.regardless());
     }
 
     /**

@@ -80,6 +80,15 @@ public final class Watch implements AutoCloseable {
         }
     }
 
+    private WatchEvent decodeOr(WatchEvent gap, Reply.Changes batch, Catalog.Names names) {
+        try {
+            return decode(batch, names);
+        } catch (OutOfMemoryError full) {
+            Calls.report(full);
+            return gap;
+        }
+    }
+
     private WatchEvent decode(Reply.Changes batch, Catalog.Names names) {
         List<WatchEvent.Change> changes = new ArrayList<>(batch.changes().size());
         for (Reply.Change change : batch.changes()) {
@@ -108,9 +117,10 @@ public final class Watch implements AutoCloseable {
         @Override
         public void onChanges(Reply.Changes batch, Schema schema, Runnable finished) {
             Catalog.Names names = calls.core().catalog().namesOf(schema);
+            WatchEvent gap = new WatchEvent.Gap(batch.through());
             mailbox.execute(() -> {
                 try {
-                    tell(decode(batch, names));
+                    tell(decodeOr(gap, batch, names));
                 } finally {
                     finished.run();
                 }

@@ -100,4 +100,13 @@ class CallersMistakesTest extends ScriptedTest {
         cluster.pass(100);
         assertThat(cluster.calls).isEmpty();
     }
+
+    @Test
+    void aSecondConditionDoesNotReplaceTheFirst() {
+        CompletableFuture<Result> call =
+                write(cluster.connect().onlyWhile(() -> false).onlyWhile(() -> true));
+        cluster.pass(100);
+        assertThat(cluster.calls).isEmpty();
+        assertThat(failure(call).outcome()).isEqualTo(Outcome.NOT_APPLIED);
+    }
 }

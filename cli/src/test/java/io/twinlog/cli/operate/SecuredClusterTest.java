@@ -32,6 +32,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -284,6 +286,30 @@ class SecuredClusterTest {
             return Files.readString(file, StandardCharsets.ISO_8859_1);
         } catch (IOException deletedByItsNode) {
             return "";
+        }
+    }
+
+    @Test
+    void aWatchOverHttpOutlastsAWiderGrantAndEndsWithItsToken() throws IOException, InterruptedException {
+        String token = credentials("add widening write:clients");
+        awaitEveryNode(token, "clients", 200);
+        URI watch = URI.create("https://" + cluster.nodes().getFirst().http() + "/v1/watch?table=clients");
+        HttpRequest request = HttpRequest.newBuilder(watch)
+                .header("Authorization", "Bearer " + token)
+                .build();
+        try (Stream<String> stream =
+                http.send(request, HttpResponse.BodyHandlers.ofLines()).body()) {
+            Iterator<String> lines =
+                    stream.filter(line -> !line.contains("progress")).iterator();
+            credentials("grant widening write:clients,write:users");
+            awaitEveryNode(token, "users", 200);
+            awaitEveryNode(token, "clients", 200);
+            assertThat(lines.next()).contains("\"put\"");
+
+            credentials("revoke widening");
+            List<String> rest = new ArrayList<>();
+            lines.forEachRemaining(rest::add);
+            assertThat(rest.getLast()).contains("\"error\"").doesNotContain("retryable");
         }
     }
 }

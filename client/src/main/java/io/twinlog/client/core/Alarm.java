@@ -17,13 +17,13 @@ public final class Alarm {
 
     public void ringBy(long time) {
         if (time < ringsAt) {
-            ringsAt = time;
             driver.schedule(Math.max(0, time - timing.now()), () -> {
                 if (ringsAt == time) {
                     ringsAt = Timing.NEVER;
                     task.run();
                 }
             });
+            ringsAt = time;
         }
     }
 }

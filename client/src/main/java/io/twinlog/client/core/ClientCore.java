@@ -153,6 +153,9 @@ public final class ClientCore {
         if (idle) {
             idle = false;
             ticker.ringBy(timing.now() + Timing.TICK_BUSY);
+        } else {
+            // A tick that met a full heap has not set the next.
+            ticker.ringBy(timing.recent() + Timing.TICK_IDLE);
         }
     }
 

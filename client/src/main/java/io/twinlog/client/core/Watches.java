@@ -186,13 +186,14 @@ public final class Watches {
         watch.gapsInARow = 0;
         long bytes = UnreadChanges.weigh(changes);
         if (unread.hasRoom(watch.unreadBytes.get(), bytes)) {
-            watch.after = changes.through();
-            addUnread(watch, bytes);
-            watch.toldOfLoss = false;
+            // The watch moves on only once its listener has the changes, which a full heap can prevent.
             Schema names = watch.names != null
                     ? watch.names
                     : Objects.requireNonNull(watch.connection).schema();
             watch.listener.onChanges(changes, names, () -> addUnread(watch, -bytes));
+            watch.after = changes.through();
+            watch.toldOfLoss = false;
+            addUnread(watch, bytes);
         } else {
             watch.declinedBytes = bytes;
             stop(watch);
@@ -221,14 +222,14 @@ public final class Watches {
         } else {
             stop(watch);
             watch.gapsInARow = 0;
-            watch.toldOfLoss = true;
+            Version next = ended.why() == Reply.WatchEnd.RESET ? new Version(at.epoch(), 0) : at;
             if (ended.why() == Reply.WatchEnd.RESET) {
-                watch.after = new Version(at.epoch(), 0);
-                watch.listener.onReset(watch.after);
+                watch.listener.onReset(next);
             } else {
-                watch.after = at;
-                watch.listener.onGap(at);
+                watch.listener.onGap(next);
             }
+            watch.after = next;
+            watch.toldOfLoss = true;
             start(watch, timing.now());
         }
     }

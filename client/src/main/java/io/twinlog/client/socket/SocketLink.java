@@ -94,8 +94,10 @@ final class SocketLink implements Link {
         }
     }
 
+    /** Whatever goes wrong ends the link, because replies may have been skipped. */
     void onReady(SelectionKey ready) {
         if (closed) {
+            ready.cancel();
             return;
         }
         try {
@@ -114,7 +116,7 @@ final class SocketLink implements Link {
             if (writable || tls != null) {
                 flushSoon();
             }
-        } catch (IOException | RuntimeException e) {
+        } catch (IOException | RuntimeException | Error e) {
             fail(e);
         }
     }
@@ -240,7 +242,7 @@ final class SocketLink implements Link {
         return socketFull;
     }
 
-    private void fail(Exception cause) {
+    private void fail(Throwable cause) {
         if (!closed) {
             closeSocket(false);
             String message = Objects.requireNonNullElse(cause.getMessage(), cause.toString());

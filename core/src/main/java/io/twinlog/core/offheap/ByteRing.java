@@ -86,12 +86,17 @@ public final class ByteRing implements AutoCloseable {
 
     /** A copy of the record, or null if it was evicted or never there. */
     public byte @Nullable [] get(long index) {
+        return getStart(index, Integer.MAX_VALUE);
+    }
+
+    /** The same, of no more than its first bytes. */
+    public byte @Nullable [] getStart(long index, int most) {
         int low = countBelow(index);
         if (low == count || indexes[slot(low)] != index) {
             return null;
         }
         long start = starts[slot(low)];
-        byte[] bytes = new byte[(int) ((low + 1 == count ? end : starts[slot(low + 1)]) - start)];
+        byte[] bytes = new byte[(int) Math.min(most, (low + 1 == count ? end : starts[slot(low + 1)]) - start)];
         transfer(bytes, 0, bytes.length, start, false);
         return bytes;
     }

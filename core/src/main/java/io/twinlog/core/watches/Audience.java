@@ -64,6 +64,21 @@ final class Audience {
         }
     }
 
+    /** Whether the entry writes a table that is watched, or changes the schema. Otherwise it need not be read. */
+    boolean mayHaveNews(byte[] entry) {
+        for (MemoryEntry record = new MemoryEntry(entry); record.next(); ) {
+            for (Writes writes = record.writes(); writes.next(); ) {
+                if (tables.containsKey(writes.tableId())) {
+                    return true;
+                }
+            }
+            if (record.schemaChange() != null) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Returns at most one item for each watch. */
     Collection<News> read(byte[] entry, OldRows oldRows) {
         List<Group> touched = new ArrayList<>();

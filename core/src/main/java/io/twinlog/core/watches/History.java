@@ -7,11 +7,14 @@ import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The latest applied entries of the memory log, with the rows that they replaced. Records are numbered from one. */
 final class History implements AutoCloseable {
-    record Applied(byte[] entry, long lastPosition, OldRows oldRows) {}
+    record Applied(byte[] entry, long lastPosition) {}
+
+    private static final int HEAD_BYTES = 2 * Long.BYTES;
 
     private final Logs logs;
     /** The entry itself stays in the log's window; a record holds its index there, its last position and its undo. */
@@ -41,13 +44,19 @@ final class History implements AutoCloseable {
     /** Null if the record, or its entry, is no longer kept. */
     @Nullable
     Applied get(long number) {
-        byte[] record = ring.get(number);
+        byte[] record = ring.getStart(number, HEAD_BYTES);
         if (record == null) {
             return null;
         }
         ByteSource in = new ByteSource(record);
         byte[] entry = logs.memoryEntry(in.readLong());
-        return entry == null ? null : new Applied(entry, in.readLong(), OldRows.read(in));
+        return entry == null ? null : new Applied(entry, in.readLong());
+    }
+
+    /** For a record that is kept. They may be many times the size of its entry, and this copies them. */
+    OldRows oldRows(long number) {
+        byte[] record = Objects.requireNonNull(ring.get(number));
+        return OldRows.read(new ByteSource(record, HEAD_BYTES, record.length - HEAD_BYTES));
     }
 
     /** The first record kept that reaches past this position, or {@link #next} if there is none. */
@@ -56,7 +65,7 @@ final class History implements AutoCloseable {
         long high = next;
         while (low < high) {
             long middle = (low + high) >>> 1;
-            byte[] record = ring.get(middle);
+            byte[] record = ring.getStart(middle, HEAD_BYTES);
             if (record == null || new ByteSource(record, Long.BYTES, Long.BYTES).readLong() <= position) {
                 low = middle + 1;
             } else {

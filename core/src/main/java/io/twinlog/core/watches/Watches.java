@@ -6,6 +6,7 @@ import io.twinlog.core.state.MemoryEntry;
 import io.twinlog.core.state.MemoryState;
 import io.twinlog.core.state.OldRows;
 import io.twinlog.core.state.PastTables;
+import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
@@ -255,7 +256,8 @@ public final class Watches implements AutoCloseable {
                 behind.add(watch);
                 return bytes;
             }
-            History.Applied record = history.get(watch.nextRecord++);
+            long number = watch.nextRecord++;
+            History.Applied record = history.get(number);
             if (record == null
                     || !past().reaches(watch.position)
                     || new MemoryEntry(record.entry()).position() > watch.position) {
@@ -263,10 +265,16 @@ public final class Watches implements AutoCloseable {
                 return bytes;
             }
             bytes += record.entry().length + 64L;
-            for (Audience.News news : alone.read(record.entry(), record.oldRows())) {
-                deliver(news, record.lastPosition());
-                if (news.tableDropped()) {
-                    return bytes;
+            if (alone.mayHaveNews(record.entry())) {
+                OldRows oldRows = history.oldRows(number);
+                bytes += oldRows.shares().stream()
+                        .mapToLong(ByteSource::remaining)
+                        .sum();
+                for (Audience.News news : alone.read(record.entry(), oldRows)) {
+                    deliver(news, record.lastPosition());
+                    if (news.tableDropped()) {
+                        return bytes;
+                    }
                 }
             }
             watch.position = record.lastPosition();

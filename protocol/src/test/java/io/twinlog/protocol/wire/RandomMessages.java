@@ -1,6 +1,5 @@
 package io.twinlog.protocol.wire;
 
-
 import io.twinlog.protocol.Column;
 import io.twinlog.protocol.ColumnType;
 import io.twinlog.protocol.Command;

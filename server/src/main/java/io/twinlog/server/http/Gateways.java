@@ -7,9 +7,11 @@ import io.twinlog.core.port.Access;
 import io.twinlog.core.port.Authenticator;
 import io.twinlog.protocol.ErrorCode;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * The Java clients of one HTTP thread, one for each credential in use. Requests reach the cluster with their caller's
@@ -22,7 +24,7 @@ final class Gateways {
     /** A client that nobody has used for this many calls of {@link #closeIdle} is closed. */
     private static final int IDLE_LOOKS = 60;
 
-    static final class Gateway {
+    final class Gateway {
         final Twinlog client;
         private final String token;
         private final Access access;
@@ -36,7 +38,9 @@ final class Gateways {
         }
 
         void leave() {
-            requests--;
+            if (--requests == 0 && superseded.contains(this)) {
+                close(this);
+            }
         }
     }
 
@@ -47,6 +51,9 @@ final class Gateways {
     private final boolean needsCredentials;
     /** The one that was used last comes last. */
     private final Map<String, Gateway> byToken = new LinkedHashMap<>(16, 0.75f, true);
+
+    /** Those whose credential has changed, and that still have requests. They take no new ones. */
+    private final Set<Gateway> superseded = new HashSet<>();
 
     Gateways(NodeHandle node, EventLoop thread, Holdings holdings, int limit) {
         this.node = node;
@@ -63,7 +70,7 @@ final class Gateways {
         }
     }
 
-    /** The gateway stays open until the request leaves it, unless its credential is revoked. */
+    /** The gateway stays open until the request leaves it. */
     Gateway enter(String givenToken) {
         String token = needsCredentials ? givenToken : "";
         Gateway gateway = byToken.get(token);
@@ -74,7 +81,7 @@ final class Gateways {
     }
 
     private Gateway open(String token) {
-        if (byToken.size() >= limit) {
+        if (byToken.size() + superseded.size() >= limit) {
             authenticate(token);
             close(byToken.values().stream()
                     .filter(gateway -> gateway.requests == 0)
@@ -82,7 +89,7 @@ final class Gateways {
                     .orElseThrow(() -> ErrorCode.OVERLOADED.failure(
                             "this node is serving as many credentials at once over HTTP as it can")));
         }
-        Access access = node.authenticator().admit(token, () -> thread.execute(() -> onRevoked(token)));
+        Access access = node.authenticator().admit(token, () -> thread.execute(() -> onChanged(token)));
         Twinlog client = node.clients()
                 .options()
                 .token(token)
@@ -93,10 +100,13 @@ final class Gateways {
         return gateway;
     }
 
-    private void onRevoked(String token) {
-        Gateway gateway = byToken.get(token);
-        if (gateway != null) {
+    /** The nodes make its client connect again, and judge it anew. So its requests go on if the credential is still good. */
+    private void onChanged(String token) {
+        Gateway gateway = byToken.remove(token);
+        if (gateway != null && gateway.requests == 0) {
             close(gateway);
+        } else if (gateway != null) {
+            superseded.add(gateway);
         }
     }
 
@@ -110,10 +120,12 @@ final class Gateways {
 
     void closeAll() {
         List.copyOf(byToken.values()).forEach(this::close);
+        List.copyOf(superseded).forEach(this::close);
     }
 
     private void close(Gateway gateway) {
-        byToken.remove(gateway.token);
+        byToken.remove(gateway.token, gateway);
+        superseded.remove(gateway);
         gateway.access.close();
         gateway.client.close();
     }

@@ -1,0 +1,84 @@
+package io.twinlog.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.twinlog.protocol.ByteSink;
+import io.twinlog.protocol.Command;
+import io.twinlog.protocol.Keys;
+import io.twinlog.protocol.Reply;
+import io.twinlog.protocol.Results;
+import io.twinlog.protocol.Value;
+import io.twinlog.protocol.Version;
+import java.util.AbstractList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A heap that is full for a moment may cost a client some time, but no change. */
+class FullHeapTest extends ScriptedTest {
+    @BeforeEach
+    void ignoreReports() {
+        Thread.currentThread().setUncaughtExceptionHandler((thread, error) -> {});
+    }
+
+    @AfterEach
+    void heedReports() {
+        Thread.currentThread().setUncaughtExceptionHandler(null);
+    }
+
+    @Test
+    void anEventThatNoThreadCouldBeMadeForRunsBeforeTheNext() {
+        List<String> ran = new ArrayList<>();
+        Mailbox mailbox = new Mailbox(cluster);
+        cluster.blockedListeners = new AbstractList<>() {
+            @Override
+            public boolean add(Runnable task) {
+                throw new OutOfMemoryError("no thread");
+            }
+
+            @Override
+            public Runnable get(int index) {
+                throw new IndexOutOfBoundsException(index);
+            }
+
+            @Override
+            public int size() {
+                return 0;
+            }
+        };
+        var unused = catchThrowable(() -> mailbox.execute(() -> ran.add("first")));
+        cluster.blockedListeners = null;
+        mailbox.execute(() -> ran.add("second"));
+        cluster.pass(1);
+
+        assertThat(ran).containsExactly("first", "second");
+    }
+
+    @Test
+    void aMirrorThatFailsHalfWayThroughABatchListsAgain() {
+        CompletableFuture<Mirror> opening = cluster.connect().mirrorAsync("memory", List.of());
+        cluster.nextCall().done(1, 10, cluster.schema.encode());
+        ScriptedCluster.Received watch = cluster.nextCall();
+        watch.done(10);
+        ByteSink page = new ByteSink();
+        Results.writeRows(page, 0, MEMORY.id(), List.of(), false);
+        cluster.nextCall().done(1, 10, page.toByteArray());
+        Mirror mirror = cluster.outcome(opening);
+
+        // A change with no row at all makes the mirror throw at the place where a full heap would.
+        byte[] key = Keys.encode(List.of(Value.of("lost")));
+        List<Reply.Change> changes =
+                List.of(new Reply.Change(11, key, null, null), new Reply.Change(11, key, null, new byte[] {0, 0}));
+        long sequence = watch.call().sequence();
+        watch.link().reply(new Reply.Changes(sequence, MEMORY.id(), changes, new Version(1, 11)));
+        watch.link().reply(new Reply.Changes(sequence, MEMORY.id(), List.of(), new Version(1, 12)));
+        cluster.pass(600);
+
+        assertThat(mirror.version()).isEqualTo(new Version(1, 10));
+        assertThat(cluster.calls).anyMatch(call -> call.command() instanceof Command.Watch);
+    }
+}
