@@ -69,6 +69,9 @@ public final class CredentialsCommand {
                             .and("hash", credential.hash())
                             .and("rights", credential.rights().toString()));
         };
+        try (Twinlog db = open(client)) {
+            CredentialRows.checkRoomBeside(db.reads().list(Scan.of(TABLE)).map(Row::stored));
+        }
         change(client, false, add, () -> handOut(client, token, file));
     }
 

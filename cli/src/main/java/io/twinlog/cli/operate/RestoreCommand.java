@@ -1,6 +1,7 @@
 package io.twinlog.cli.operate;
 
 import io.twinlog.command.Progress;
+import io.twinlog.server.security.CredentialRows;
 import io.twinlog.server.storage.Restore;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -33,12 +34,18 @@ public final class RestoreCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         long size = Files.size(backup);
         AtomicLong read = new AtomicLong();
+        boolean hasCredentials;
         try (Progress _ = new Progress(() -> read.get() < size
                 ? "read %,d of %,d MiB".formatted(read.get() >> 20, size >> 20)
                 : "checking the tables")) {
-            Restore.fromBackup(backup, data, read::set);
+            hasCredentials = Restore.fromBackup(backup, data, read::set);
         }
         spec.commandLine().getOut().println("Restored " + data + ". Do the same for every seat, then start them all.");
+        if (hasCredentials) {
+            spec.commandLine()
+                    .getOut()
+                    .println("Only the root token will work at first: " + CredentialRows.AWAITING_CONFIRMATION + ".");
+        }
         return 0;
     }
 }

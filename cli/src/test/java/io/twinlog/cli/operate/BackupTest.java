@@ -8,17 +8,27 @@ import static io.twinlog.cli.operate.Fixtures.run;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.twinlog.client.Arguments;
+import io.twinlog.client.Columns;
 import io.twinlog.client.Steps;
+import io.twinlog.client.TableBuilder;
 import io.twinlog.client.Twinlog;
 import io.twinlog.launcher.LocalCluster;
 import io.twinlog.launcher.NodeSpec;
+import io.twinlog.protocol.ColumnType;
+import io.twinlog.protocol.TableChange;
 import io.twinlog.protocol.Version;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -90,6 +100,47 @@ class BackupTest {
             int count = transactionsIn(db);
             assertThat(count).isGreaterThanOrEqualTo(acknowledgedBefore);
             assertThat(commit(db, count).epoch()).isGreaterThan(lastOfOld.epoch());
+        }
+    }
+
+    @Test
+    void aBackupHoldsNothingThatWasDropped() throws IOException {
+        Path backup = folder.resolve("backup");
+        // These do not compress, so they would be in the file as they are.
+        Random random = new Random(1);
+        List<String> secrets = Stream.generate(() -> Long.toHexString(random.nextLong()))
+                .limit(4)
+                .toList();
+        try (LocalCluster old = LocalCluster.up(folder.resolve("old"), 1);
+                Twinlog db = connect(old)) {
+            createTables(db);
+            db.tables()
+                    .create(TableBuilder.diskTable("cards")
+                            .key("k", ColumnType.STRING)
+                            .column("v", ColumnType.STRING));
+            db.put("users", Columns.with("k", "kept").and("v", secrets.get(0)));
+            db.put("users", Columns.with("k", "rewritten").and("v", secrets.get(1)));
+            db.put("cards", Columns.with("k", secrets.get(2)).and("v", secrets.get(3)));
+            Steps delete = new Steps();
+            delete.put("cards", row(secrets.get(2)));
+            db.keyed("key", new byte[0]).run(delete.prepare(), Arguments.none());
+            run(new BackupCommand(), "--connect " + old.node("n1").seat() + " --to " + folder.resolve("before"));
+            assertThat(Files.readString(folder.resolve("before"), StandardCharsets.ISO_8859_1))
+                    .contains(secrets);
+
+            db.tables().drop("cards");
+            db.tables().change("users", TableChange.NONE.drop("v"));
+            db.put("users", Columns.with("k", "rewritten"));
+            db.put("users", Columns.with("k", "last"));
+            run(new BackupCommand(), "--connect " + old.node("n1").seat() + " --to " + backup);
+        }
+        String content = Files.readString(backup, StandardCharsets.ISO_8859_1);
+        assertThat(secrets).noneMatch(content::contains);
+        try (LocalCluster restored = LocalCluster.create(folder.resolve("new"), NodeSpec.onLoopback(1));
+                Twinlog db = connect(restored)) {
+            run(new RestoreCommand(), "--from " + backup + " --data " + restored.dataFolder("n1"));
+            restored.start();
+            assertThat(keys(db, "users")).containsExactly("kept", "last", "rewritten");
         }
     }
 

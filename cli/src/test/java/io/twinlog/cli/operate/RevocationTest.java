@@ -29,6 +29,8 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -77,10 +79,12 @@ class RevocationTest {
     }
 
     private String credentials(String arguments) {
-        return run(
-                new CommandLine(new CredentialsCommand()),
-                "%s --connect %s --token-file %s --timeout-ms 60000"
-                        .formatted(arguments, String.join(",", cluster.seatAddresses()), folder.resolve("root.token")));
+        return run(new CommandLine(new CredentialsCommand()), arguments + asRoot(cluster));
+    }
+
+    private String asRoot(LocalCluster of) {
+        return " --connect %s --token-file %s --timeout-ms 60000"
+                .formatted(String.join(",", of.seatAddresses()), folder.resolve("root.token"));
     }
 
     private NodeSpec follower() {
@@ -181,6 +185,33 @@ class RevocationTest {
 
     @Test
     @Order(5)
+    void restoredCredentialsWorkOnlyOnceTheyAreConfirmed() {
+        String leaked = credentials("add revoked-later read:*");
+        String good = credentials("add good read:*");
+        Path backup = folder.resolve("backup");
+        run(new BackupCommand(), "--to " + backup + asRoot(cluster));
+        credentials("revoke revoked-later");
+        List<NodeSpec> seat = List.of(
+                NodeSpec.onLoopback(1).getFirst().withFlags(cluster.node("n1").flags()));
+        try (LocalCluster restored = LocalCluster.create(folder.resolve("restored"), seat)) {
+            String said = run(new RestoreCommand(), "--from " + backup + " --data " + restored.dataFolder("n1"));
+            restored.start();
+            restored.awaitReady();
+            // This returns only when the node has read the credentials.
+            run(new CommandLine(new CredentialsCommand()), "grant good read:clients" + asRoot(restored));
+            assertThat(staleRead(seat.getFirst(), leaked)).isEqualTo(503);
+            assertThat(said).contains("credentials confirm");
+
+            for (String command : List.of("revoke revoked-later", "confirm")) {
+                run(new CommandLine(new CredentialsCommand()), command + asRoot(restored));
+            }
+            await(seat.getFirst(), good, 200);
+            await(seat.getFirst(), leaked, 401);
+        }
+    }
+
+    @Test
+    @Order(6)
     void aRemovedSeatTakesOnlyRoot() {
         NodeSpec removed = follower();
         String token = credentials("add stranded read:*");
@@ -193,5 +224,33 @@ class RevocationTest {
                 .changeSeats(Json.text(Records.json(Map.of("seats", staying))))
                 .join();
         await(removed, token, 503);
+    }
+
+    @Test
+    @Order(7)
+    void credentialsPastTheirLimitAreRefusedAndStopNoNode() {
+        String token = credentials("add first read:*");
+        String rights = IntStream.range(0, 256)
+                .mapToObj(grant -> "read:t" + grant + "*")
+                .collect(Collectors.joining(","));
+        for (int batch = 0; batch < 120; batch++) {
+            Steps steps = new Steps();
+            for (int row = 0; row < 100; row++) {
+                String name = "many-" + batch + "-" + row;
+                steps.put(
+                                "_credentials",
+                                Columns.with("name", name)
+                                        .and("hash", Tokens.hash(name))
+                                        .and("rights", rights))
+                        .quiet();
+            }
+            root.run(steps);
+        }
+        assertThatThrownBy(() -> credentials("add another read:*")).hasMessageContaining("bytes of credentials");
+        NodeSpec manager =
+                cluster.node(new Operator(root).lockManagerStatus().join().node());
+        await(manager, "many-0-0", 403);
+        await(manager, token, 200);
+        assertThat(cluster.handles()).hasSize(3);
     }
 }

@@ -20,6 +20,8 @@ import io.twinlog.protocol.program.Step;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Reads the table of credentials from the node's own copy, as a client inside the process. It lives on a worker's thread. A node that
@@ -32,6 +34,7 @@ public final class CredentialReader {
     /** A change may stay unread for this long, since a busy disk must not cost every client its connection. */
     public static final int GRACE_MILLIS = 3_000;
 
+    private static final Logger LOG = LoggerFactory.getLogger(CredentialReader.class);
     private static final int TIMEOUT_MILLIS = 5_000;
 
     /**
@@ -44,7 +47,7 @@ public final class CredentialReader {
     private final Worker worker;
     private final Credentials credentials;
     private final boolean isReplica;
-    private CredentialRows found = new CredentialRows();
+    private CredentialRows found;
     private @Nullable LocalCaller node;
     private long sequence;
     private int refreshesWaited;
@@ -59,6 +62,7 @@ public final class CredentialReader {
         this.worker = worker;
         this.credentials = credentials;
         this.isReplica = isReplica;
+        found = new CredentialRows(credentials::shared);
     }
 
     /** This node takes no token that was ended at or before this version. Any thread may ask. */
@@ -93,9 +97,11 @@ public final class CredentialReader {
                             ? "this node has no seat in the cluster"
                             : "the credentials have changed, and this node cannot read them");
             safeThrough = now.applied;
+            // They must be read again even if nothing changes, for the case that the node gets a seat.
+            changeRead = null;
         }
-        if (!reading || ++refreshesWaited * REFRESH_MILLIS > TIMEOUT_MILLIS) {
-            found = new CredentialRows();
+        if (reading ? ++refreshesWaited * REFRESH_MILLIS > TIMEOUT_MILLIS : !now.change.equals(changeRead)) {
+            found = new CredentialRows(credentials::shared);
             changeBeingRead = now.change;
             readPage(Map.of());
         }
@@ -108,7 +114,12 @@ public final class CredentialReader {
     private void onRead(CredentialRows rows) {
         changeRead = changeBeingRead;
         // Each change has the whole grace, or a stream of them would bar a node that keeps up.
-        unreadMillis = isBarred() && !standing.change.equals(changeRead) ? unreadMillis : 0;
+        unreadMillis = unreadMillis > GRACE_MILLIS && !standing.change.equals(changeRead) ? unreadMillis : 0;
+        if (rows.isOverfull()) {
+            LOG.error(
+                    "The credentials are past their limit of {} bytes, so the last by name do not work",
+                    CredentialRows.MOST_BYTES);
+        }
         if (rows.awaitConfirmation()) {
             credentials.bar(CredentialRows.AWAITING_CONFIRMATION);
         } else if (!isBarred()) {
@@ -130,13 +141,13 @@ public final class CredentialReader {
         if (reply instanceof Reply.Failed failed && failed.sequence() == sequence) {
             reading = false;
             if (failed.code() == ErrorCode.NO_SUCH_TABLE) {
-                onRead(new CredentialRows());
+                onRead(new CredentialRows(credentials::shared));
             }
         } else if (reply instanceof Reply.Done done
                 && done.sequence() == sequence
                 && Results.read(done.result()).getFirst() instanceof StepResult.Rows page) {
             page.rows().forEach(found::add);
-            if (page.more()) {
+            if (page.more() && !found.isOverfull()) {
                 readPage(Map.of(
                         "name",
                         new Expression.Literal(page.rows().getLast().columns().getFirst())));

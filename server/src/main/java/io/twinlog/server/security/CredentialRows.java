@@ -1,11 +1,14 @@
 package io.twinlog.server.security;
 
+import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.StoredRow;
 import io.twinlog.protocol.Value;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * Gives meaning to the rows of the table of credentials. A token that has been replaced but not yet retired has a row
@@ -19,13 +22,46 @@ public final class CredentialRows {
             "the credentials were restored from a backup, and may include some that"
                     + " were revoked since; with the root token, check them and run 'twinlog credentials confirm'";
 
+    /** Every node has all credentials on its heap. Rows past this are left out, and their tokens do not work. */
+    static final long MOST_BYTES = 32 << 20;
+
+    /** No credential is added within this much of the limit, so that those which exist can still be changed. */
+    private static final long SPARE_BYTES = 1 << 20;
+
+    /** What a node keeps for a row beside its text. */
+    private static final int ROW_BYTES = 256;
+
+    private final UnaryOperator<Credential> shared;
     private final Map<String, Credential> byName = new HashMap<>();
     private final List<Credential> accepted = new ArrayList<>();
     private boolean restored;
+    private long bytes;
+
+    /** @param shared gives an equal credential that is on the heap already, or else its argument */
+    CredentialRows(UnaryOperator<Credential> shared) {
+        this.shared = shared;
+    }
+
+    /** Throws a {@link io.twinlog.protocol.Failure} unless there is room for another beside these rows. */
+    public static void checkRoomBeside(Stream<StoredRow> rows) {
+        Failure.checkLimit(
+                rows.mapToLong(CredentialRows::weigh).sum(),
+                MOST_BYTES - SPARE_BYTES,
+                "bytes of credentials before this one");
+    }
+
+    private static long weigh(StoredRow row) {
+        return (long) ROW_BYTES + row.key().length + row.value().length;
+    }
+
+    boolean isOverfull() {
+        return bytes > MOST_BYTES;
+    }
 
     /** Takes rows in the order of their names. An administrator can write anything, and nonsense grants nothing. */
     void add(StoredRow row) {
-        List<Value> columns = row.columns();
+        bytes += weigh(row);
+        List<Value> columns = isOverfull() ? List.of() : row.columns();
         if (columns.size() >= Credential.TABLE.columns().size()
                 && columns.get(0) instanceof Value.Text(String name)
                 && columns.get(1) instanceof Value.Text(String hash)) {
@@ -42,7 +78,7 @@ public final class CredentialRows {
 
     private void addCredential(String name, String hash, String rights) {
         try {
-            Credential credential = new Credential(name, hash, Rights.parse(rights));
+            Credential credential = shared.apply(new Credential(name, hash, Rights.parse(rights)));
             byName.put(name, credential);
             accepted.add(credential);
         } catch (IllegalArgumentException nonsense) {

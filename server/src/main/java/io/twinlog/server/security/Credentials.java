@@ -47,6 +47,11 @@ public final class Credentials implements Authenticator {
         revocations.remove(access);
     }
 
+    synchronized Credential shared(Credential credential) {
+        Credential known = byHash.get(credential.hash());
+        return known != null && known.equals(credential) ? known : credential;
+    }
+
     public synchronized void replace(List<Credential> credentials) {
         stored = List.copyOf(credentials);
         barred = "";

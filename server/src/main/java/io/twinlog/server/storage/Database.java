@@ -7,14 +7,18 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.FlushOptions;
+import org.rocksdb.Range;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.SizeApproximationFlag;
+import org.rocksdb.Slice;
 import org.rocksdb.Snapshot;
 import org.rocksdb.WriteOptions;
 
@@ -237,9 +241,17 @@ final class Database implements AutoCloseable {
         }
     }
 
-    boolean holdsDroppedRows() throws IOException {
+    long fileBytesBetween(byte[] from, byte[] to) {
+        try (Slice start = new Slice(from);
+                Slice end = new Slice(to)) {
+            return rocks.getApproximateSizes(List.of(new Range(start, end)), SizeApproximationFlag.INCLUDE_FILES)[0];
+        }
+    }
+
+    /** Returns once the files hold only the newest form of each row in the range, unless there is a snapshot. */
+    void merge(byte[] from, byte[] to) throws IOException {
         try {
-            return reclaimer != null && reclaimer.hasWork();
+            Objects.requireNonNull(reclaimer).merge(from, to);
         } catch (RocksDBException e) {
             throw DamageException.from(e);
         }

@@ -68,10 +68,6 @@ final class Reclaimer implements AutoCloseable {
         }
     }
 
-    boolean hasWork() throws RocksDBException {
-        return !notes(rocks).isEmpty();
-    }
-
     /**
      * Returns once the files hold nothing of any range that was deleted before the call. It does nothing while there is a
      * snapshot, since a merge keeps the rows that the snapshot can see.
@@ -99,7 +95,7 @@ final class Reclaimer implements AutoCloseable {
         }
     }
 
-    private void merge(byte[] from, byte[] to) throws RocksDBException {
+    void merge(byte[] from, byte[] to) throws RocksDBException {
         try (CompactRangeOptions how = new CompactRangeOptions()) {
             // Otherwise a file that holds only deletes may be moved to the last level as it is.
             how.setBottommostLevelCompaction(CompactRangeOptions.BottommostLevelCompaction.kForceOptimized);

@@ -13,8 +13,12 @@ public final class Restore {
 
     private Restore() {}
 
-    /** @param progress gets the bytes of the backup read so far */
-    public static void fromBackup(Path backup, Path data, LongConsumer progress) throws IOException {
+    /**
+     * Returns whether the backup has credentials. Those may have been revoked since, so they then wait to be confirmed.
+     *
+     * @param progress gets the bytes of the backup read so far
+     */
+    public static boolean fromBackup(Path backup, Path data, LongConsumer progress) throws IOException {
         try (DataFolder folder = DataFolder.lock(data)) {
             if (!folder.restoring() && (folder.hasStore(StoreKind.LOG) || folder.hasStore(StoreKind.TABLES))) {
                 throw new IOException(data + " holds a node's data; restore into an empty folder");
@@ -28,7 +32,12 @@ public final class Restore {
             CheckpointWriter files = new CheckpointWriter(tables.newScratch());
             int level = BackupFile.read(backup, files, progress);
             tables.replaceWithCopy(files.finish());
+            boolean hasCredentials;
+            try (Database restored = open(folder, StoreKind.TABLES)) {
+                hasCredentials = new BackupTables(restored).holdCredentials();
+            }
             verifyAndMark(folder, level);
+            return hasCredentials;
         }
     }
 

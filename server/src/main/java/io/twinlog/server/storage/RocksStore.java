@@ -256,7 +256,6 @@ public final class RocksStore implements Store, AutoCloseable {
         Path made = folder.newScratch();
         Completions stretch = completions;
         onWriter(() -> slot.use(database -> {
-            boolean holdsDroppedRows = database.holdsDroppedRows();
             database.checkpoint(made);
             return () -> stretch.submit(readers, () -> {
                 try {
@@ -268,7 +267,7 @@ public final class RocksStore implements Store, AutoCloseable {
                         damaged.accept(String.valueOf(damage.getMessage()));
                     };
                 }
-                Path files = holdsDroppedRows ? folder.withoutDroppedRows(made) : made;
+                Path files = folder.withoutDroppedRows(made);
                 Checkpoint checkpoint = new FrozenFiles(files, new CheckpointReader(files), stretch);
                 return () -> done.accept(checkpoint);
             });

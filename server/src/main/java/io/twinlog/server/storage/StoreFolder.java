@@ -162,11 +162,19 @@ final class StoreFolder {
         replaceWith(copy);
     }
 
-    /** Replaces a checkpoint with one that holds no rows of dropped tables. No snapshot of the store can keep them here. */
+    /** Replaces a checkpoint with one that holds nothing of dropped tables and columns. No snapshot of the store can keep them here. */
     Path withoutDroppedRows(Path checkpoint) throws IOException {
         Path cleared = newScratch();
         try (Database copy = Database.open(checkpoint, kind, COPY_BYTES)) {
+            if (kind == StoreKind.TABLES) {
+                new BackupTables(copy).redact(Files.getFileStore(checkpoint));
+            }
             copy.reclaim();
+            copy.write(List.of(), true);
+        }
+        // The list of files names the first and last key of all that it has ever had, until the database is opened
+        // again.
+        try (Database copy = Database.open(checkpoint, kind, COPY_BYTES)) {
             copy.checkpoint(cleared);
         }
         Folders.delete(checkpoint);

@@ -1,0 +1,45 @@
+package io.twinlog.core.state;
+
+import io.twinlog.core.port.StoreKeys;
+import io.twinlog.protocol.ByteSource;
+import io.twinlog.protocol.Schema;
+import io.twinlog.protocol.StoredRow;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The epoch and the schema in a table store that no node is using, such as a backup's. */
+public final class StoredState {
+    private final List<StoredRow> rows = new ArrayList<>();
+    private final List<SchemaChange> unsettled = new ArrayList<>();
+
+    /** Takes each row under {@link StoreKeys#ENGINE}, in order, and keeps little of them. */
+    public void add(StoredRow row) {
+        int kind = new ByteSource(row.key(), 1, row.key().length - 1).readByte();
+        if (kind == DiskKeys.HEAD || kind == DiskKeys.SCHEMA || kind == DiskKeys.TABLE) {
+            rows.add(row);
+        } else if (kind == DiskKeys.OUTBOX
+                && DiskCommand.decode(row.value()) instanceof DiskCommand.Commit commit
+                && commit.schemaChange() != null) {
+            unsettled.add(commit.schemaChange());
+        }
+    }
+
+    public long epoch() {
+        return loaded().epoch();
+    }
+
+    /** With the changes of the commits that are not yet settled. */
+    public Schema schema() {
+        Schema schema = loaded().schema();
+        for (SchemaChange change : unsettled) {
+            schema = change.applyTo(schema);
+        }
+        return schema;
+    }
+
+    private DiskState loaded() {
+        DiskState state = new DiskState();
+        state.load(rows);
+        return state;
+    }
+}
