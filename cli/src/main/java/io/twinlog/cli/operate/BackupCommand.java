@@ -117,9 +117,7 @@ public final class BackupCommand implements Callable<Integer> {
     private void copy(Twinlog node, String address, long index) throws IOException {
         state = address + " is checking its tables";
         position(node);
-        Twinlog patient = node.withTimeout(Duration.ofMillis(Limits.CALL_TIMEOUT_MS));
-        long total =
-                Long.parseLong(awaitWhileAlive(node, patient.adminAsync(BackupSource.BEGIN, Long.toString(index))));
+        long total = begin(node, index);
         // The level is read after the checkpoint is made. It never falls, so it covers all that the checkpoint holds.
         int level =
                 awaitWhileAlive(node, new Operator(node).status()).features().level();
@@ -135,6 +133,22 @@ public final class BackupCommand implements Callable<Integer> {
             state = "copied %,d of %,d MiB".formatted(copied[0] >> 20, total >> 20);
             return part;
         });
+    }
+
+    /** Returns the size of the node's checkpoint. A call that reaches its time limit is made again, and the node's work goes on. */
+    private static long begin(Twinlog node, long index) throws InterruptedIOException {
+        Duration limit = Duration.ofMillis(Limits.CALL_TIMEOUT_MS);
+        while (true) {
+            long askedAt = System.nanoTime();
+            try {
+                return Long.parseLong(awaitWhileAlive(
+                        node, node.withTimeout(limit).adminAsync(BackupSource.BEGIN, Long.toString(index))));
+            } catch (TwinlogException e) {
+                if (System.nanoTime() - askedAt < limit.toNanos()) {
+                    throw e;
+                }
+            }
+        }
     }
 
     /** A node reads all its tables first, which can take minutes. One that is paused or cut off is not given as long. */

@@ -41,11 +41,16 @@ public final class BackupSource implements AdminHandler {
     /** One backup, from its request until its connection closes or the store fails. */
     private static final class Backup {
         final ClientConnection owner;
+        final long index;
         final Set<Long> unanswered = new LinkedHashSet<>();
         Store.@Nullable Checkpoint checkpoint;
 
-        Backup(ClientConnection owner) {
+        /** The last request to begin it. */
+        long begunBy;
+
+        Backup(ClientConnection owner, long index) {
             this.owner = owner;
+            this.index = index;
         }
     }
 
@@ -76,9 +81,13 @@ public final class BackupSource implements AdminHandler {
         if (backup != null && !backup.owner.equals(connection)) {
             throw ErrorCode.BAD_REQUEST.failure(status.get().node() + " is already serving a backup");
         }
+        if (backup != null && backup.index == index) {
+            join(backup, sequence);
+            return;
+        }
         end("was asked to begin again");
-        Backup begun = new Backup(connection);
-        begun.unanswered.add(sequence);
+        Backup begun = new Backup(connection, index);
+        join(begun, sequence);
         backup = begun;
         endWhenTheStoreFails();
         ifStillPossible(
@@ -86,11 +95,21 @@ public final class BackupSource implements AdminHandler {
                 index,
                 // Verifying takes long, and the tables may be replaced by older ones meanwhile, so the index is checked
                 // again.
-                () -> tables.verify(() -> ifStillPossible(begun, index, () -> checkpoint(begun, sequence))));
+                () -> tables.verify(() -> ifStillPossible(begun, index, () -> checkpoint(begun))));
     }
 
-    private void checkpoint(Backup begun, long sequence) {
-        tables.checkpointForBackup(made -> lend(made, begun, sequence), why -> {
+    /** Large tables can take longer than a call may wait, so a caller that asks again goes on waiting for the same work. */
+    private void join(Backup begun, long sequence) {
+        begun.unanswered.remove(begun.begunBy);
+        begun.unanswered.add(sequence);
+        begun.begunBy = sequence;
+        if (begun.checkpoint != null) {
+            answer(begun, sequence, Long.toString(begun.checkpoint.totalBytes()));
+        }
+    }
+
+    private void checkpoint(Backup begun) {
+        tables.checkpointForBackup(made -> lend(made, begun), why -> {
             if (begun.equals(backup)) {
                 end("has damaged tables: " + why);
             }
@@ -119,10 +138,10 @@ public final class BackupSource implements AdminHandler {
         }
     }
 
-    private void lend(Store.Checkpoint made, Backup begun, long sequence) {
+    private void lend(Store.Checkpoint made, Backup begun) {
         if (begun.equals(backup)) {
             begun.checkpoint = made;
-            answer(begun, sequence, Long.toString(made.totalBytes()));
+            answer(begun, begun.begunBy, Long.toString(made.totalBytes()));
         } else {
             made.release();
         }

@@ -43,6 +43,19 @@ class BackupSourceTest implements ClientConnection {
     }
 
     @Test
+    void aCallerThatAsksAgainWaitsForTheSameWork(@TempDir Path data) throws IOException, InterruptedException {
+        try (RocksStore tables = new RocksStore(data, StoreKind.TABLES, 16 << 20, loop::add, (_, _, _) -> {})) {
+            BackupSource source = new BackupSource(tables, this::status);
+            source.handle(this, 1, new Command.Admin(BackupSource.BEGIN, "10"));
+            source.handle(this, 2, new Command.Admin(BackupSource.BEGIN, "10"));
+            assertThat(nextReply())
+                    .isInstanceOfSatisfying(
+                            Reply.Done.class,
+                            done -> assertThat(done.sequence()).isEqualTo(2));
+        }
+    }
+
+    @Test
     void aStoreThatFailsRefusesTheBackupAtOnceAndEveryLaterOne(@TempDir Path data)
             throws IOException, InterruptedException {
         Files.createDirectories(data.resolve("tables/current"));
