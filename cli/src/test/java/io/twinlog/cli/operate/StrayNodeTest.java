@@ -13,6 +13,9 @@ import io.twinlog.server.json.Records;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -33,11 +36,19 @@ class StrayNodeTest {
                     .map(node -> new Seat(node.name(), node.name().equals("n3") ? nowhere : node.seat()))
                     .toList();
             Operator throughFirst = new Operator(db.onNode(cluster.node("n1").seat()));
+            // The order never finishes, since nothing arrives there. It is refused while the old node is still heard.
+            AtomicReference<CompletableFuture<?>> order =
+                    new AtomicReference<>(CompletableFuture.completedFuture(true));
+            String json = Json.text(Records.json(Map.of("seats", seats)));
             assertThat(Waiting.until(
-                            () -> throughFirst
-                                    .changeSeats(Json.text(Records.json(Map.of("seats", seats))))
-                                    .handle((_, stillHeard) -> stillHeard == null)
-                                    .join(),
+                            () -> {
+                                order.updateAndGet(last -> last.isDone() ? throughFirst.changeSeats(json) : last);
+                                return Stream.of("n1", "n2")
+                                        .allMatch(node -> cluster.status(node)
+                                                .filter(status ->
+                                                        status.toString().contains(nowhere))
+                                                .isPresent());
+                            },
                             Fixtures.PATIENCE))
                     .isTrue();
             cluster.start("n3");

@@ -88,4 +88,21 @@ class ReopeningTest {
             assertThat(data).isEmptyDirectory();
         }
     }
+
+    /** A disk that is given no entries tries itself with one. */
+    @Test
+    void anEmptyWriteShowsAFullDiskAndHarmsNothing() throws IOException {
+        try (DrivenStore log = new DrivenStore(data, StoreKind.LOG)) {
+            log.write(new WriteBatch(), true);
+            log.put("synced", "1", true);
+            log.write(new WriteBatch(), true);
+            log.put("later", "2", true);
+            try (RefusedWrites _ = new RefusedWrites()) {
+                log.store.write(new WriteBatch(), true, () -> {});
+                assertThat(log.awaitFault()).isEqualTo(Store.Fault.WRITE_FAILED);
+            }
+            log.awaitDone(log.store::reopen);
+            assertThat(log.get("later")).contains("2");
+        }
+    }
 }

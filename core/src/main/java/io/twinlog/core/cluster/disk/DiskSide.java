@@ -1,6 +1,7 @@
 package io.twinlog.core.cluster.disk;
 
 import io.twinlog.core.cluster.DiskMachine;
+import io.twinlog.core.cluster.ForeignFolderException;
 import io.twinlog.core.cluster.membership.Context;
 import io.twinlog.core.cluster.membership.Peer;
 import io.twinlog.core.cluster.membership.Peers;
@@ -173,6 +174,8 @@ public final class DiskSide {
     public void distrust(String reason) {
         if (member != null) {
             condemnedDisk = member.group.raft.self().id();
+            // If neither store takes the note, the next process at least takes the disk for an old copy.
+            trust.tally.condemn(Objects.requireNonNull(identity));
             byte[] verdict = new ByteSink().writeLong(condemnedDisk).toByteArray();
             context.ports.logStore().write(new WriteBatch().put(LogKeys.CONDEMNED, verdict), true, () -> {});
             context.ports.tableStore().write(new WriteBatch().put(DiskTables.CONDEMNED, verdict), true, () -> {});
@@ -328,6 +331,11 @@ public final class DiskSide {
         }
         if (loaded.restoredLevel() != 0) {
             context.levels.adoptStored(loaded.restoredLevel());
+            if (charter != null && context.settings.seats().size() > 1) {
+                // Two survivors may end at the same index with different rows, and would pass for one backup.
+                throw new ForeignFolderException(
+                        "its data folder was marked by twinlog recover. Start it with only itself in --seats");
+            }
             if (charter != null && !loaded.entries().isEmpty()) {
                 // A lone survivor cannot know which of its last entries were acknowledged, so it applies them all.
                 replay(loaded, charter);

@@ -20,6 +20,7 @@ import io.twinlog.core.port.NodeLog;
 import io.twinlog.raft.Configuration;
 import io.twinlog.raft.Member;
 import io.twinlog.raft.Position;
+import io.twinlog.raft.RaftLog;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -119,6 +120,15 @@ final class Steward {
             return waiting(order, "the two groups are changing their voters");
         }
         if (current.equals(wanted)) {
+            List<String> arriving = roster.moved().stream()
+                    .filter(seat ->
+                            order.from().equals(wanted) && order.seats().contains(seat) && !hasArrived(seat, disk))
+                    .map(Seat::name)
+                    .toList();
+            if (!arriving.isEmpty()) {
+                return waiting(
+                        order, String.join(", ", arriving) + " must be running at the new address, and caught up");
+            }
             return finished(order, true, "the seats are " + String.join(", ", current));
         }
         peers.invite(wanted);
@@ -171,6 +181,20 @@ final class Steward {
                         order,
                         false,
                         seat.name() + " still runs at " + answeringAs + ": stop it first, or use a new name");
+    }
+
+    /** Whether a node at a seat's new address has had both its votes, even if it is away now. */
+    private boolean hasArrived(Seat seat, DiskMember disk) {
+        if (seat.name().equals(context.name())) {
+            return true;
+        }
+        Peer peer = peers.get(seat.name());
+        RaftLog log = disk.group.raft.log();
+        return peer.lastBeacon() != null
+                && ownAddress(peer).equals(seat.address())
+                && peer.up()
+                && log.configurationSettled()
+                && log.configuration().contains(peer.disk());
     }
 
     private static String ownAddress(Peer peer) {

@@ -561,6 +561,8 @@ class DisksTest {
         all.nodes.forEach(ToyNode::kill);
         if (fromBackup) {
             node.wipe();
+        } else {
+            ToyCluster.configure(node, List.of(node));
         }
         writeWithATool(all, node, RestoreMark.batch(fromBackup ? FeatureLevel.HIGHEST : FeatureLevel.LOWEST));
         node.start();

@@ -2,9 +2,14 @@ package io.twinlog.simulation.cluster;
 
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twinlog.core.cluster.ClusterSettings;
+import io.twinlog.core.cluster.disk.RestoreMark;
+import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.simulation.world.Disk;
+import io.twinlog.simulation.world.DiskStore;
+import io.twinlog.simulation.world.Task;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -137,12 +142,12 @@ class FailingDisksTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"both refuse", "the log hangs", "the tables hang"})
+    @ValueSource(strings = {"both refuse", "both refuse until a restart", "the log hangs", "the tables hang"})
     void aDiskThatWasFoundToDifferDoesNotForgetIt(String trouble) {
         ToyCluster all = ToyCluster.running(1, 3);
         ToyNode node = all.followers().getFirst();
         List<Disk> disks = List.of(node.logDisk, node.tableDisk);
-        boolean refusing = trouble.equals("both refuse");
+        boolean refusing = trouble.startsWith("both refuse");
         disks.forEach(disk -> disk.setFull(refusing));
         if (!refusing) {
             disks.get(trouble.equals("the log hangs") ? 0 : 1).hang(2 * SECOND, false);
@@ -150,11 +155,14 @@ class FailingDisksTest {
         node.task.deliver(() -> node.cluster.rebuildDisk("it differs"));
         all.world.runFor(SECOND);
         disks.forEach(disk -> disk.setFull(false));
-        if (!refusing) {
+        if (!trouble.equals("both refuse")) {
             node.restart();
         }
         all.expectAgreement(all.nodes);
-        assertThat(node.tableDisk.kept()).hasSize(1);
+        assertThat(all.logged("gives up its vote")).isPositive();
+        if (!trouble.endsWith("restart")) {
+            assertThat(node.tableDisk.kept()).hasSize(1);
+        }
     }
 
     @Test
@@ -169,5 +177,19 @@ class FailingDisksTest {
         away.start();
         all.await("a spare node", () -> leader.cluster.status().mayLoseOne(), 60 * SECOND);
         assertThat(away.cluster.status().disk().appliedIndex()).isGreaterThanOrEqualTo(missed);
+    }
+
+    /** After a fork, two survivors may end at the same index with different rows. */
+    @Test
+    void aRecoveredFolderFoundsNoClusterWithOthers() {
+        ToyCluster all = ToyCluster.running(1, 3);
+        all.nodes.forEach(ToyNode::kill);
+        ToyNode survivor = all.nodes.getFirst();
+        Task tool = survivor.host.spawn();
+        new DiskStore(all.world, tool, survivor.logDisk)
+                .write(RestoreMark.batch(FeatureLevel.LOWEST), true, tool::kill);
+        all.world.runFor(SECOND);
+        survivor.start();
+        assertThatThrownBy(() -> all.world.runFor(SECOND)).hasStackTraceContaining("with only itself in --seats");
     }
 }

@@ -85,4 +85,26 @@ class SeatOrdersTest {
         assertThat(result.done()).isFalse();
         assertThat(result.message()).contains("n3, n4, n5");
     }
+
+    @Test
+    void aMoveIsDoneOnlyOnceTheNodeAtTheNewAddressVotes() {
+        ToyCluster all = ToyCluster.running(1, 3);
+        all.nodes.removeLast().cutPower();
+        all.world.runFor(5 * SECOND);
+        ToyNode first = all.nodes.getFirst();
+        ToyNode moved = new ToyNode(all, "elsewhere");
+        List<Seat> seats = List.of(first.seat(), all.nodes.getLast().seat(), new Seat("n3", moved.host.address()));
+        moved.settings = ClusterSettings.defaults("n3", seats);
+        all.world.after(10 * SECOND, moved::start);
+
+        assertThat(all.order(done -> first.cluster.changeSeats(seats, done), first)
+                        .done())
+                .isTrue();
+
+        assertThat(moved.running()).isTrue();
+        all.nodes.removeLast().cutPower();
+        all.nodes.add(moved);
+        all.expectAgreement(all.nodes);
+        assertThat(first.epoch()).isOne();
+    }
 }
