@@ -10,7 +10,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.jctools.queues.atomic.MpscUnboundedAtomicArrayQueue;
+import org.jctools.queues.MpscUnboundedArrayQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +22,7 @@ final class Post {
     private static final int TASKS_PER_PASS = 4096;
 
     final AtomicInteger connections = new AtomicInteger();
-    private final Queue<Runnable> tasks = new MpscUnboundedAtomicArrayQueue<>(256);
+    private final Queue<Runnable> tasks = new MpscUnboundedArrayQueue<>(256);
     private final Set<Channel> channels = new LinkedHashSet<>();
     private @Nullable Worker worker;
     private volatile Host host;

@@ -1,0 +1,26 @@
+package io.twinlog.cli.operate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinlog.bugs.KnownBug;
+import io.twinlog.launcher.LocalCluster;
+import io.twinlog.launcher.NodeSpec;
+import io.twinlog.launcher.Waiting;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class UnsafeDeniedTest {
+    @Test
+    @KnownBug(journal = "o9-node-needs-unsafe", failsWith = "sun.misc.Unsafe")
+    void aNodeStartsWhereUnsafeIsDenied(@TempDir Path folder) {
+        NodeSpec node = NodeSpec.onLoopback(1).getFirst().withJvmFlags(List.of("--sun-misc-unsafe-memory-access=deny"));
+        try (LocalCluster cluster = LocalCluster.create(folder, List.of(node))) {
+            cluster.start();
+            var _ = Waiting.until(() -> cluster.handles().isEmpty() || cluster.isReady("n1"), Fixtures.PATIENCE);
+            assertThat(cluster.logFile("n1")).content().doesNotContain("sun.misc.Unsafe");
+            assertThat(cluster.isReady("n1")).isTrue();
+        }
+    }
+}
