@@ -6,6 +6,7 @@ import io.twinlog.core.disk.DiskReader;
 import io.twinlog.core.disk.Found;
 import io.twinlog.core.disk.Wanted;
 import io.twinlog.core.engine.Engine;
+import io.twinlog.core.manager.Link;
 import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.core.state.MemoryState;
 import io.twinlog.core.worker.Desk;
@@ -51,9 +52,8 @@ final class FrontDesk implements Desk {
         int version = Math.min(hello.highestVersion(), highestVersion());
         long clusterId = cluster.clusterId();
         String problem = "";
-        if (version < Math.max(hello.lowestVersion(), Wire.LOWEST_VERSION)) {
-            problem = "speaks protocol versions %d to %d, and the client %d to %d"
-                    .formatted(Wire.LOWEST_VERSION, highestVersion(), hello.lowestVersion(), hello.highestVersion());
+        if (version < Math.max(hello.lowestVersion(), lowestVersion())) {
+            problem = noCommonVersion(hello.lowestVersion(), hello.highestVersion());
         } else if (hello.clusterId() != 0 && clusterId != 0 && hello.clusterId() != clusterId) {
             problem = "belongs to cluster %016x, and the client to %016x".formatted(clusterId, hello.clusterId());
         }
@@ -61,14 +61,37 @@ final class FrontDesk implements Desk {
             welcome(connection, version);
             engine.onWelcomed(connection, hello.highestVersion());
         } else {
-            connection.send(new Reply.Rejected(ErrorCode.INCOMPATIBLE, "node " + cluster.name() + " " + problem));
-            connection.close();
+            reject(connection, problem);
         }
+    }
+
+    private String noCommonVersion(int clientsLowest, int clientsHighest) {
+        return "speaks protocol versions %d to %d, and the client %d to %d%s"
+                .formatted(
+                        lowestVersion(),
+                        highestVersion(),
+                        clientsLowest,
+                        clientsHighest,
+                        clientsHighest < lowestVersion() ? "; upgrade the client" : "");
+    }
+
+    private void reject(ClientConnection connection, String problem) {
+        connection.send(new Reply.Rejected(ErrorCode.INCOMPATIBLE, "node " + cluster.name() + " " + problem));
+        connection.close();
+    }
+
+    /** A client of version 2 would misread a table whose columns have changed, and mark a backup with too low a level. */
+    private int lowestVersion() {
+        return Math.min(highestVersion(), Wire.CHECKS_VERSION);
     }
 
     /** A call may be sent again to any later lock manager, so clients may use only what every seat understands. */
     private int highestVersion() {
-        return cluster.featureLevel() >= FeatureLevel.RELEASE_0_4 ? Wire.HIGHEST_VERSION : Wire.LOWEST_VERSION;
+        return switch (cluster.featureLevel()) {
+            case FeatureLevel.RELEASE_0_3 -> Wire.LOWEST_VERSION;
+            case FeatureLevel.RELEASE_0_4 -> Wire.CHECKS_VERSION;
+            default -> Wire.HIGHEST_VERSION;
+        };
     }
 
     private void welcome(ClientConnection connection, int version) {
@@ -80,8 +103,13 @@ final class FrontDesk implements Desk {
         if (announcedRoster != cluster.rosterRevision() || announcedVersion != highestVersion()) {
             announcedRoster = cluster.rosterRevision();
             announcedVersion = highestVersion();
-            engine.links()
-                    .forEach(link -> welcome(link.connection(), Math.min(link.protocolVersion(), announcedVersion)));
+            for (Link link : List.copyOf(engine.links())) {
+                if (link.protocolVersion() < lowestVersion()) {
+                    reject(link.connection(), noCommonVersion(Wire.LOWEST_VERSION, link.protocolVersion()));
+                } else {
+                    welcome(link.connection(), Math.min(link.protocolVersion(), announcedVersion));
+                }
+            }
         }
     }
 

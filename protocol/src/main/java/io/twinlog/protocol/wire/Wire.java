@@ -20,7 +20,7 @@ public final class Wire {
      * Each side sends only what the version in the welcome allows. Whatever a version adds has a tag of its own, so
      * that reading a message does not depend on the version.
      */
-    public static final int HIGHEST_VERSION = 3;
+    public static final int HIGHEST_VERSION = 4;
 
     /** The first version whose programs may have checks. A node names it only once every node of its cluster speaks it. */
     public static final int CHECKS_VERSION = 3;

@@ -1,6 +1,7 @@
 package io.twinlog.simulation.engine;
 
 import static io.twinlog.client.Columns.with;
+import static io.twinlog.client.TableBuilder.diskTable;
 import static io.twinlog.client.Terms.arg;
 import static io.twinlog.client.Terms.value;
 import static io.twinlog.protocol.ColumnType.INT64;
@@ -11,6 +12,7 @@ import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Arguments;
 import io.twinlog.client.Mirror;
 import io.twinlog.client.Prepared;
@@ -29,6 +31,7 @@ import io.twinlog.protocol.TableDefinition;
 import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Version;
 import io.twinlog.simulation.SimulatedNode;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -215,22 +218,64 @@ class ChangeTableTest extends EngineScenario {
     }
 
     @Test
-    void anAnswerThatWasLostWhileANameMovedIsNotReadWithTheWrongNames() {
+    void anAnswerThatWasLostWhileANameMovedHasTheNamesOfItsTime() {
         putOneAndAHundredCents();
-        Steps steps = new Steps();
-        RowStep old = steps.put(MEMORY, row("a", 2));
-        stallReplies(FOR_EVER);
-        CompletableFuture<Result> call = db.runAsync(steps);
-        cluster.runFor(MILLISECOND);
-        process().task().pause();
-        giveCentsTheNameOfCount(cluster.connect());
-        process().openSockets().forEach(socket -> socket.sever(0));
-        process().task().resume();
+        Row row = lostAnswer(MEMORY, () -> giveCentsTheNameOfCount(cluster.connect()));
+        assertThat(row.getLong("count")).isOne();
+        assertThat(row.getLong("cents")).isEqualTo(100);
+    }
 
-        Row row = await(call).row(old).orElseThrow();
+    @Test
+    void anAnswerThatWasLostWhileItsTableCameAndWentCanBeRead() {
+        Twinlog other = cluster.connect();
+        process().openSockets().forEach(socket -> socket.stall(300 * MILLISECOND));
+        Row row = lostAnswer("late", () -> {
+            await(other.tables().createAsync(counters(diskTable("late")).build()));
+            await(increment(other, "a", "late"));
+            cluster.runFor(300 * MILLISECOND);
+            await(other.tables().dropAsync("late"));
+            cluster.runFor(SECOND);
+        });
+        assertThat(row.getLong("count")).isOne();
+    }
+
+    @Test
+    void aLostAnswerWhoseNamesNoNodeRemembersIsNotReadWithTheWrongOnes() {
+        Row row = answerLostOverARenameAndAReset();
         assertThatThrownBy(() -> row.getLong("count"))
                 .isInstanceOf(IllegalStateException.class)
                 .hasMessageContainingAll("the call succeeded", "count");
+    }
+
+    @Test
+    @KnownBug(journal = "s9-a-lost-answer-is-unreadable", failsWith = "its rows cannot be read")
+    void aLostAnswerKeepsItsNamesOverAReset() {
+        assertThat(answerLostOverARenameAndAReset().getLong("count")).isOne();
+    }
+
+    private Row answerLostOverARenameAndAReset() {
+        await(increment(db, "a", DISK));
+        return lostAnswer(DISK, () -> {
+            await(cluster.connect()
+                    .tables()
+                    .changeAsync(DISK, NONE.rename("count", "data").rename("data", "count")));
+            reset();
+        });
+    }
+
+    /** The row that a put replaced. Its client gets the answer only after the other things have happened. */
+    private Row lostAnswer(String table, Runnable meanwhile) {
+        Steps steps = new Steps();
+        RowStep old = steps.put(table, row("a", 2));
+        stallReplies(FOR_EVER);
+        CompletableFuture<Result> call = db.withTimeout(Duration.ofMinutes(1)).runAsync(steps);
+        cluster.runFor(MILLISECOND);
+        process().task().pause();
+        cluster.runFor(50 * MILLISECOND);
+        meanwhile.run();
+        process().openSockets().forEach(socket -> socket.sever(0));
+        process().task().resume();
+        return await(call).row(old).orElseThrow();
     }
 
     @Test
@@ -261,5 +306,21 @@ class ChangeTableTest extends EngineScenario {
 
         assertThat(get(DISK, "a").getLong("old")).isEqualTo(5);
         assertThat(get(DISK, "a").isNull("count")).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {MEMORY, DISK})
+    void anAddThatMakesItsRowStartsFromTheDefault(String table) {
+        run(steps -> steps.put(table, id("old")));
+        await(change(table, ADD_TIER));
+        run(steps -> {
+            steps.add(table, id("old"), "tier", value(-1));
+            RowStep made = steps.add(table, id("new"), "tier", value(-1));
+            steps.put(table, id("later").and("tier", made.column("tier")));
+        });
+
+        assertThat(get(table, "old").getLong("tier")).isEqualTo(6);
+        assertThat(get(table, "new").getLong("tier")).isEqualTo(6);
+        assertThat(get(table, "later").isNull("tier")).isTrue();
     }
 }

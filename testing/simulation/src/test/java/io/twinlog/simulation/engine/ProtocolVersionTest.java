@@ -12,15 +12,15 @@ import io.twinlog.protocol.Request;
 import io.twinlog.protocol.wire.ReplyCodec;
 import io.twinlog.simulation.SimulatedNode;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A client is sent nothing that its version of the protocol lacks. */
 class ProtocolVersionTest extends EngineScenario {
     @ParameterizedTest
-    @CsvSource({"2, 11", "3, 11"})
-    void aWatchedDeleteComesInTheFormThatWasAgreed(int version, byte tag) {
+    @CsvSource({"3, 11, 0", "4, 11, 1"})
+    void aWatchedDeleteComesInTheFormThatWasAgreed(int version, byte tag, int tables) {
         await(increment(db, "a", MEMORY));
 
         SimulatedNode node = follower();
@@ -38,16 +38,19 @@ class ProtocolVersionTest extends EngineScenario {
                 .map(ProtocolVersionTest::tagOf)
                 .containsExactly(tag);
         assertThat(client.all(Reply.Clock.class)).isNotEmpty();
+        assertThat(client.all(Reply.WatchedTable.class)).hasSize(tables);
     }
 
-    @Test
-    void aClientOfVersion1IsRefusedAndToldWhy() {
-        RawSession client = new RawSession(cluster, follower(), 1, Access.OPEN);
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aClientThatKnowsNoChangedTablesIsRefusedAndToldWhy(int version) {
+        RawSession client = new RawSession(cluster, follower(), version, Access.OPEN);
         cluster.runFor(SECOND);
 
         assertThat(client.replies).singleElement().isInstanceOfSatisfying(Reply.Rejected.class, rejected -> {
             assertThat(rejected.code()).isEqualTo(ErrorCode.INCOMPATIBLE);
-            assertThat(rejected.message()).contains("versions 2 to 3", "the client 1 to 1");
+            assertThat(rejected.message())
+                    .contains("versions 3 to 4", "the client 1 to " + version, "upgrade the client");
         });
     }
 

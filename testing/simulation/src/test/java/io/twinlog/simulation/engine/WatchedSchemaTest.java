@@ -1,0 +1,94 @@
+package io.twinlog.simulation.engine;
+
+import static io.twinlog.client.TableBuilder.diskTable;
+import static io.twinlog.protocol.ColumnType.INT64;
+import static io.twinlog.simulation.world.Time.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinlog.client.Row;
+import io.twinlog.client.WatchEvent;
+import io.twinlog.protocol.TableChange;
+import io.twinlog.protocol.Version;
+import io.twinlog.simulation.SimulatedClient;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A watch that is behind gets a table's changes as they were made, whatever has become of the table since. */
+class WatchedSchemaTest extends EngineScenario {
+    private final List<String> heard = new ArrayList<>();
+
+    private void hear(WatchEvent event) {
+        if (event instanceof WatchEvent.Changes batch) {
+            batch.changes().forEach(change -> heard.add(describe(change.row())));
+        } else {
+            heard.add(event.getClass().getSimpleName());
+        }
+    }
+
+    private static String describe(Row row) {
+        return row.table().definition().columns().stream()
+                .filter(column -> column.type() == INT64)
+                .map(column -> column.name() + "=" + row.getLong(column.name()))
+                .collect(Collectors.joining(" "));
+    }
+
+    private void change(String table, TableChange change) {
+        await(db.tables().changeAsync(table, change));
+    }
+
+    private void watchFromAnotherProcess(Runnable whileCutOff) {
+        await(cluster.connect().watchAsync(DISK, List.of(), null, this::hear));
+        SimulatedClient watcher = cluster.clients().getLast();
+        cluster.nodes().forEach(node -> cluster.network().cut(watcher.task().host(), node.host()));
+        cluster.runFor(5 * SECOND);
+        whileCutOff.run();
+        cluster.heal();
+        cluster.await("the watch ends", () -> heard.contains("Ended"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aWatchThatResumesAfterADropGetsTheLastChanges(boolean madeAgain) {
+        watchFromAnotherProcess(() -> {
+            await(increment(db, "a", DISK));
+            await(db.tables().dropAsync(DISK));
+            if (madeAgain) {
+                create(counters(diskTable(DISK)));
+                run(steps -> steps.put(DISK, row("a", 9)));
+            }
+        });
+        assertThat(heard).containsExactly("count=1", "Ended");
+    }
+
+    @Test
+    void ifNoNodeRemembersTheTableItReportsAGapFirst() {
+        watchFromAnotherProcess(() -> {
+            await(increment(db, "a", DISK));
+            await(db.tables().dropAsync(DISK));
+            reset();
+        });
+        assertThat(heard).containsExactly("Gap", "Ended");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"in_memory, true", "in_memory, false", "on_disk, true", "on_disk, false"})
+    void eachChangeHasTheNamesOfItsTime(String table, boolean onManager) {
+        change(table, TableChange.NONE.add("other", INT64).add("brief", INT64));
+        Version start = run(_ -> {}).version();
+        run(steps -> steps.put(table, row("a", 1).and("other", 2).and("brief", 0)));
+        change(table, TableChange.NONE.rename("count", "other").rename("other", "count"));
+        run(steps -> steps.put(table, row("b", 3).and("other", 4).and("brief", 0)));
+        change(table, TableChange.NONE.drop("brief").rename("count", "last"));
+
+        await(on(onManager ? manager() : follower()).watchAsync(table, List.of(), start, this::hear));
+        run(steps -> steps.put(table, id("c").and("other", 5).and("last", 6)));
+        cluster.runFor(SECOND);
+
+        assertThat(heard).containsExactly("count=1 other=2", "other=4 count=3", "other=5 last=6");
+    }
+}
