@@ -29,6 +29,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -252,5 +253,22 @@ class RevocationTest {
         await(manager, "many-0-0", 403);
         await(manager, token, 200);
         assertThat(cluster.handles()).hasSize(3);
+    }
+
+    @Test
+    @Order(8)
+    void aNodeThatHasNotReadTheCredentialsStillTellsAScraperWhomItAwaits() {
+        cluster.kill("n1", "n2", "n3");
+        cluster.start("n1");
+        HttpRequest scrape = HttpRequest.newBuilder(
+                        URI.create("http://" + cluster.node("n1").http() + "/metrics"))
+                .header("Authorization", "Bearer " + Tokens.generate())
+                .build();
+        Supplier<String> metrics = () -> http.sendAsync(scrape, HttpResponse.BodyHandlers.ofString())
+                .handle((response, _) -> response == null ? "" : response.body())
+                .join();
+        assertThat(Waiting.until(() -> metrics.get().contains("twinlog_awaited_seat{"), PATIENCE))
+                .isTrue();
+        assertThat(metrics.get()).contains("twinlog_ready 0").doesNotContain("twinlog_table");
     }
 }

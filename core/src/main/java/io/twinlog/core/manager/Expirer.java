@@ -7,7 +7,6 @@ import io.twinlog.core.transactions.ExpireRows;
 import io.twinlog.core.transactions.SchemaChanges;
 import io.twinlog.core.worker.OwnCalls;
 import io.twinlog.protocol.ByteSink;
-import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.KeyedRequests;
 import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.Table;
@@ -23,22 +22,12 @@ final class Expirer {
     /** Rows go this much late, which covers {@link TimeKeeper#TOLERANCE_MILLIS} and the time that a write takes to commit. */
     private static final long MARGIN_MILLIS = 150;
 
-    /** Short enough for a worker that its other calls hardly notice. */
-    private static final int MEMORY_ROWS = 256;
-
-    /** Enough to keep the worker busy while the earlier ones commit. */
-    private static final int MEMORY_IN_FLIGHT = 24;
-
-    /** A disk commit keeps its rows locked until it is published, so a second would only wait for it. */
-    private static final int DISK_ROWS = 2048;
-
     private final EngineContext context;
     private final TimeKeeper time;
     private final Sequencer sequencer;
     private final OwnCalls ownCalls;
     private final ExpiryClock clock;
-    /** A table has a sweep here for as long as any of its transactions is in flight. */
-    private final Map<Integer, Sweep> sweeps = new HashMap<>();
+    private final Map<Integer, ExpirySweep> sweeps = new HashMap<>();
 
     private long nextNanos;
     private boolean hasNoted;
@@ -75,6 +64,7 @@ final class Expirer {
         if (nowNanos >= nextNanos) {
             nextNanos = nowNanos + PERIOD_NANOS;
             noteTime();
+            sweeps.keySet().removeIf(id -> context.memory().schema().withId(id) == null);
             clock.tables().forEach(this::tend);
         }
         return nextNanos - nowNanos;
@@ -96,10 +86,10 @@ final class Expirer {
                 && Math.abs(table.clockLeadMillis() - clockLeadMillis()) > TimeKeeper.TOLERANCE_MILLIS) {
             setClockLead(table.id());
         }
-        if (!sweeps.containsKey(table.id()) && !isSpared(table)) {
-            Sweep sweep = new Sweep(table);
-            sweeps.put(table.id(), sweep);
-            sweep.send();
+        if (!isSpared(table)) {
+            sweeps.computeIfAbsent(
+                            table.id(), _ -> new ExpirySweep(table, ownCalls, () -> clock.nowMillis() - MARGIN_MILLIS))
+                    .tend();
         }
     }
 
@@ -120,38 +110,5 @@ final class Expirer {
             changingSchema = false;
             context.memory().awaitingExpiry().remove(tableId);
         });
-    }
-
-    private final class Sweep {
-        private final Table table;
-        private final boolean onDisk;
-        private int inFlight;
-        /** Its first try is small, and it is small again after rows that were too large together. */
-        private int rows = 32;
-
-        Sweep(Table table) {
-            this.table = table;
-            this.onDisk = TableRef.of(table).onDisk();
-        }
-
-        void send() {
-            ExpireRows page = new ExpireRows(table, clock.nowMillis() - MARGIN_MILLIS, rows);
-            inFlight++;
-            ownCalls.run(page, failure -> {
-                inFlight--;
-                if (failure.isEmpty() && page.hasMore()) {
-                    rows = Math.min(4 * rows, onDisk ? DISK_ROWS : MEMORY_ROWS);
-                    while (inFlight < (onDisk ? 1 : MEMORY_IN_FLIGHT)) {
-                        send();
-                    }
-                } else if (failure.isPresent() && failure.get().code() == ErrorCode.TOO_LARGE && rows > 1) {
-                    rows = Math.max(1, rows / 8);
-                    send();
-                }
-                if (inFlight == 0) {
-                    sweeps.remove(table.id());
-                }
-            });
-        }
     }
 }

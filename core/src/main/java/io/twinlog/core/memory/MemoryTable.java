@@ -63,6 +63,11 @@ public final class MemoryTable {
         return retired ? 0 : set.total(owner, Tallies.ROWS);
     }
 
+    /** Any thread may ask. It is exact while nobody writes. */
+    public long usedBytes() {
+        return retired ? 0 : set.total(owner, Tallies.BYTES);
+    }
+
     /** The wrapping sum of the {@link RowHash} of every row. It is exact while nobody writes. */
     public long checksum() {
         return retired ? 0 : set.total(owner, Tallies.CHECKSUM);

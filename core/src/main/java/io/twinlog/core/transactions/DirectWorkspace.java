@@ -118,6 +118,13 @@ public final class DirectWorkspace extends WritingWorkspace {
         countWrite(index, entry.size(), added ? entryLength : Writes.NONE, added ? Writes.NONE : entryLength);
     }
 
+    /** Only a hint, since the row is not latched. */
+    boolean seemsLocked(TableRef table, byte[] key, int keyLength) {
+        LockOwner holder = probe.holderOf(table.id(), key, keyLength);
+        locksSearched += probe.searched();
+        return holder != null;
+    }
+
     private void checkUnlocked(TableRef table, byte[] key, int keyLength) {
         LockTable.checkSearch(locksSearched);
         LockOwner holder = probe.holderOf(table.id(), key, keyLength);

@@ -3,31 +3,53 @@ package io.twinlog.core.transactions;
 import io.twinlog.core.memory.RowKey;
 import io.twinlog.core.state.IndexedColumns;
 import io.twinlog.core.state.TableRef;
+import io.twinlog.core.state.Writes;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.Index;
 import io.twinlog.protocol.Keys;
+import io.twinlog.protocol.StoredRow;
 import io.twinlog.protocol.Table;
 import io.twinlog.protocol.Value;
+import io.twinlog.protocol.Values;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** Deletes some of a table's rows whose time is up, the earliest first. */
-public final class ExpireRows implements Operation {
+/** Finds and deletes some of a table's rows whose time is up, the earliest first. It says afterwards what its last run met. */
+public final class ExpireRows {
+    /** So many disk commits that delete a table's rows can be on their way together, each in a lane of its own. */
+    public static final int DISK_LANES = 9;
+
+    /**
+     * The notes by which a watch knows an expiry. A disk commit keeps its note locked until it is published, so each lane has one, and the
+     * memory tables have the first.
+     */
+    public static final List<byte[]> NOTES = IntStream.rangeClosed(1, 1 + DISK_LANES)
+            .mapToObj(number -> Keys.encode(List.of(Value.of(-1), Value.of(number))))
+            .toList();
+
     private static final int MOST_BYTES = 1 << 20;
-    private static final byte[] MEMORY_NOTE = Keys.encode(List.of(Value.of(-1), Value.of(1)));
-    private static final byte[] DISK_NOTE = Keys.encode(List.of(Value.of(-1), Value.of(2)));
 
-    /** The notes by which a watch knows an expiry. There are two, so that the memory tables never wait for a disk. */
-    public static final List<byte[]> NOTES = List.of(MEMORY_NOTE, DISK_NOTE);
+    /** A search ends once it has passed over this many locked rows. */
+    private static final int MOST_PASSED = 4096;
+
+    private static final int MOST_LOCKED_KEPT = 32;
 
     private final Table found;
     private final long dueMillis;
-    private final int mostRows;
+    private final List<byte[]> listed = new ArrayList<>();
+    private final List<byte[]> locked = new ArrayList<>();
+    private final ByteSink lastEntry = new ByteSink(0);
+    private final ByteSink rowKey = new ByteSink(0);
+    private int passed;
+    private long keyBytes;
     private boolean more;
 
-    public ExpireRows(Table table, long dueMillis, int mostRows) {
+    public ExpireRows(Table table, long dueMillis) {
         this.found = table;
         this.dueMillis = dueMillis;
-        this.mostRows = mostRows;
     }
 
     /** It is always of one size, so a note that exists can be written even when the memory tables are full. */
@@ -35,51 +57,132 @@ public final class ExpireRows implements Operation {
         return new ByteSink().writeByte(0).writeLong(millis).toByteArray();
     }
 
-    /** Whether the last run left some rows that are due. */
+    /** Whether the last run left some rows that it could have gone on to. */
     public boolean hasMore() {
         return more;
     }
 
-    @Override
-    public void run(Workspace workspace, ByteSink result) {
+    public List<byte[]> listed() {
+        return listed;
+    }
+
+    /** The keys of the first rows that were passed over, because a transaction has them locked. */
+    public List<byte[]> locked() {
+        return locked;
+    }
+
+    /** Where the next listing goes on. */
+    public byte[] end() {
+        return Keys.successor(lastEntry.toByteArray());
+    }
+
+    /** For a memory table, whose rows are found and deleted in one step. */
+    public Operation findAndDelete(int mostRows) {
+        return (workspace, _) -> {
+            Table table = begin(workspace);
+            if (table != null) {
+                KeyList keys = findDue(workspace, table, new byte[0], mostRows);
+                more &= keys.size() > 0;
+                delete(workspace, table, keys, false, NOTES.getFirst());
+            }
+        };
+    }
+
+    /** Only reads, and so takes no lock on the index, which would keep the deletes of one table from being on their way together. */
+    public Operation list(byte[] from, int mostRows) {
+        return (workspace, _) -> {
+            Table table = begin(workspace);
+            KeyList keys = table == null ? new KeyList() : findDue(workspace, table, from, mostRows);
+            for (int key = 0; key < keys.size(); key++) {
+                listed.add(keys.get(key).toByteArray());
+            }
+        };
+    }
+
+    /** Deletes those of these rows that are still due, and waits for any locks on them. */
+    public Operation delete(List<byte[]> rowKeys, int lane) {
+        return (workspace, _) -> {
+            Table table = begin(workspace);
+            if (table != null) {
+                KeyList keys = workspace.foundKeys;
+                keys.clear();
+                rowKeys.forEach(key -> keys.add(key, 0, key.length));
+                delete(
+                        workspace,
+                        table,
+                        keys,
+                        true,
+                        NOTES.get(TableRef.of(table).onDisk() ? 1 + lane : 0));
+            }
+        };
+    }
+
+    /** Returns null if the table has been dropped. */
+    private @Nullable Table begin(Workspace workspace) {
         more = false;
-        Table table = workspace.schema().find(found.name()).orElse(null);
-        if (table == null || table.id() != found.id()) {
-            return;
-        }
-        KeyList keys = findDue(workspace, table);
+        passed = 0;
+        keyBytes = 0;
+        listed.clear();
+        locked.clear();
+        return workspace.schema().withId(found.id());
+    }
+
+    private void delete(Workspace workspace, Table table, KeyList keys, boolean mayHaveChanged, byte[] note) {
         TableRef rows = TableRef.of(table);
         Indexes indexes = new Indexes(table);
         ByteSink old = workspace.foundRow;
         long bytes = 0;
-        int deleted = 0;
-        for (; deleted < keys.size() && bytes < MOST_BYTES; deleted++) {
-            keys.prefetchFrom(deleted, rows, workspace);
-            RowKey key = keys.get(deleted);
-            old.clear();
-            int length = workspace.write(rows, key, null, old);
-            indexes.update(workspace, key, old.array(), 0, length, null);
-            bytes += length;
+        int next = 0;
+        for (; next < keys.size() && bytes < MOST_BYTES; next++) {
+            keys.prefetchFrom(next, rows, workspace);
+            RowKey key = keys.get(next);
+            if (!mayHaveChanged || isDue(workspace, table, key)) {
+                old.clear();
+                int length = workspace.write(rows, key, null, old);
+                indexes.update(workspace, key, old.array(), 0, length, null);
+                bytes += length;
+            }
         }
-        more |= deleted < keys.size();
-        if (deleted > 0) {
-            workspace.overwrite(TableRef.NOTES, rows.onDisk() ? DISK_NOTE : MEMORY_NOTE, note(dueMillis));
+        more |= next < keys.size();
+        if (bytes > 0) {
+            workspace.overwrite(TableRef.NOTES, note, note(dueMillis));
         }
     }
 
-    private KeyList findDue(Workspace workspace, Table table) {
+    private boolean isDue(Workspace workspace, Table table, RowKey key) {
+        ByteSink row = workspace.foundRow;
+        row.clear();
+        int length = workspace.get(TableRef.of(table), key, true, row);
+        int column = table.slotOf(Table.TTL) - table.keyColumns();
+        int at = length == Writes.NONE ? -1 : StoredRow.columnStartIfAny(row.array(), 0, length, column);
+        return at >= 0 && row.array()[at] == Values.INT64 && Values.bits(row.array(), at) < dueMillis;
+    }
+
+    private KeyList findDue(Workspace workspace, Table table, byte[] from, int mostRows) {
         Index index =
                 table.indexes().stream().filter(Index::isForExpiry).findAny().orElseThrow();
         IndexedColumns columns = new IndexedColumns(table, index);
-        KeyRange due = KeyRange.ordered(new byte[0], Keys.encode(List.of(Value.of(dueMillis))));
+        TableRef rows = TableRef.of(table);
+        KeyRange due = KeyRange.ordered(from, Keys.encode(List.of(Value.of(dueMillis))));
         KeyList keys = workspace.foundKeys;
         keys.clear();
         more = !workspace.visit(TableRef.of(table, index), due, mostRows + 1, false, (entry, keyLength, _) -> {
-            boolean fits = keys.size() < mostRows;
-            if (fits) {
-                keys.add(entry, columns.rowKeyStart(entry, 0), keyLength);
+            if (keys.size() == mostRows || passed == MOST_PASSED || keyBytes >= MOST_BYTES) {
+                return false;
             }
-            return fits;
+            int start = columns.rowKeyStart(entry, 0);
+            lastEntry.truncate(0);
+            lastEntry.writeRaw(entry, 0, keyLength);
+            rowKey.truncate(0);
+            rowKey.writeRaw(entry, start, keyLength - start);
+            if (!(workspace instanceof DirectWorkspace direct
+                    && direct.seemsLocked(rows, rowKey.array(), rowKey.size()))) {
+                keys.add(entry, start, keyLength);
+                keyBytes += keyLength;
+            } else if (passed++ < MOST_LOCKED_KEPT) {
+                locked.add(Arrays.copyOfRange(entry, start, keyLength));
+            }
+            return true;
         });
         return keys;
     }

@@ -59,7 +59,23 @@ public final class LeaseOperations {
 
     /** Deletes those of these rows that still belong to a closed lease: a reconnect may have taken some over. */
     public static Operation deleteRows(Map<Table, List<byte[]>> keys, LongPredicate isClosed) {
-        return (workspace, _) -> keys.forEach((table, ofTable) -> deleteRows(workspace, table, ofTable, isClosed));
+        return (workspace, _) -> {
+            // It waits for a lock only if there is nothing else to delete, so that a locked row holds up no others.
+            keys.forEach(
+                    (table, ofTable) -> deleteRows(workspace, table, unlocked(workspace, table, ofTable), isClosed));
+            if (workspace instanceof DirectWorkspace direct && !direct.hasWritten()) {
+                keys.forEach((table, ofTable) -> deleteRows(workspace, table, ofTable, isClosed));
+            }
+        };
+    }
+
+    private static List<byte[]> unlocked(Workspace workspace, Table table, List<byte[]> keys) {
+        TableRef rows = TableRef.of(table);
+        return workspace instanceof DirectWorkspace direct
+                ? keys.stream()
+                        .filter(key -> !direct.seemsLocked(rows, key, key.length))
+                        .toList()
+                : keys;
     }
 
     private static void deleteRows(Workspace workspace, Table found, List<byte[]> keys, LongPredicate isClosed) {

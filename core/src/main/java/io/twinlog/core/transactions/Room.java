@@ -21,6 +21,10 @@ public final class Room {
     private static final int HOLES_DIVISOR = 24;
     private static final long LEAST_HOLES_BYTES = 16 << 20;
 
+    private static final int SMALL_RECORD_BYTES = 4 << 10;
+
+    private static final Failure TOO_MANY_RECORDS = ErrorCode.MEMORY_FULL.failure(
+            "the records of keyed requests fill their share of the memory tables until older ones expire; quiet steps make them smaller");
     private static final Failure TOO_MANY_OUTCOMES =
             ErrorCode.OVERLOADED.failure("too many results wait for their clients to confirm them");
 
@@ -62,6 +66,9 @@ public final class Room {
             throw ErrorCode.MEMORY_FULL.failure(
                     "the memory tables are at their limit of " + tableBytes + " bytes; deletes still work");
         }
+        if (workspace.keyRecords.growthBytes() > 0 && lacksRoomForRecord(workspace)) {
+            throw TOO_MANY_RECORDS;
+        }
         if (client != null && workspace.hasWritten() && !hasRoomForOutcome(client, resultBytes)) {
             throw TOO_MANY_OUTCOMES;
         }
@@ -74,13 +81,32 @@ public final class Room {
     private boolean lacksRoomInTables(WritingWorkspace workspace) {
         SharedStore store = memory.tables().store();
         long limit = tableBytes;
-        long growth = workspace.growthBytes();
+        long growth = workspace.growthBytes() - workspace.keyRecords.growthBytes();
         // The store counts a worker's rows only when its batch ends.
         long used = store.usedBytes();
         return (growth > 0 && used + reservedBytes.get() + growth > limit)
-                || (workspace.putsUsersRows()
-                        && (used > limit + limit / OVERSHOOT_DIVISOR + LEAST_OVERSHOOT_BYTES
-                                || store.reservedBytes() > limit + limit / HOLES_DIVISOR + LEAST_HOLES_BYTES));
+                || (workspace.putsUsersRows() && isOvershot(store, limit));
+    }
+
+    private static boolean isOvershot(SharedStore store, long limit) {
+        return store.usedBytes() > limit + limit / OVERSHOOT_DIVISOR + LEAST_OVERSHOOT_BYTES
+                || store.reservedBytes() > limit + limit / HOLES_DIVISOR + LEAST_HOLES_BYTES;
+    }
+
+    /**
+     * Records take at most half of the room that other rows leave, and large ones a third, so that neither shuts the rest out. They may
+     * pass the limit by a little, so a keyed delete works when the tables are full.
+     */
+    private boolean lacksRoomForRecord(WritingWorkspace workspace) {
+        SharedStore store = memory.tables().store();
+        KeyRecords records = workspace.keyRecords;
+        long growth = workspace.growthBytes();
+        long beyond = tableBytes / OVERSHOOT_DIVISOR;
+        long free = tableBytes - store.usedBytes() - reservedBytes.get() - growth;
+        boolean freesRows = growth < records.growthBytes() && growth <= SMALL_RECORD_BYTES;
+        long share = Math.max(beyond, free) / (records.growthBytes() <= SMALL_RECORD_BYTES ? 1 : 2);
+        return (growth > 0 && (free < -beyond || isOvershot(store, tableBytes)))
+                || (records.takesKey() && !freesRows && records.usedBytes() + records.growthBytes() > share);
     }
 
     /** The client's own figure is read only when it can matter, since the loop keeps changing it. */

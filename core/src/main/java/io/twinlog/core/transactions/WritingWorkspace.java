@@ -24,15 +24,18 @@ public abstract sealed class WritingWorkspace extends Workspace permits DirectWo
     long writeBytes;
     long growthBytes;
     private boolean putsUsersRows;
+    final KeyRecords keyRecords;
 
     WritingWorkspace(MemoryState state, TableAccess access, DiskRows.Reader diskRows) {
         super(state, access, diskRows);
+        keyRecords = new KeyRecords(state);
     }
 
     @Override
     void begin() {
 
         locksSearched = 0;
+        keyRecords.begin();
     }
 
     @Override
@@ -57,7 +60,7 @@ public abstract sealed class WritingWorkspace extends Workspace permits DirectWo
         ranWriteStep = true;
     }
 
-    /** Whether the writes put a row in a user's memory table. Deletes, and the upkeep of leases, do not count. */
+    /** Whether the writes put a row in a user's memory table. Deletes, the records of keys, and the upkeep of leases do not count. */
     public final boolean putsUsersRows() {
         return putsUsersRows && writeCount > 0;
     }
@@ -70,8 +73,10 @@ public abstract sealed class WritingWorkspace extends Workspace permits DirectWo
     final void countWrite(TableRef table, int keyLength, int valueLength, int oldLength) {
         putsUsersRows = putsUsersRows();
         if (!table.onDisk()) {
-            putsUsersRows |= valueLength != Writes.NONE && table.id() >= Schema.FIRST_TABLE_ID;
-            growthBytes += footprint(keyLength, valueLength) - footprint(keyLength, oldLength);
+            long growth = footprint(keyLength, valueLength) - footprint(keyLength, oldLength);
+            boolean isRecord = keyRecords.count(table, growth, oldLength);
+            putsUsersRows |= !isRecord && valueLength != Writes.NONE && table.id() >= Schema.FIRST_TABLE_ID;
+            growthBytes += growth;
         }
         writeBytes += (long) keyLength + valueLength + oldLength;
         Failure.checkLimit(++writeCount, Limits.WRITES, "rows and index entries written by a transaction");

@@ -324,7 +324,11 @@ final class Intake {
             return;
         }
         call.encoded.check();
-        if (call.prepared != null) {
+        if (call.prepared != null && call.mayHaveRun && call.prepared.foundNoRoom()) {
+            // Its record can be looked up without its program. If it never ran, it is refused then, and comes again
+            // whole.
+            return;
+        } else if (call.prepared != null) {
             call.program = call.prepared.usable();
         } else if (call.encoded.hasProgram()) {
             Program inline = call.encoded.inlineProgram();

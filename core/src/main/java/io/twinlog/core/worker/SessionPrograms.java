@@ -32,6 +32,10 @@ final class SessionPrograms {
             return program;
         }
 
+        boolean foundNoRoom() {
+            return refusal != null && refusal.code() == ErrorCode.OVERLOADED;
+        }
+
         private long ownBytes() {
             return SLOT_BYTES + (refusal == null ? 0 : 2L * refusal.getMessage().length());
         }

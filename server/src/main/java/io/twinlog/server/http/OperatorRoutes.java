@@ -2,7 +2,9 @@ package io.twinlog.server.http;
 
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Failure;
 import io.twinlog.server.admin.Metrics;
 import io.twinlog.server.admin.NodeStatus;
 import io.twinlog.server.admin.Operator;
@@ -16,11 +18,13 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** The routes for status, metrics and seats. A node's own status needs no other node, and no client. */
 final class OperatorRoutes {
     private static final int LIVE_SECONDS = 10;
+    private static final List<String> PUBLIC_METRICS = List.of("twinlog_ready", "twinlog_awaited_seat");
 
     private final NodeHandle node;
     private final Supplier<List<MetricSnapshot>> httpMetrics;
@@ -34,7 +38,7 @@ final class OperatorRoutes {
         router.add("GET", "/v1/live", _ -> live());
         router.add("GET", "/v1/ready", _ -> ownStatus().thenApplyAsync(OperatorRoutes::ready));
         router.add("GET", "/v1/status", call -> json(status(call)));
-        router.add("GET", "/metrics", call -> status(call).thenApplyAsync(this::metrics));
+        router.add("GET", "/metrics", this::metrics);
         router.add(
                 "GET",
                 "/v1/activity",
@@ -78,10 +82,25 @@ final class OperatorRoutes {
         return Answer.json(ResultWriter.answer(status.epoch(), out -> out.writeBooleanField("ready", true)));
     }
 
-    private Answer metrics(NodeStatus status) {
+    /** A node that cannot judge a token yet gives only what {@code /v1/ready} tells anyone, so that an alert can name whom it awaits. */
+    private CompletableFuture<Answer> metrics(HttpCall call) {
+        try {
+            return status(call).thenApplyAsync(status -> metrics(status, _ -> true));
+        } catch (Failure failure) {
+            if (failure.code() != ErrorCode.UNAVAILABLE) {
+                throw failure;
+            }
+            return ownStatus().thenApplyAsync(status -> metrics(status, PUBLIC_METRICS::contains));
+        }
+    }
+
+    private Answer metrics(NodeStatus status, Predicate<String> shown) {
         return new Answer.Whole(200, Map.of("content-type", PrometheusTextFormatWriter.CONTENT_TYPE), out -> {
+            List<MetricSnapshot> metrics = Metrics.of(status, httpMetrics.get()).stream()
+                    .filter(metric -> shown.test(metric.getMetadata().getName()))
+                    .toList();
             try {
-                PrometheusTextFormatWriter.create().write(out, Metrics.of(status, httpMetrics.get()));
+                PrometheusTextFormatWriter.create().write(out, new MetricSnapshots(metrics));
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }

@@ -1,5 +1,6 @@
 package io.twinlog.simulation.engine;
 
+import static io.twinlog.client.Terms.value;
 import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -126,14 +127,37 @@ class BudgetTest extends EngineScenario {
                         .toProgram());
     }
 
-    @Test
-    void aProgramForWhichOthersLeftNoRoomIsSentWhole() {
+    private void fillProgramsOf(SimulatedNode node) {
         for (int bytes = 1 << 20; bytes > 200; bytes /= 2) {
             for (int number = 0; number < (bytes == 1 << 20 ? 16 : 3); number++) {
-                new RawSession(cluster, manager()).send(longProgram(1, "hoarder" + number, bytes));
+                new RawSession(cluster, node).send(longProgram(1, "hoarder" + number, bytes));
             }
         }
         cluster.runFor(100 * MILLISECOND);
+    }
+
+    @Test
+    void aResentWriteLearnsItsOutcomeThoughTheNextLockManagerHasNoRoomForItsProgram() {
+        cluster.nodesExcept(List.of(manager())).forEach(this::fillProgramsOf);
+        var add = steps(steps -> {
+                    steps.put(MEMORY, id("padding").and("data", new byte[5_000]))
+                            .quiet();
+                    steps.add(MEMORY, id("a"), "count", value(1));
+                })
+                .prepare();
+        await(db.runAsync(add, Arguments.none()));
+        stallReplies(FOR_EVER);
+        var committed = db.runAsync(add, Arguments.none());
+        cluster.runFor(10 * MILLISECOND);
+        var neverRan = db.runAsync(add, Arguments.none());
+        manager().kill();
+        await(allOf(List.of(committed, neverRan)));
+        assertThat(count(MEMORY, "a")).isEqualTo(3);
+    }
+
+    @Test
+    void aProgramForWhichOthersLeftNoRoomIsSentWhole() {
+        fillProgramsOf(manager());
         RawSession probe = new RawSession(cluster, manager());
         probe.send(longProgram(1, "probe", 5_000));
         cluster.await("a refusal", () -> !probe.all(Reply.Unprepared.class).isEmpty());

@@ -5,17 +5,20 @@ import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.client.Result;
 import io.twinlog.client.Scan;
 import io.twinlog.client.WatchEvent;
 import io.twinlog.protocol.DeleteCause;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.IndexDefinition;
+import io.twinlog.protocol.LeaseId;
 import io.twinlog.protocol.Table;
 import io.twinlog.protocol.Value;
 import io.twinlog.simulation.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -163,6 +166,62 @@ class ExpiryTest extends EngineScenario {
         }
         cluster.runFor(10 * SECOND);
         assertThat(ids(Scan.of(table))).isEmpty();
+    }
+
+    /** Holds a shared lock on the row for so many half seconds, while the transaction keeps itself alive. */
+    private void keepLocked(OpenTransaction holder, String table, String id, int halfSeconds) {
+        for (int turn = 0; turn < halfSeconds; turn++) {
+            await(holder.tx().getAsync(table, id(id)));
+            cluster.runFor(SECOND / 2);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {MEMORY, DISK})
+    void aLockedRowThatIsDueHoldsUpNoOther(String table) {
+        putFor(table, "held", 1);
+        putFor(table, "with it", 1);
+        putFor(table, "later", 2);
+        OpenTransaction holder = begin();
+        keepLocked(holder, table, "held", 6);
+        assertThat(ids(Scan.of(table))).containsExactly("held");
+        await(holder.commit());
+        cluster.runFor(SECOND / 2);
+        assertThat(ids(Scan.of(table))).isEmpty();
+    }
+
+    @Test
+    void aLockedRowOfAnEndedLeaseHoldsUpNoOther() {
+        LeaseId lease = await(db.leases().grantAsync(Duration.ofMinutes(1)));
+        run(steps -> List.of("a", "held", "z")
+                .forEach(id -> steps.put(MEMORY, id(id)).lease(lease)));
+        OpenTransaction holder = begin();
+        keepLocked(holder, MEMORY, "held", 1);
+        await(db.leases().endAsync(lease));
+        keepLocked(holder, MEMORY, "held", 1);
+        assertThat(ids(Scan.of(MEMORY))).containsExactly("held");
+        await(holder.commit());
+        cluster.runFor(SECOND / 2);
+        assertThat(ids(Scan.of(MEMORY))).isEmpty();
+    }
+
+    @Test
+    void diskRowsGoAsFastAsTheyComeThoughEachCommitIsSlow() {
+        putFor(DISK, "first", 1);
+        cluster.nodes().forEach(node -> node.disks().forEach(disk -> disk.setSlowness(100 * MILLISECOND)));
+        List<CompletableFuture<Result>> writes = new ArrayList<>();
+        for (int tick = 0; tick < 60; tick++) {
+            int first = 1000 * tick;
+            writes.add(db.runAsync(steps(steps -> many(
+                    1000,
+                    number -> steps.put(DISK, id(numbered(first + number)))
+                            .ttl(Duration.ofMillis(1))
+                            .quiet()))));
+            cluster.runFor(100 * MILLISECOND);
+        }
+        await(allOf(writes));
+        cluster.runFor(2 * SECOND);
+        assertThat(ids(Scan.of(DISK)).size()).isZero();
     }
 
     @Test

@@ -5,8 +5,10 @@ import static io.twinlog.protocol.ColumnType.STRING;
 import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.client.Arguments;
 import io.twinlog.client.Result;
 import io.twinlog.client.Scan;
+import io.twinlog.client.Steps;
 import io.twinlog.core.manager.EngineSettings;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.IndexDefinition;
@@ -14,6 +16,7 @@ import io.twinlog.protocol.LeaseId;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 class MemoryLimitTest extends EngineScenario {
@@ -79,6 +82,44 @@ class MemoryLimitTest extends EngineScenario {
         await(db.leases().endAsync(lease));
         cluster.await("the lease's rows are gone", () -> status(manager()).memoryUsedBytes() < 900_000);
         await(put(MEMORY, "more"));
+    }
+
+    private CompletableFuture<Result> keyed(String key, Consumer<Steps> writer) {
+        return db.keyed(key, new byte[0]).runAsync(steps(writer).prepare(), Arguments.none());
+    }
+
+    @Test
+    void theRecordsOfKeysLeaveRoomForRowsAndForSmallRecords() {
+        await(put(MEMORY, "document"));
+        CompletableFuture<Result> rewrite;
+        int rewrites = 0;
+        do {
+            rewrite = keyed(
+                    "rewrite " + rewrites++,
+                    steps -> steps.put(MEMORY, id("document").and("data", DATA)));
+        } while (await(rewrite.handle((_, error) -> error == null)));
+
+        await(keyed("small", steps -> steps.put(MEMORY, id("small"))));
+        await(allOf(many(40, number -> put(MEMORY, numbered(number)))));
+        assertFails(rewrite, ErrorCode.MEMORY_FULL, "records of keyed requests");
+        await(keyed("rewrite 0", steps -> steps.put(MEMORY, id("document").and("data", DATA))));
+    }
+
+    @Test
+    void aKeyedDeleteWorksWhenTheTablesAreFull() {
+        await(keyed("first", steps -> steps.put(MEMORY, id("small"))));
+        fill();
+        for (int row = 0; await(db.runAsync(steps(fillerOf(row))).handle((_, error) -> error == null)); ) {
+            row++;
+        }
+        Result first = await(keyed("delete", steps -> steps.delete(MEMORY, id("small"))));
+        assertThat(await(keyed("delete", steps -> steps.delete(MEMORY, id("small"))))
+                        .version())
+                .isEqualTo(first.version());
+    }
+
+    private static Consumer<Steps> fillerOf(int row) {
+        return steps -> steps.put(MEMORY, id("filler" + row));
     }
 
     @Test

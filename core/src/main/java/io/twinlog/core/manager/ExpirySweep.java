@@ -1,0 +1,137 @@
+package io.twinlog.core.manager;
+
+import io.twinlog.core.state.TableRef;
+import io.twinlog.core.transactions.ExpireRows;
+import io.twinlog.core.worker.OwnCalls;
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Reply;
+import io.twinlog.protocol.Table;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.LongSupplier;
+
+/**
+ * Has one table's rows deleted whose time is up. It passes over those that are locked, and leaves them to one transaction that waits, so
+ * that they hold up no others.
+ */
+final class ExpirySweep {
+    private static final int FIRST_ROWS = 32;
+
+    /** Short enough for a worker that its other calls hardly notice. */
+    private static final int MEMORY_ROWS = 256;
+
+    /** Enough to keep the worker busy while the earlier ones commit. */
+    private static final int MEMORY_IN_FLIGHT = 24;
+
+    private static final int DISK_ROWS = 1024;
+
+    /** The lanes before it are for rows that nobody had locked. */
+    private static final int WAITING_LANE = ExpireRows.DISK_LANES - 1;
+
+    private final Table table;
+    private final boolean onDisk;
+    private final OwnCalls ownCalls;
+    private final LongSupplier dueMillis;
+    private final BitSet busyLanes = new BitSet();
+
+    /** The transactions in flight that look for rows. */
+    private int searches;
+
+    /** Its first try is small, and it is small again after rows that were too large together. */
+    private int rows = FIRST_ROWS;
+
+    /** The index entry of a disk table from which the listing goes on. */
+    private byte[] from = {};
+
+    ExpirySweep(Table table, OwnCalls ownCalls, LongSupplier dueMillis) {
+        this.table = table;
+        this.onDisk = TableRef.of(table).onDisk();
+        this.ownCalls = ownCalls;
+        this.dueMillis = dueMillis;
+    }
+
+    /** Looks for rows, unless it is doing so. */
+    void tend() {
+        if (searches == 0 && onDisk) {
+            list();
+        } else if (searches == 0) {
+            rows = FIRST_ROWS;
+            findAndDelete();
+        }
+    }
+
+    private ExpireRows newPage() {
+        return new ExpireRows(table, dueMillis.getAsLong());
+    }
+
+    private void findAndDelete() {
+        ExpireRows page = newPage();
+        searches++;
+        ownCalls.run(page.findAndDelete(rows), failure -> {
+            searches--;
+            awaitLocked(page);
+            if (failure.isEmpty() && page.hasMore()) {
+                rows = Math.min(4 * rows, MEMORY_ROWS);
+                while (searches < MEMORY_IN_FLIGHT) {
+                    findAndDelete();
+                }
+            } else if (isTooLarge(failure) && rows > 1) {
+                rows = Math.max(1, rows / 8);
+                findAndDelete();
+            }
+        });
+    }
+
+    private void list() {
+        int lane = busyLanes.nextClearBit(0);
+        if (searches > 0 || lane >= WAITING_LANE) {
+            return;
+        }
+        ExpireRows page = newPage();
+        searches++;
+        ownCalls.run(page.list(from, rows), failure -> {
+            searches--;
+            awaitLocked(page);
+            boolean goesOn = failure.isEmpty() && page.hasMore();
+            from = goesOn ? page.end() : new byte[0];
+            if (failure.isEmpty() && !page.listed().isEmpty()) {
+                delete(page.listed(), lane);
+            }
+            if (goesOn) {
+                list();
+            }
+        });
+    }
+
+    private void awaitLocked(ExpireRows page) {
+        if (!page.locked().isEmpty() && !busyLanes.get(WAITING_LANE)) {
+            delete(page.locked(), WAITING_LANE);
+        }
+    }
+
+    private void delete(List<byte[]> keys, int lane) {
+        ExpireRows page = newPage();
+        busyLanes.set(lane);
+        ownCalls.run(page.delete(keys, lane), failure -> {
+            busyLanes.clear(lane);
+            if (lane == WAITING_LANE) {
+                return;
+            }
+            boolean tooMany = isTooLarge(failure) || page.hasMore();
+            if (tooMany) {
+                rows = Math.max(1, keys.size() / 8);
+                from = new byte[0];
+            } else if (failure.isEmpty() && keys.size() >= rows) {
+                rows = Math.min(4 * rows, DISK_ROWS);
+            }
+            if (failure.isEmpty() ? tooMany || from.length > 0 : tooMany && keys.size() > 1) {
+                list();
+            }
+        });
+    }
+
+    private static boolean isTooLarge(Optional<Reply.Failed> failure) {
+        return failure.isPresent() && failure.get().code() == ErrorCode.TOO_LARGE;
+    }
+}
