@@ -1,12 +1,18 @@
 package io.twinlog.artemis;
 
+import static io.twinlog.client.Columns.with;
+import static io.twinlog.client.Terms.equal;
+import static io.twinlog.client.Terms.value;
+
+import io.twinlog.client.Arguments;
+import io.twinlog.client.RowStep;
+import io.twinlog.client.Steps;
 import io.twinlog.client.Twinlog;
 import io.twinlog.client.TwinlogException;
-import io.twinlog.registry.Admission;
-import io.twinlog.registry.Listener;
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.registry.Arrival;
+import io.twinlog.registry.Claim;
 import io.twinlog.registry.Registry;
-import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -17,10 +23,16 @@ import org.slf4j.LoggerFactory;
 final class Store implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Store.class);
 
+    /** The reason with which an admission that may displace nobody is aborted. */
+    private static final String TAKEN = "the client ID is in use";
+
+    final Logins logins;
+
     private final Settings settings;
     private final String broker;
-    private final Twinlog db;
     private final Users users;
+    /** Replaced when the nodes have become another cluster, as after a restore. */
+    private volatile Twinlog db;
     /** Replaced after each failure. Devices that connect meanwhile wait for the present attempt. */
     private volatile CompletableFuture<Registry> registry = new CompletableFuture<>();
 
@@ -32,14 +44,18 @@ final class Store implements AutoCloseable {
         this.broker = broker;
         this.db = settings.client().connect();
         this.users = new Users(settings.name());
+        this.logins = new Logins(user -> users.find(db, user));
         open();
     }
 
-    private void open() {
+    private synchronized void open() {
+        if (closed) {
+            return;
+        }
         Registry.Builder builder = Registry.of(db, broker)
                 .name(settings.name())
                 .ttl(settings.ttl())
-                .check(users::check);
+                .check(this::check);
         registry = db.tables().createAsync(users.definition()).thenCompose(created -> builder.openAsync());
         var unused = registry.thenCompose(opened -> {
                     lastProblem = null;
@@ -58,26 +74,46 @@ final class Store implements AutoCloseable {
             LOG.warn("MQTT clients are refused until Twinlog can be used: {}", problem);
         }
         lastProblem = problem;
-        CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS).execute(this::open);
+        boolean isNewCluster = cause instanceof TwinlogException failure && failure.code() == ErrorCode.INCOMPATIBLE;
+        CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS).execute(isNewCluster ? this::reconnect : this::open);
     }
 
-    /** @param left completes when the device has gone, after which its admission should displace nobody */
-    CompletableFuture<Admission> admit(
-            String clientId, String user, byte[] key, Listener listener, CompletableFuture<?> left) {
-        return registry.thenCompose(open -> {
-            CompletableFuture<Admission> admission = open.admitAsync(clientId, Users.arguments(user, key), listener);
-            var unused = left.thenRun(() -> admission.cancel(false));
-            return admission;
+    private synchronized void reconnect() {
+        if (!closed) {
+            db.close();
+            db = settings.client().connect();
+            open();
+        }
+    }
+
+    /** It takes the arguments of {@link Users#check}, and whether the admission may displace. */
+    private void check(Steps steps, Claim claim) {
+        users.check(steps, claim);
+        steps.when(equal(claim.arg(2), value(false)), () -> {
+            RowStep owner = steps.get(settings.name() + "_clients", with("id", claim.clientId()))
+                    .quiet();
+            steps.when(owner.found(), () -> steps.abort(TAKEN));
         });
     }
 
-    Optional<List<String>> rolesOf(String user, byte[] key) {
-        return users.rolesOf(db, user, key);
+    CompletableFuture<Arrival> arrive() {
+        return registry.thenApply(Registry::arrive);
+    }
+
+    static Arguments arguments(String user, byte[] key, boolean mayDisplace) {
+        return Users.arguments(user, key).add(mayDisplace);
+    }
+
+    /** It is not, as far as the caller can know, if Twinlog does not answer. */
+    CompletableFuture<Boolean> isFree(String clientId) {
+        return registry.thenCompose(open -> open.ownerAsync(clientId))
+                .handle((owner, error) -> error == null && owner.isEmpty());
     }
 
     @Override
-    public void close() {
+    public synchronized void close() {
         closed = true;
+        logins.close();
         if (registry.isDone() && !registry.isCompletedExceptionally()) {
             registry.join().close();
         }

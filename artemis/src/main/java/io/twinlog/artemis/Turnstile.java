@@ -6,38 +6,33 @@ import io.netty.channel.ChannelPromise;
 import io.netty.handler.codec.mqtt.MqttConnAckMessage;
 import io.netty.handler.codec.mqtt.MqttConnectMessage;
 import io.netty.handler.codec.mqtt.MqttConnectPayload;
-import io.netty.handler.codec.mqtt.MqttConnectReturnCode;
 import io.netty.handler.codec.mqtt.MqttMessage;
 import io.netty.handler.codec.mqtt.MqttMessageBuilders;
-import io.netty.handler.codec.mqtt.MqttVersion;
+import io.netty.handler.codec.mqtt.MqttMessageType;
 import io.netty.util.ReferenceCountUtil;
-import io.twinlog.client.TwinlogException;
-import io.twinlog.protocol.ErrorCode;
+import io.twinlog.client.Arguments;
 import io.twinlog.protocol.Version;
 import io.twinlog.registry.Admission;
+import io.twinlog.registry.Arrival;
 import io.twinlog.registry.Loss;
+import io.twinlog.registry.Registration;
 import java.util.ArrayDeque;
-import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stands before Artemis in one connection's pipeline, and holds its CONNECT back until Twinlog has admitted it. No thread waits
- * meanwhile. Its state belongs to the connection's thread.
+ * Stands before Artemis in one connection's pipeline, and holds its CONNECT back. It checks the user, asks whether Artemis
+ * would let the client in, and only then takes the ID. No thread waits meanwhile. Its state belongs to the connection's thread.
  *
- * <p>Artemis too closes an older connection with the same ID, but goes by the order in which its threads get to them. So a
- * CONNECT is passed on only once this broker's earlier connections with that ID are gone.
+ * <p>A client that has sent its packets and left takes no ID, since its next connection may have that by now. They are still delivered.
  */
 final class Turnstile extends ChannelDuplexHandler {
     /** A client may send packets straight after its CONNECT. Past this many, the socket is not read. */
-    private static final int MOST_HELD = 4;
-
-    /** How long Artemis may still be working on the CONNECT of a connection that has closed. */
-    private static final long ANSWER_SECONDS = 1;
+    private static final int MOST_HELD = 3;
 
     private static final byte SESSION_TAKEN_OVER = (byte) 0x8E;
     private static final byte SERVER_SHUTTING_DOWN = (byte) 0x8B;
@@ -48,123 +43,165 @@ final class Turnstile extends ChannelDuplexHandler {
         /** Artemis has the CONNECT, and has not yet answered it. */
         CONNECTING,
         OPEN,
-        REFUSED
+        CLOSING,
+        OVER
     }
 
     private final Store store;
-    private final Map<String, Turnstile> byClientId;
+    private final ArtemisSide artemis;
+    private final LocalIds ids;
     private final Queue<MqttMessage> held = new ArrayDeque<>(2);
     /** Completes once Artemis will do no more for this connection. */
     private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
 
     private State state = State.NEW;
+    private @Nullable MqttConnectMessage connect;
+    private boolean idIsAssigned;
     private boolean speaksMqtt5;
+    /** Set once Twinlog and Artemis have both accepted it, which also keeps it in use. */
+    private @Nullable Login login;
+
+    private boolean closed;
+    private @Nullable Throwable failure;
     private @Nullable Loss loss;
     private volatile @Nullable ChannelHandlerContext context;
-    private volatile Version admittedAt = Version.ZERO;
-    /** Completes once it has ended, and so have the connections that had its ID before it. */
-    private final CompletableFuture<Boolean> gone = new CompletableFuture<>();
 
-    Turnstile(Store store, Map<String, Turnstile> byClientId) {
+    Turnstile(Store store, ArtemisSide artemis, LocalIds ids) {
         this.store = store;
-        this.byClientId = byClientId;
+        this.artemis = artemis;
+        this.ids = ids;
     }
 
     @Override
     public void handlerAdded(ChannelHandlerContext added) {
         context = added;
-        var unused = added.channel().closeFuture().addListener(closed -> onClosed());
     }
 
     private ChannelHandlerContext context() {
         return Objects.requireNonNull(context);
     }
 
+    private MqttConnectMessage connect() {
+        return Objects.requireNonNull(connect);
+    }
+
+    private String clientId() {
+        return connect().payload().clientIdentifier();
+    }
+
     @Override
     public void channelRead(ChannelHandlerContext unused, Object packet) {
         MqttMessage message = (MqttMessage) packet;
         boolean isConnect = message instanceof MqttConnectMessage;
-        if (state == State.NEW && message instanceof MqttConnectMessage connect) {
+        if (state == State.NEW && message instanceof MqttConnectMessage first && !artemis.rejects(first)) {
             state = State.ADMITTING;
-            held.add(connect);
-            admit(connect);
+            speaksMqtt5 = Connects.isMqtt5(first);
+            idIsAssigned = first.payload().clientIdentifier().isEmpty();
+            connect = idIsAssigned ? Connects.withNewId(first) : first;
+            Connects.flaw(first).ifPresentOrElse(this::refuse, () -> then(store.arrive(), this::checkUser));
         } else if (state == State.ADMITTING && !isConnect) {
             held.add(message);
             if (held.size() >= MOST_HELD) {
                 context().channel().config().setAutoRead(false);
             }
         } else if ((state == State.CONNECTING || state == State.OPEN) && !isConnect) {
-            context().fireChannelRead(message);
+            artemis.read(message);
         } else {
             // The protocol allows exactly one CONNECT, and nothing before it.
             ReferenceCountUtil.release(message);
-            var unusedClose = context().channel().close();
+            close();
         }
     }
 
-    private void admit(MqttConnectMessage connect) {
-        speaksMqtt5 = connect.variableHeader().version() == MqttVersion.MQTT_5.protocolLevel();
-        MqttConnectPayload payload = connect.payload();
-        if (payload.userName() == null || payload.passwordInBytes() == null) {
-            refuse(ErrorCode.CONDITION_FAILED);
-            return;
-        }
-        // Artemis makes up an ID for a client that has none, so it can meet no other.
-        String clientId =
-                payload.clientIdentifier().isEmpty() ? UUID.randomUUID().toString() : payload.clientIdentifier();
-        var unused = store.admit(clientId, payload.userName(), payload.passwordInBytes(), this::dismiss, ended)
+    /** Goes on with the admission on the connection's thread, unless it has ended meanwhile. */
+    private <T> void then(CompletableFuture<T> step, Consumer<T> next) {
+        var unused = step.thenAcceptAsync(
+                        value -> {
+                            if (state == State.ADMITTING) {
+                                next.accept(value);
+                            }
+                        },
+                        context().executor())
                 .whenCompleteAsync(
-                        (admission, error) -> {
-                            if (error == null) {
-                                onAdmitted(clientId, admission);
-                            } else {
-                                refuse(
-                                        TwinlogException.unwrap(error) instanceof TwinlogException failure
-                                                ? failure.code()
-                                                : ErrorCode.INTERNAL);
+                        (done, error) -> {
+                            if (error != null && state == State.ADMITTING) {
+                                refuse(Refusal.of(error));
                             }
                         },
                         context().executor());
     }
 
-    private void onAdmitted(String clientId, Admission admission) {
-        admittedAt = admission.version();
-        var unusedRelease = ended.thenRun(admission.registration()::release);
-        Turnstile other;
-        boolean isLatest;
-        synchronized (byClientId) {
-            other = byClientId.get(clientId);
-            isLatest = other == null || other.admittedAt.compareTo(admittedAt) < 0;
-            if (isLatest) {
-                byClientId.put(clientId, this);
+    private void checkUser(Arrival arrival) {
+        MqttConnectPayload client = connect().payload();
+        then(store.logins.check(client.userName(), client.passwordInBytes()), found -> {
+            if (found.isEmpty()) {
+                refuse(Refusal.BAD_USER);
+            } else {
+                then(artemis.accepts(client), accepted -> {
+                    login = accepted ? found.get() : null;
+                    onJudged(arrival);
+                });
             }
-        }
-        if (!isLatest) {
-            dismiss(Loss.DISPLACED);
-            return;
-        }
-        CompletableFuture<Boolean> wayIsClear = other == null ? CompletableFuture.completedFuture(true) : other.gone;
-        var unusedEnd = ended.runAfterBoth(wayIsClear, () -> {
-            byClientId.remove(clientId, this);
-            gone.complete(true);
         });
-        if (other == null) {
-            passOn();
+    }
+
+    private void onJudged(Arrival arrival) {
+        Optional<LocalIds.Place> owner = artemis.allowsTakeovers() ? Optional.empty() : ids.latest(clientId());
+        if (login == null) {
+            refuse(Refusal.BY_ARTEMIS);
+        } else if (closed) {
+            then(store.isFree(clientId()), this::deliverWithoutAdmission);
+        } else if (owner.isEmpty()) {
+            admit(arrival);
+        } else if (owner.get().holder().context().channel().isActive()) {
+            refuse(Refusal.BAD_ID);
         } else {
-            other.dismiss(Loss.DISPLACED);
-            var unusedPass = wayIsClear.thenRunAsync(this::passOn, context().executor());
+            then(owner.get().released(), unused -> admit(arrival));
         }
     }
 
+    private void admit(Arrival arrival) {
+        MqttConnectPayload client = connect().payload();
+        Arguments arguments = Store.arguments(client.userName(), client.passwordInBytes(), artemis.allowsTakeovers());
+        CompletableFuture<Admission> admission = arrival.admitAsync(clientId(), arguments, this::dismiss);
+        var unusedCancel = ended.thenRun(() -> admission.cancel(false));
+        CompletableFuture<Boolean> released = ended.thenCompose(over -> admission)
+                .thenCompose(admitted -> {
+                    Registration registration = admitted.registration();
+                    registration.release();
+                    return registration.gone();
+                });
+        then(
+                admission,
+                admitted -> ids.queue(clientId(), this, admitted.version(), ended, released)
+                        .ifPresentOrElse(this::passOnAt, () -> refuse(Refusal.UNAVAILABLE)));
+    }
+
+    private void deliverWithoutAdmission(boolean idIsFree) {
+        Optional<CompletableFuture<?>> turn =
+                idIsFree ? ids.queue(clientId(), this, Version.ZERO, ended, ended) : Optional.empty();
+        if (turn.isEmpty()) {
+            connect = Connects.asAStranger(connect());
+        }
+        passOn();
+    }
+
+    private void passOnAt(CompletableFuture<?> turn) {
+        then(turn, unused -> passOn());
+    }
+
     private void passOn() {
-        if (state == State.ADMITTING && context().channel().isActive()) {
-            state = State.CONNECTING;
-            if (held.size() >= MOST_HELD) {
-                context().channel().config().setAutoRead(true);
-            }
-            while (!held.isEmpty()) {
-                context().fireChannelRead(held.remove());
-            }
+        state = State.CONNECTING;
+        if (held.size() >= MOST_HELD && !closed) {
+            context().channel().config().setAutoRead(true);
+        }
+        artemis.connect(connect(), idIsAssigned);
+        connect = null;
+        while (!held.isEmpty()) {
+            artemis.read(held.remove());
+        }
+        if (closed) {
+            end();
         }
     }
 
@@ -180,52 +217,69 @@ final class Turnstile extends ChannelDuplexHandler {
     }
 
     /** From any thread. */
-    private void dismiss(Loss why) {
+    void dismiss(Loss why) {
         context().executor().execute(() -> {
             loss = why;
             if (state == State.ADMITTING) {
-                refuse(ErrorCode.UNAVAILABLE);
+                refuse(Refusal.UNAVAILABLE);
             } else if (state == State.OPEN && speaksMqtt5) {
                 byte reason = why == Loss.DISPLACED ? SESSION_TAKEN_OVER : SERVER_SHUTTING_DOWN;
                 closeWith(MqttMessageBuilders.disconnect().reasonCode(reason).build());
             } else if (state == State.OPEN) {
-                state = State.REFUSED;
-                var unusedClose = context().channel().close();
+                close();
             }
         });
     }
 
-    private void refuse(ErrorCode code) {
-        MqttConnectReturnCode answer = switch (code) {
-            case CONDITION_FAILED ->
-                speaksMqtt5
-                        ? MqttConnectReturnCode.CONNECTION_REFUSED_BAD_USERNAME_OR_PASSWORD
-                        : MqttConnectReturnCode.CONNECTION_REFUSED_BAD_USER_NAME_OR_PASSWORD;
-            case TOO_LARGE ->
-                speaksMqtt5
-                        ? MqttConnectReturnCode.CONNECTION_REFUSED_CLIENT_IDENTIFIER_NOT_VALID
-                        : MqttConnectReturnCode.CONNECTION_REFUSED_IDENTIFIER_REJECTED;
-            default ->
-                speaksMqtt5
-                        ? MqttConnectReturnCode.CONNECTION_REFUSED_SERVER_UNAVAILABLE_5
-                        : MqttConnectReturnCode.CONNECTION_REFUSED_SERVER_UNAVAILABLE;
-        };
-        closeWith(MqttMessageBuilders.connAck().returnCode(answer).build());
+    /** A rightful client that has left would never hear of a refusal, so its packets are delivered all the same. */
+    private void refuse(Refusal why) {
+        boolean hasLeft = closed || held.stream().anyMatch(Turnstile::isDisconnect);
+        if (hasLeft && login != null && why != Refusal.BAD_USER) {
+            deliverWithoutAdmission(false);
+        } else {
+            closeWith(why.answer(speaksMqtt5));
+        }
+    }
+
+    private static boolean isDisconnect(MqttMessage packet) {
+        return packet.decoderResult().isSuccess() && packet.fixedHeader().messageType() == MqttMessageType.DISCONNECT;
     }
 
     /** It does not wait for a client that has stopped reading. */
     private void closeWith(MqttMessage lastWord) {
-        state = State.REFUSED;
         var unusedWrite = context().writeAndFlush(lastWord);
+        close();
+    }
+
+    private void close() {
+        if (closed) {
+            end();
+        } else if (state != State.OVER) {
+            state = State.CLOSING;
+            var unused = context().channel().close();
+        }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext unused, Throwable cause) {
+        failure = cause;
         var unusedClose = context().channel().close();
     }
 
-    private void onClosed() {
-        held.forEach(ReferenceCountUtil::release);
-        held.clear();
-        long delay = state == State.CONNECTING ? ANSWER_SECONDS : 0;
-        state = State.REFUSED;
-        // Even with no delay this runs after Artemis has heard of the close.
-        var unusedEnd = context().executor().schedule(() -> ended.complete(true), delay, TimeUnit.SECONDS);
+    @Override
+    public void channelInactive(ChannelHandlerContext unused) {
+        closed = true;
+        if (state != State.ADMITTING || held.isEmpty()) {
+            end();
+        }
+    }
+
+    private void end() {
+        if (state != State.OVER) {
+            state = State.OVER;
+            held.forEach(ReferenceCountUtil::release);
+            held.clear();
+            var unused = artemis.hangUp(failure).whenComplete((done, error) -> ended.complete(true));
+        }
     }
 }

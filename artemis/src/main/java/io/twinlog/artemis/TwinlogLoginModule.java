@@ -1,12 +1,11 @@
 package io.twinlog.artemis;
 
-import io.twinlog.client.TwinlogException;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.security.Principal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import javax.security.auth.Subject;
 import javax.security.auth.callback.Callback;
 import javax.security.auth.callback.CallbackHandler;
@@ -16,8 +15,11 @@ import javax.security.auth.callback.UnsupportedCallbackException;
 import javax.security.auth.login.FailedLoginException;
 import javax.security.auth.login.LoginException;
 import javax.security.auth.spi.LoginModule;
+import org.apache.activemq.artemis.spi.core.security.jaas.JaasCallbackHandler;
+import org.apache.activemq.artemis.spi.core.security.jaas.NoCacheLoginException;
 import org.apache.activemq.artemis.spi.core.security.jaas.RolePrincipal;
 import org.apache.activemq.artemis.spi.core.security.jaas.UserPrincipal;
+import org.jspecify.annotations.Nullable;
 
 /** Gives Artemis's own security the users and roles in Twinlog. It goes through the {@link TwinlogPlugin}'s client. */
 public final class TwinlogLoginModule implements LoginModule {
@@ -25,6 +27,7 @@ public final class TwinlogLoginModule implements LoginModule {
     private Subject subject = new Subject();
     private CallbackHandler handler = callbacks -> {};
     private String tables = "mqtt";
+    private @Nullable Login login;
 
     @Override
     public void initialize(Subject given, CallbackHandler asker, Map<String, ?> shared, Map<String, ?> options) {
@@ -44,22 +47,33 @@ public final class TwinlogLoginModule implements LoginModule {
             if (name.getName() == null || password.getPassword() == null) {
                 throw new FailedLoginException("a user and a password are needed");
             }
-            byte[] key = new String(password.getPassword()).getBytes(StandardCharsets.UTF_8);
-            List<String> roles = TwinlogPlugin.storeOf(tables)
-                    .orElseThrow(
-                            () -> new LoginException("no Twinlog plugin with the tables " + tables + " is running"))
-                    .rolesOf(name.getName(), key)
-                    .orElseThrow(() -> new FailedLoginException("the user or the password is wrong"));
+            Login found = find(name.getName(), new String(password.getPassword()));
+            login = found;
             principals.add(new UserPrincipal(name.getName()));
-            roles.forEach(role -> principals.add(new RolePrincipal(role)));
+            found.roles().forEach(role -> principals.add(new RolePrincipal(role)));
             return true;
-        } catch (IOException | UnsupportedCallbackException | TwinlogException failure) {
+        } catch (IOException | UnsupportedCallbackException failure) {
             throw (LoginException) new LoginException(failure.getMessage()).initCause(failure);
         }
     }
 
+    /** Only a login that leads to a session may be one that is in use, since the plugin checks those. The console's does not. */
+    private Login find(String user, String password) throws LoginException {
+        Logins logins = TwinlogPlugin.storeOf(tables)
+                .orElseThrow(
+                        () -> new NoCacheLoginException("no Twinlog plugin with the tables " + tables + " is running"))
+                .logins;
+        Optional<Login> found =
+                handler instanceof JaasCallbackHandler ? logins.inUse(user, password) : Optional.empty();
+        return (found.isPresent() ? found : logins.checkNow(user, password))
+                .orElseThrow(() -> new FailedLoginException("the user or the password is wrong"));
+    }
+
     @Override
     public boolean commit() {
+        if (login != null) {
+            subject.getPrivateCredentials().add(login);
+        }
         subject.getPrincipals().addAll(principals);
         return !principals.isEmpty();
     }
@@ -73,6 +87,10 @@ public final class TwinlogLoginModule implements LoginModule {
     public boolean logout() {
         principals.forEach(subject.getPrincipals()::remove);
         principals.clear();
+        if (login != null) {
+            subject.getPrivateCredentials().remove(login);
+            login = null;
+        }
         return true;
     }
 }

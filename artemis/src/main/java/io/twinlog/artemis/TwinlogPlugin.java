@@ -6,6 +6,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import org.apache.activemq.artemis.api.core.ActiveMQSecurityException;
+import org.apache.activemq.artemis.api.core.RoutingType;
+import org.apache.activemq.artemis.api.core.SimpleString;
+import org.apache.activemq.artemis.core.persistence.OperationContext;
 import org.apache.activemq.artemis.core.protocol.mqtt.MQTTConnection;
 import org.apache.activemq.artemis.core.protocol.mqtt.MQTTProtocolHandler;
 import org.apache.activemq.artemis.core.remoting.impl.netty.NettyConnection;
@@ -13,6 +17,8 @@ import org.apache.activemq.artemis.core.server.ActivateCallback;
 import org.apache.activemq.artemis.core.server.ActiveMQServer;
 import org.apache.activemq.artemis.core.server.plugin.ActiveMQServerPlugin;
 import org.apache.activemq.artemis.spi.core.protocol.RemotingConnection;
+import org.apache.activemq.artemis.spi.core.protocol.SessionCallback;
+import org.apache.activemq.artemis.spi.core.security.jaas.NoCacheLoginException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,9 +29,10 @@ public final class TwinlogPlugin implements ActiveMQServerPlugin {
     /** For the login module, which JAAS makes anew for each login. */
     private static final Set<TwinlogPlugin> RUNNING = ConcurrentHashMap.newKeySet();
 
-    private final Map<String, Turnstile> byClientId = new ConcurrentHashMap<>();
+    private final LocalIds ids = new LocalIds();
     private @Nullable Settings settings;
     private volatile @Nullable Store store;
+    private volatile @Nullable ActiveMQServer broker;
 
     @Override
     public void init(Map<String, String> properties) {
@@ -34,6 +41,7 @@ public final class TwinlogPlugin implements ActiveMQServerPlugin {
 
     @Override
     public void registered(ActiveMQServer server) {
+        broker = server;
         server.registerActivateCallback(new ActivateCallback() {
             @Override
             public void preActivate() {
@@ -42,6 +50,11 @@ public final class TwinlogPlugin implements ActiveMQServerPlugin {
 
             @Override
             public void stop(ActiveMQServer stopping) {
+                close();
+            }
+
+            @Override
+            public void shutdown(ActiveMQServer stopping) {
                 close();
             }
         });
@@ -74,7 +87,7 @@ public final class TwinlogPlugin implements ActiveMQServerPlugin {
     /** Artemis calls this on the connection's own thread, before it has decoded a packet. */
     @Override
     public void afterCreateConnection(RemotingConnection connection) {
-        if (!(connection instanceof MQTTConnection)) {
+        if (!(connection instanceof MQTTConnection mqtt)) {
             return;
         }
         Store open = store;
@@ -82,11 +95,48 @@ public final class TwinlogPlugin implements ActiveMQServerPlugin {
                 connection.getTransportConnection() instanceof NettyConnection netty ? netty.getNettyChannel() : null;
         ChannelHandlerContext artemis =
                 channel == null ? null : channel.pipeline().context(MQTTProtocolHandler.class);
-        if (open == null || artemis == null) {
+        ActiveMQServer server = broker;
+        if (open == null || artemis == null || server == null) {
             // No client may get past unchecked.
             connection.getTransportConnection().close();
         } else {
-            artemis.pipeline().addBefore(artemis.name(), "twinlog", new Turnstile(open, byClientId));
+            Turnstile turnstile = new Turnstile(open, new ArtemisSide(server, mqtt, artemis), ids);
+            artemis.pipeline().addBefore(artemis.name(), "twinlog", turnstile);
+        }
+    }
+
+    /** The login of a client of another protocol may have succeeded only because an older connection still uses it. */
+    @Override
+    public void beforeCreateSession(
+            String name,
+            @Nullable String user,
+            int minLargeMessageSize,
+            @Nullable RemotingConnection connection,
+            boolean autoCommitSends,
+            boolean autoCommitAcks,
+            boolean preAcknowledge,
+            boolean xa,
+            String defaultAddress,
+            SessionCallback callback,
+            boolean autoCreateQueues,
+            OperationContext context,
+            Map<SimpleString, RoutingType> prefixes)
+            throws ActiveMQSecurityException {
+        Store open = store;
+        if (open == null
+                || connection == null
+                || connection instanceof MQTTConnection
+                || connection.getSubject() == null) {
+            return;
+        }
+        for (Login login : connection.getSubject().getPrivateCredentials(Login.class)) {
+            try {
+                if (login.name.user().equals(user) && !open.logins.allows(connection, login)) {
+                    throw new ActiveMQSecurityException("the user or the password is wrong");
+                }
+            } catch (NoCacheLoginException outage) {
+                throw new ActiveMQSecurityException(outage.getMessage());
+            }
         }
     }
 

@@ -9,6 +9,8 @@ import io.twinlog.client.Arguments;
 import io.twinlog.client.Row;
 import io.twinlog.client.Steps;
 import io.twinlog.client.Twinlog;
+import io.twinlog.client.TwinlogException;
+import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.TableDefinition;
 import io.twinlog.registry.Claim;
 import java.security.MessageDigest;
@@ -17,9 +19,16 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 
 /** The disk table of users. A password is a long random key, so its SHA-256 is all that needs to be kept. */
 final class Users {
+    record User(String keyHash, boolean enabled, List<String> roles) {
+        boolean accepts(String givenHash) {
+            return enabled && keyHash.equals(givenHash);
+        }
+    }
+
     private final String table;
 
     Users(String name) {
@@ -46,20 +55,26 @@ final class Users {
         return Arguments.of(user, hash(key));
     }
 
-    /** Empty unless the user is enabled and has this key. */
-    Optional<List<String>> rolesOf(Twinlog db, String user, byte[] key) {
-        return db.get(table, with("name", user))
-                .filter(row -> !row.isNull("enabled") && row.getBoolean("enabled"))
-                .filter(row ->
-                        !row.isNull("keyHash") && row.getString("keyHash").equals(hash(key)))
-                .map(Users::roles);
+    CompletableFuture<Optional<User>> find(Twinlog db, String name) {
+        return db.reads()
+                .getAsync(table, with("name", name))
+                .exceptionallyCompose(error -> TwinlogException.unwrap(error) instanceof TwinlogException failure
+                                && failure.code() == ErrorCode.TOO_LARGE
+                        ? CompletableFuture.completedFuture(Optional.empty())
+                        : CompletableFuture.failedFuture(error))
+                .thenApply(row -> row.map(Users::read));
     }
 
-    private static List<String> roles(Row user) {
-        return Arrays.stream((user.isNull("roles") ? "" : user.getString("roles")).split(",", -1))
+    private static User read(Row row) {
+        List<String> roles = Arrays.stream(text(row, "roles").split(",", -1))
                 .map(String::strip)
                 .filter(role -> !role.isEmpty())
                 .toList();
+        return new User(text(row, "keyHash"), !row.isNull("enabled") && row.getBoolean("enabled"), roles);
+    }
+
+    private static String text(Row row, String column) {
+        return row.isNull(column) ? "" : row.getString(column);
     }
 
     static String hash(byte[] key) {

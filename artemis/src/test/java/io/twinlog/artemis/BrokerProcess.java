@@ -19,14 +19,25 @@ final class BrokerProcess implements AutoCloseable {
     private static final String CLASS_PATH = System.getProperty("java.class.path");
 
     final String name;
-    final int port = FreePorts.find(1);
+    final int port;
 
     private final Path log;
     private final Process process;
 
     /** @param connect empty for a broker with no plugin and no security, to compare with */
     BrokerProcess(Path folder, String name, String connect) throws IOException {
+        this(folder, name, connect, FreePorts.find(1), 0);
+    }
+
+    /** One of two that are set up by {@code clustered.xml}. It also listens on the port after its own. */
+    static BrokerProcess clustered(Path folder, String name, String connect, int port, int peerPort)
+            throws IOException {
+        return new BrokerProcess(folder, name, connect, port, peerPort);
+    }
+
+    private BrokerProcess(Path folder, String name, String connect, int port, int peerPort) throws IOException {
         this.name = name;
+        this.port = port;
         log = folder.resolve(name + ".log");
         process = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
@@ -35,10 +46,15 @@ final class BrokerProcess implements AutoCloseable {
                         CLASS_PATH,
                         "-Dbroker.name=" + name,
                         "-Dbroker.port=" + port,
+                        "-Dbroker.second.port=" + (port + 1),
+                        "-Dpeer.port=" + peerPort,
                         "-Dtwinlog.connect=" + (connect.isEmpty() ? "127.0.0.1:1" : connect),
-                        "-Djava.security.auth.login.config=" + BrokerProcess.class.getResource("/login.config"),
+                        "-Djava.security.auth.login.config="
+                                + BrokerProcess.class.getResource(
+                                        peerPort == 0 ? "/login.config" : "/clustered.config"),
                         BrokerProcess.class.getName(),
-                        Boolean.toString(!connect.isEmpty()))
+                        Boolean.toString(!connect.isEmpty()),
+                        peerPort == 0 ? "broker.xml" : "clustered.xml")
                 .directory(folder.toFile())
                 .redirectErrorStream(true)
                 .redirectOutput(log.toFile())
@@ -48,7 +64,7 @@ final class BrokerProcess implements AutoCloseable {
     /** Runs until its input ends, and then stops in good order. */
     public static void main(String[] arguments) throws Exception {
         FileConfiguration configuration = new FileConfiguration();
-        new FileDeploymentManager("broker.xml").addDeployable(configuration).readConfiguration();
+        new FileDeploymentManager(arguments[1]).addDeployable(configuration).readConfiguration();
         boolean withPlugin = Boolean.parseBoolean(arguments[0]);
         if (!withPlugin) {
             configuration.getBrokerPlugins().stream().toList().forEach(configuration::unRegisterBrokerPlugin);

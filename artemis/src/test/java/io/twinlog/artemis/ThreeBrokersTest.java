@@ -319,6 +319,28 @@ class ThreeBrokersTest {
     }
 
     @Test
+    void aBrokerAdmitsAgainOnceItsNodesHaveBecomeAnotherCluster() {
+        connectAll(0);
+        db.close();
+        cluster.kill("n1", "n2", "n3");
+        cluster.wipe("n1", "n2", "n3");
+        cluster.start("n1", "n2", "n3");
+        cluster.awaitReady();
+        db = Twinlog.options(cluster.seatAddresses()).timeout(PATIENCE).connect();
+        db.tables().create(new Users("mqtt").definition());
+        addUser("ada", true, "devices");
+
+        for (int broker = 0; broker < BROKERS.size(); broker++) {
+            int asked = broker;
+            assertThat(Waiting.until(
+                            () -> connect(asked, "dev-" + asked, "ada", "key").awaitAnswer(), PATIENCE))
+                    .as("the broker admits a device")
+                    .isTrue();
+        }
+        awaitAgreement(BROKERS.size());
+    }
+
+    @Test
     void aBadPropertyStopsThePluginAndIsNamed() {
         assertThatThrownBy(() -> new TwinlogPlugin().init(Map.of())).hasMessageContaining("connect");
         assertThatThrownBy(() -> new TwinlogPlugin().init(Map.of("connect", "a:1", "ttl", "3")))

@@ -24,9 +24,12 @@ final class Admitting {
     private final String clientId;
     private final Arguments arguments;
     private final Listener listener;
+    private final long arrivedAt;
     private final long askedAt;
+    private final long answerNanos;
     private final CompletableFuture<Admission> outcome;
     private int tries;
+    private boolean leavesCleanUp;
     /** It may displace only the connections that began before this. */
     private Version seen;
     /** The version of its first look at the owner. */
@@ -34,12 +37,15 @@ final class Admitting {
     /** Set if a try may have displaced someone before a reset, so that "not applied" would be untrue. */
     private @Nullable TwinlogException erased;
 
-    Admitting(Registry registry, String clientId, Arguments arguments, Listener listener) {
-        this.registry = registry;
+    /** @param answerNanos how long after this a try may be answered. None begins after the client's timeout */
+    Admitting(Arrival arrival, long answerNanos, String clientId, Arguments arguments, Listener listener) {
+        this.registry = arrival.registry;
+        this.arrivedAt = arrival.time;
+        this.answerNanos = answerNanos;
         this.clientId = clientId;
         this.arguments = arguments.copy();
         this.listener = listener;
-        this.seen = registry.seen;
+        this.seen = arrival.seen;
         this.askedAt = registry.threads.now();
         this.outcome = registry.threads.newFuture();
     }
@@ -56,11 +62,16 @@ final class Admitting {
             outcome.completeExceptionally(end);
             return;
         }
+        if (leavesCleanUp) {
+            registration.leaveCleanUp();
+        }
         Term during = registration.term();
         Arguments all = registration
                 .arguments(during, positionIn(during, seen), positionIn(during, beganBy))
                 .addAll(arguments);
-        Twinlog db = tries++ == 0 ? during.db : forTheTimeLeft(during.db);
+        Twinlog db = tries++ == 0 && answerNanos == registry.timeoutNanos
+                ? during.db
+                : forTheTimeLeft(during.db, answerNanos);
         db.run(registry.programs.admit, all, (result, error) -> {
             if (result != null) {
                 succeed(registration, result);
@@ -91,27 +102,43 @@ final class Admitting {
         erased = error instanceof TwinlogException.Erased ? error : erased;
         if (Trouble.isAbort(error, Programs.UNSEEN)) {
             lookAndRetry();
-        } else if (!Trouble.endsTerm(error)) {
+        } else if (error.code() == ErrorCode.TOO_LARGE && !leavesCleanUp) {
+            leavesCleanUp = true;
+            retryIfWanted("the connection that has the client ID has too many rows to be displaced in time");
+        } else if (Trouble.endsTerm(error)) {
+            retryIfWanted("this broker's lease has ended, and it has no new one yet");
+        } else if (registry.programs.lacksOwnTable(error)) {
+            retryIfWanted(error.detail());
+        } else {
             fail(error);
-        } else if (isWanted()) {
+        }
+    }
+
+    private void retryIfWanted(String otherwise) {
+        if (isWanted()) {
             registry.retryLater(tries - 1, this::send);
         } else {
-            refuse("this broker's lease has ended, and it has no new one yet");
+            refuse(otherwise);
         }
     }
 
     private void lookAndRetry() {
-        forTheTimeLeft(registry.db).run(registry.programs.look, Arguments.of(clientId), (result, error) -> {
-            if (error != null) {
-                fail(error);
-            } else if (result == null || !isWanted() || !isPrompt()) {
-                refuse("this admission was delayed, and another connection may have taken the client ID meanwhile");
-            } else {
-                seen = result.version();
-                beganBy = beganBy.epoch() == seen.epoch() ? beganBy : seen;
-                send();
-            }
-        });
+        forTheTimeLeft(registry.db, registry.timeoutNanos)
+                .run(registry.programs.look, Arguments.of(clientId), (result, error) -> {
+                    if (result != null) {
+                        registry.seen = result.version();
+                    }
+                    if (error != null) {
+                        fail(error);
+                    } else if (result == null || !isWanted() || !isPrompt()) {
+                        refuse(
+                                "this admission was delayed, and another connection may have taken the client ID meanwhile");
+                    } else {
+                        seen = result.version();
+                        beganBy = beganBy.epoch() == seen.epoch() ? beganBy : seen;
+                        send();
+                    }
+                });
     }
 
     private void refuse(String reason) {
@@ -124,15 +151,15 @@ final class Admitting {
 
     /** A device that has waited for longer may have given up, so an owner that is new by then may be the device itself. */
     private boolean isPrompt() {
-        return waited() <= Math.max(LEAST_PROMPT_NANOS, registry.timeoutNanos / 10);
+        return registry.threads.now() - arrivedAt <= Math.max(LEAST_PROMPT_NANOS, registry.timeoutNanos / 10);
     }
 
     private boolean isWanted() {
         return !outcome.isDone() && registry.timeoutNanos - waited() > LEAST_TRY_NANOS;
     }
 
-    private Twinlog forTheTimeLeft(Twinlog db) {
-        return db.withTimeout(Duration.ofNanos(Math.max(registry.timeoutNanos - waited(), LEAST_TRY_NANOS)));
+    private Twinlog forTheTimeLeft(Twinlog db, long ofNanos) {
+        return db.withTimeout(Duration.ofNanos(Math.max(ofNanos - waited(), LEAST_TRY_NANOS)));
     }
 
     private long waited() {

@@ -58,7 +58,17 @@ final class Connections {
         return place < used ? byPlace[place] : null;
     }
 
-    synchronized List<Registration> all() {
-        return Arrays.stream(byPlace, 0, used).filter(Objects::nonNull).toList();
+    List<Registration> all() {
+        return between(0, Integer.MAX_VALUE);
+    }
+
+    synchronized int places() {
+        return used;
+    }
+
+    synchronized List<Registration> between(int fromPlace, int toPlace) {
+        return Arrays.stream(byPlace, fromPlace, Math.min(toPlace, used))
+                .filter(Objects::nonNull)
+                .toList();
     }
 }

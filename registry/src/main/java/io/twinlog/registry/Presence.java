@@ -10,18 +10,21 @@ import io.twinlog.client.WatchEvent;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Value;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** A broker's lease and its watch on the takeovers. Whenever either breaks it mends it, and begins a new term. */
+/** A broker's lease and its watches on the two tables. Whenever one of them breaks it mends it, and begins a new term. */
 final class Presence {
     interface Events {
         void onNewTerm();
 
         /** The connection was displaced, or another broker asks whether it is live. */
-        void onNotice(String connection, boolean isQuestion);
+        void onNotice(String connection, boolean isQuestion, boolean cleanedUp);
 
         /** No term will follow. */
         void onEnded(TwinlogException cause);
@@ -29,12 +32,16 @@ final class Presence {
 
     private static final int LONGEST_PAUSE = Integer.MAX_VALUE;
 
+    /** How long a token may be refused before the rights count as revoked. Its successor may be on its way to the file. */
+    private static final long TOKEN_PATIENCE_NANOS = Duration.ofSeconds(10).toNanos();
+
     private final Twinlog db;
     private final Programs programs;
     private final String broker;
     private final Events events;
     private volatile @Nullable Term term;
-    private @Nullable Watch watch;
+    private @Nullable Watches watches;
+    private OptionalLong refusedSince = OptionalLong.empty();
     private @Nullable StandingLease leases;
     private boolean closed;
 
@@ -72,20 +79,16 @@ final class Presence {
         return true;
     }
 
-    private CompletableFuture<Watch> startWatch() {
+    private synchronized CompletableFuture<Boolean> startWatch() {
+        Watches next = new Watches();
+        watches = next;
         return db.tables()
                 .createAsync(programs.clientsTable())
                 .thenCompose(created -> db.tables().createAsync(programs.noticesTable()))
-                .thenCompose(created -> db.watchAsync(programs.notices, List.of(Value.of(broker)), null, this::onEvent))
-                .thenApply(this::keep);
-    }
-
-    private synchronized Watch keep(Watch started) {
-        watch = started;
-        if (closed) {
-            started.close();
-        }
-        return started;
+                // The first is only to hear of a drop.
+                .thenCompose(created -> next.add(programs.clients, event -> {}))
+                .thenCompose(watching -> next.add(programs.notices, this::onEvent))
+                .whenComplete((watching, error) -> next.onStarted(error == null));
     }
 
     private void onLease(Lease lease) {
@@ -105,13 +108,14 @@ final class Presence {
             for (WatchEvent.Change change : batch.changes()) {
                 Row notice = change.newRow();
                 if (notice != null) {
-                    events.onNotice(notice.getString("connection"), notice.getBoolean("isQuestion"));
+                    events.onNotice(
+                            notice.getString("connection"),
+                            notice.getBoolean("isQuestion"),
+                            notice.getLong("slot") < Programs.SLOTS);
                 }
             }
         } else if (event instanceof WatchEvent.Gap) {
             afterMissedNotices();
-        } else if (event instanceof WatchEvent.Ended) {
-            watchAgain();
         }
     }
 
@@ -132,10 +136,9 @@ final class Presence {
         }
         var unused = startWatch().whenComplete((started, error) -> {
             if (error == null) {
+                noteAccepted();
                 db.threads().newListenerQueue().execute(this::afterMissedNotices);
-            } else if (TwinlogException.unwrap(error) instanceof TwinlogException failure
-                    && !Trouble.passes(failure)
-                    && failure.code() != ErrorCode.NO_SUCH_TABLE) {
+            } else if (TwinlogException.unwrap(error) instanceof TwinlogException failure && isFinal(failure)) {
                 events.onEnded(failure);
             } else {
                 db.threads().backOff(LONGEST_PAUSE, this::watchAgain);
@@ -143,12 +146,78 @@ final class Presence {
         });
     }
 
+    private synchronized void noteAccepted() {
+        refusedSince = OptionalLong.empty();
+    }
+
+    private synchronized boolean isFinal(TwinlogException failure) {
+        if (!Trouble.isAboutToken(failure)) {
+            noteAccepted();
+            return !Trouble.passes(failure) && failure.code() != ErrorCode.NO_SUCH_TABLE;
+        }
+        long now = db.threads().now();
+        refusedSince = OptionalLong.of(refusedSince.orElse(now));
+        return now - refusedSince.getAsLong() > TOKEN_PATIENCE_NANOS;
+    }
+
     /** Ending the lease removes all of the broker's rows. If the cluster cannot be told, the lease runs out by itself. */
     synchronized CompletableFuture<Boolean> close() {
         closed = true;
-        if (watch != null) {
-            watch.close();
+        if (watches != null) {
+            watches.close();
         }
         return leases == null ? CompletableFuture.completedFuture(true) : leases.closeAsync();
+    }
+
+    /** Watches that begin and end together. The presence guards them. */
+    private final class Watches {
+        private final List<Watch> all = new ArrayList<>();
+        private boolean started;
+        private boolean over;
+
+        CompletableFuture<Boolean> add(String table, Consumer<WatchEvent> listener) {
+            return db.watchAsync(table, List.of(Value.of(broker)), null, event -> {
+                        if (event instanceof WatchEvent.Ended) {
+                            onEnded();
+                        } else {
+                            listener.accept(event);
+                        }
+                    })
+                    .thenApply(watch -> {
+                        synchronized (Presence.this) {
+                            return all.add(watch);
+                        }
+                    });
+        }
+
+        void onStarted(boolean succeeded) {
+            synchronized (Presence.this) {
+                started = succeeded;
+                if (over || !succeeded) {
+                    close();
+                    replace();
+                }
+            }
+        }
+
+        private void onEnded() {
+            synchronized (Presence.this) {
+                close();
+                replace();
+            }
+        }
+
+        /** Only once, and not after a failed start, which its caller repeats. */
+        private void replace() {
+            if (started) {
+                started = false;
+                watchAgain();
+            }
+        }
+
+        void close() {
+            over = true;
+            all.forEach(Watch::close);
+        }
     }
 }

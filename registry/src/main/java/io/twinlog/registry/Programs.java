@@ -20,10 +20,14 @@ import io.twinlog.client.Prepared;
 import io.twinlog.client.Result;
 import io.twinlog.client.RowStep;
 import io.twinlog.client.Steps;
+import io.twinlog.client.TwinlogException;
+import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.TableDefinition;
 import io.twinlog.protocol.Value;
+import io.twinlog.protocol.Version;
 import io.twinlog.protocol.program.Condition;
 import io.twinlog.protocol.program.Expression;
+import io.twinlog.protocol.program.Program;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -35,11 +39,12 @@ import java.util.function.BiConsumer;
  * and {@code seen} is one that it had reached. An admission displaces a row only if its own {@code seen} is after the row's {@code since}.
  * So one that is held up in the network cannot displace a connection that came after it was sent.
  *
- * <p>A row that was put back has {@code admittedAt}, so that of two connections which both come back the later keeps the ID. A row
- * without it was written by an admission. If that may have been held up, the one that comes back asks its broker to vouch for it.
+ * <p>A row that was put back has its version in {@code admittedAt}, so that of two connections which both come back the later keeps
+ * the ID. An admission cannot know its own version. If it may have been held up, the one that comes back asks its broker to vouch for it.
  *
  * <p>A takeover leaves a notice for the loser's broker, in the same transaction. Only the watch on the notices matters, so
- * they overwrite each other in a fixed number of slots and need no clearing.
+ * they overwrite each other in a fixed number of slots and need no clearing. A takeover that is too large with the loser's clean-up
+ * leaves that out, and says so by a slot past {@link #SLOTS}.
  */
 final class Programs {
     /** Enough that takeovers at one broker rarely meet on a row. */
@@ -52,6 +57,10 @@ final class Programs {
     static final String UNSEEN = "the client ID has an owner that this broker has not seen";
 
     private static final Expression NULL = value(Value.NULL);
+
+    /** An admission's {@code admittedAt}. It holds the room that the row needs when it is put back. Release 0.4 writes null. */
+    private static final Expression NOT_YET_KNOWN = value(Value.of(new Version(-1, -1).toBytes()));
+
     private static final Claim CLAIM = Claim.INSTANCE;
     private static final Columns ID = with("id", CLAIM.clientId());
 
@@ -65,7 +74,7 @@ final class Programs {
             RowStep present = steps.get(clients, ID).quiet();
             Condition taken = all(present.found(), not(isOwn(present)));
             Expression admittedAt = present.column("admittedAt");
-            Condition isAdmission = equal(admittedAt, NULL);
+            Condition isAdmission = any(equal(admittedAt, NOT_YET_KNOWN), equal(admittedAt, NULL));
             Runnable putBack = () -> {
                 steps.when(
                         all(taken, any(isAdmission, compare(admittedAt, GE, Claim.ADMITTED_AT))),
@@ -99,6 +108,10 @@ final class Programs {
     final Restoration recheck;
 
     final Prepared release;
+    /** A release without the clean-up. */
+    final Prepared free;
+    /** It takes the arguments of a release. */
+    final Program cleanUpAlone;
     /** This program is run only for its version, which is later than the present owner's. */
     final Prepared look;
 
@@ -118,7 +131,7 @@ final class Programs {
 
         Steps admission = new Steps();
         check.accept(admission, CLAIM);
-        admitted = claim(admission, with("seen", Claim.SEEN));
+        admitted = claim(admission, with("seen", Claim.SEEN).and("admittedAt", NOT_YET_KNOWN));
         admission.when(admitted.found(), () -> {
             admission.when(compare(admitted.column("since"), GE, Claim.SEEN), () -> admission.abort(UNSEEN));
             // Without this, each of many rivals would be new to all the others, and only one could win in each round.
@@ -136,12 +149,15 @@ final class Programs {
         restore = new Restoration(rows, true);
         recheck = new Restoration(rows, false);
 
-        Steps releasing = new Steps();
-        releasing.when(isOwn(releasing.get(clients, ID).quiet()), () -> {
-            releasing.delete(clients, ID).quiet();
-            cleanUp.accept(releasing, CLAIM.connection());
-        });
+        Steps releasing = freeing();
+        free = freeing().prepare();
+        // A connection's rows can outlive its ID's, as on disk after a reset.
+        cleanUp.accept(releasing, CLAIM.connection());
         release = releasing.prepare();
+
+        Steps cleaning = new Steps();
+        cleanUp.accept(cleaning, CLAIM.connection());
+        cleanUpAlone = cleaning.toProgram();
 
         Steps looking = new Steps();
         looking.get(clients, ID).quiet();
@@ -176,6 +192,20 @@ final class Programs {
         return steps.prepare();
     }
 
+    /** Whether one of the registry's own tables was dropped, which {@link Presence} mends. */
+    boolean lacksOwnTable(TwinlogException error) {
+        return error.code() == ErrorCode.NO_SUCH_TABLE
+                && (error.detail().contains(clients) || error.detail().contains(notices));
+    }
+
+    private Steps freeing() {
+        Steps steps = new Steps();
+        steps.when(
+                isOwn(steps.get(clients, ID).quiet()),
+                () -> steps.delete(clients, ID).quiet());
+        return steps;
+    }
+
     private RowStep claim(Steps steps, Columns order) {
         Columns row = ID.and("broker", broker)
                 .and("connection", CLAIM.connection())
@@ -185,7 +215,7 @@ final class Programs {
 
     private void displace(Steps steps, RowStep loser) {
         notice(steps, loser, false).quiet();
-        cleanUp.accept(steps, loser.column("connection"));
+        steps.when(compare(Claim.SLOT, LT, value(SLOTS)), () -> cleanUp.accept(steps, loser.column("connection")));
     }
 
     private RowStep notice(Steps steps, RowStep client, boolean isQuestion) {

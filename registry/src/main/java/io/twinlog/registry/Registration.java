@@ -3,6 +3,7 @@ package io.twinlog.registry;
 import io.twinlog.client.Arguments;
 import io.twinlog.client.Result;
 import io.twinlog.client.TwinlogException;
+import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Version;
 import java.util.concurrent.CompletableFuture;
@@ -51,8 +52,12 @@ public final class Registration {
     private boolean handedOver;
     /** It is set if the news came before the user had the registration. */
     private @Nullable Loss earlyLoss;
-    /** If so, a notice of its displacement may be older than its row. */
-    private boolean everRestored;
+    /** Set if its displacement may leave rows: they were put back since, or the takeover did not clean up. */
+    private boolean mayOutliveTakeover;
+    /** Set if its takeover of another connection was too large with that one's clean-up. */
+    private boolean leavesCleanUp;
+    /** Set once a write of its rows has had an unknown outcome, and so may still be on its way to the disk. */
+    private boolean inDoubt;
 
     private boolean rowsAreGone;
     private @Nullable CompletableFuture<Boolean> gone;
@@ -91,8 +96,8 @@ public final class Registration {
     }
 
     /**
-     * Completes after a release or a loss: with true when no row names the connection any more, or with false if that is left to the
-     * end of the broker's lease.
+     * Completes after a release or a loss: with true when no row names the connection any more, or with false if the registry closed
+     * first or your clean-up failed. Leased rows are then left to the end of the broker's lease.
      */
     public synchronized CompletionStage<Boolean> gone() {
         if (gone == null) {
@@ -122,14 +127,21 @@ public final class Registration {
     }
 
     /** The arguments are in the order in which {@link Claim} numbers them. */
-    Arguments arguments(Term during, Value seen, Value beganByOrAdmittedAt) {
+    synchronized Arguments arguments(Term during, Value seen, Value beganByOrAdmittedAt) {
         return new Arguments()
                 .add(clientId)
                 .add(connection())
                 .add(during.lease)
-                .add(number % Programs.SLOTS)
+                .add(number % Programs.SLOTS + (leavesCleanUp ? Programs.SLOTS : 0))
                 .add(seen)
                 .add(beganByOrAdmittedAt);
+    }
+
+    /** From now on a connection that it displaces must clean up after itself. Returns whether that is a change. */
+    synchronized boolean leaveCleanUp() {
+        boolean isChange = !leavesCleanUp;
+        leavesCleanUp = true;
+        return isChange;
     }
 
     synchronized void onAdmitted(Version version) {
@@ -151,6 +163,7 @@ public final class Registration {
     synchronized void onNotAdmitted(boolean mayHaveRows) {
         busy = false;
         if (mayHaveRows) {
+            inDoubt = true;
             state = State.LEAVING;
             next();
         } else {
@@ -158,12 +171,17 @@ public final class Registration {
         }
     }
 
+    synchronized void onDisplaced(boolean cleanedUp) {
+        mayOutliveTakeover |= !cleanedUp;
+        lose(Loss.DISPLACED);
+    }
+
     synchronized void lose(Loss why) {
         if (!handedOver) {
             earlyLoss = earlyLoss == null ? why : earlyLoss;
         } else if (state == State.LIVE) {
             registry.tell(() -> listener.onLost(why));
-            if (why == Loss.DISPLACED && !everRestored) {
+            if (why == Loss.DISPLACED && !mayOutliveTakeover) {
                 forget(true);
             } else {
                 release();
@@ -173,11 +191,21 @@ public final class Registration {
 
     /** Puts its row back, which then says when it was admitted. If it is busy, whoever asked will ask again. */
     synchronized void vouch() {
-        if (state == State.LIVE && !busy) {
+        mustWrite |= isAtRest();
+        recheck();
+    }
+
+    /** Puts its row back if that is gone, or learns that it has lost its ID. */
+    synchronized void recheck() {
+        if (isAtRest()) {
             busy = true;
-            mustWrite = true;
             registry.repairs.add(this);
         }
+    }
+
+    /** Whether its row should be there. */
+    synchronized boolean isAtRest() {
+        return state == State.LIVE && !busy;
     }
 
     /** Starts what is to be done, unless something is under way. */
@@ -215,21 +243,22 @@ public final class Registration {
     }
 
     private void sendRelease(boolean isRepair) {
-        registry.db.run(registry.programs.release, Arguments.of(clientId, connection()), (result, error) -> {
-            boolean again = error != null && Trouble.passes(error);
-            if (!again) {
-                forget(error == null);
-            }
-            if (isRepair) {
-                endRepair(again);
-            } else if (again) {
-                registry.repairs.add(this);
-            }
-        });
+        new Release(registry, clientId, connection(), end -> {
+                    boolean again = end == Release.End.AGAIN;
+                    if (!again) {
+                        forget(end == Release.End.CLEAN);
+                    }
+                    if (isRepair) {
+                        endRepair(again);
+                    } else if (again) {
+                        registry.repairs.add(this);
+                    }
+                })
+                .start(inDoubt);
     }
 
     private void sendRestore() {
-        everRestored = true;
+        mayOutliveTakeover = true;
         Term during = registry.term();
         Value position = Value.of(admittedInEpoch == during.lease.epoch() ? admittedAtPosition : 0);
         Version admittedAt = new Version(admittedInEpoch, admittedAtPosition);
@@ -238,13 +267,18 @@ public final class Registration {
         boolean checkOnly = !mustWrite && during.lease.id().equals(term.lease.id());
         Programs.Restoration restoration = checkOnly ? registry.programs.recheck : registry.programs.restore;
         during.db.run(restoration.program, kept == null ? arguments : arguments.addAll(kept), (result, error) -> {
-            boolean again = result != null ? restoration.asked(result) : error != null && Trouble.passes(error);
+            boolean again = result != null ? restoration.asked(result) : error != null && mayYetRestore(error);
             mustWrite = again && (mustWrite || error instanceof TwinlogException.UnknownOutcome);
             if (!again) {
                 onRestoreSettled(during, result != null && restoration.wrote(result), error);
             }
             endRepair(again);
         });
+    }
+
+    private synchronized boolean mayYetRestore(TwinlogException error) {
+        inDoubt |= error instanceof TwinlogException.UnknownOutcome;
+        return registry.outlasts(error) || (error.code() == ErrorCode.TOO_LARGE && leaveCleanUp());
     }
 
     private void endRepair(boolean again) {

@@ -87,6 +87,7 @@ public final class Registry implements AutoCloseable {
             Registry registry = new Registry(this);
             return registry.presence.open(ttl).thenApply(opened -> {
                 registry.connections.beginIdsWith(registry.term().lease.id().toString());
+                new Audit(registry).start();
                 return registry;
             });
         }
@@ -139,7 +140,12 @@ public final class Registry implements AutoCloseable {
 
     /** Completes on the client's event thread, before the listener hears anything. Cancelling it releases the ID. */
     public CompletableFuture<Admission> admitAsync(String clientId, Arguments arguments, Listener listener) {
-        return new Admitting(this, clientId, arguments, listener).start();
+        return new Admitting(arrive(), timeoutNanos, clientId, arguments, listener).start();
+    }
+
+    /** Notes that a device has come, for a broker that has more to do before it can admit it. */
+    public Arrival arrive() {
+        return new Arrival(this);
     }
 
     /** Who has a client ID. Just after a reset an ID can seem free, until its broker has put it back. */
@@ -193,6 +199,11 @@ public final class Registry implements AutoCloseable {
         return cause instanceof TwinlogException.Closed ? Loss.CLOSED : Loss.FAILED;
     }
 
+    /** Whether a call that failed with this is worth repeating for as long as the registry is open. */
+    boolean outlasts(TwinlogException error) {
+        return Trouble.passes(error) || Trouble.isAboutToken(error) || programs.lacksOwnTable(error);
+    }
+
     boolean isClosed() {
         return end.get() != null;
     }
@@ -240,12 +251,12 @@ public final class Registry implements AutoCloseable {
         }
 
         @Override
-        public void onNotice(String connection, boolean isQuestion) {
+        public void onNotice(String connection, boolean isQuestion, boolean cleanedUp) {
             Registration named = connections.find(connection);
             if (named != null && isQuestion) {
                 named.vouch();
             } else if (named != null) {
-                named.lose(Loss.DISPLACED);
+                named.onDisplaced(cleanedUp);
             }
         }
 

@@ -22,4 +22,9 @@ final class Trouble {
     static boolean passes(TwinlogException error) {
         return error.retryable() || endsTerm(error) || error instanceof TwinlogException.UnknownOutcome;
     }
+
+    /** Whether the token may be about to change. If it does not, {@link Presence} ends the registry. */
+    static boolean isAboutToken(TwinlogException error) {
+        return error.code() == ErrorCode.UNAUTHENTICATED;
+    }
 }

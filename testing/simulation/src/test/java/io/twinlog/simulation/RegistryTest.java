@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.client.Arguments;
 import io.twinlog.client.Twinlog;
+import io.twinlog.client.TwinlogException;
 import io.twinlog.core.cluster.ClusterSettings;
 import io.twinlog.core.manager.EngineSettings;
 import io.twinlog.core.node.NodeSettings;
 import io.twinlog.registry.Admission;
+import io.twinlog.registry.Arrival;
 import io.twinlog.registry.Listener;
 import io.twinlog.registry.Loss;
 import io.twinlog.registry.Owner;
@@ -23,6 +25,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future.State;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -30,15 +33,20 @@ import org.junit.jupiter.params.provider.EnumSource;
 class RegistryTest {
     enum Fate {
         DIES,
+        FREEZES,
         CLOSES,
         LIVES
     }
 
-    /** The first broker's lease and timeout outlast the cut, so its admissions do run when that heals. */
+    /** The first broker's lease and timeout outlast the cut, so its admissions can run when that heals. */
     @ParameterizedTest
     @EnumSource
     void anAdmissionThatWasHeldUpDoesNotDisplaceItsDevicesNextConnection(Fate fate) {
-        try (SimulatedCluster cluster = SimulatedCluster.start(4, 3)) {
+        LongStream.of(4, 5, 6, 7).forEach(seed -> holdUpAnAdmission(seed, fate));
+    }
+
+    private static void holdUpAnAdmission(long seed, Fate fate) {
+        try (SimulatedCluster cluster = SimulatedCluster.start(seed, 3)) {
             Registry other = open(cluster, "other", 10);
             Twinlog db = cluster.connect();
             Registry late = cluster.await(
@@ -47,6 +55,7 @@ class RegistryTest {
             CompletableFuture<Admission> first = admitWhileCutOff(cluster, late, client);
             switch (fate) {
                 case DIES -> client.task().kill();
+                case FREEZES -> client.task().pause();
                 case CLOSES -> db.close();
                 case LIVES -> cluster.runFor(1100 * MILLISECOND);
             }
@@ -59,7 +68,12 @@ class RegistryTest {
             assertThat(losses).isEmpty();
             assertThat(cluster.await(other.ownerAsync("device")))
                     .contains(new Owner("other", second.registration().connection()));
-            assertThat(first.state()).isEqualTo(fate == Fate.DIES ? State.RUNNING : State.FAILED);
+            assertThat(second.registration().isLive()).isTrue();
+            switch (fate) {
+                case DIES, FREEZES -> assertThat(first.state()).isEqualTo(State.RUNNING);
+                case CLOSES -> assertThat(first.exceptionNow()).isInstanceOf(TwinlogException.UnknownOutcome.class);
+                case LIVES -> assertThat(first.exceptionNow()).isInstanceOf(TwinlogException.Refused.class);
+            }
         }
     }
 
@@ -72,7 +86,9 @@ class RegistryTest {
             Registry late = open(cluster, "late", 10);
             SimulatedClient client = cluster.clients().getLast();
             var _ = admitWhileCutOff(cluster, late, client);
-            client.task().kill();
+            // It never wakes. If its socket closed, the admission would run only if it happened to arrive before the
+            // close.
+            client.task().pause();
             List<String> news = new ArrayList<>();
             cluster.await(paused.admitAsync("device", Arguments.none(), new Noting("device", news)));
             process.pause();
@@ -86,6 +102,36 @@ class RegistryTest {
             cluster.runFor(15 * SECOND);
 
             assertThat(news).containsExactly("device is restored");
+        }
+    }
+
+    @Test
+    void aDeviceThatArrivedLongAgoDoesNotDisplaceItsNextConnection() {
+        try (SimulatedCluster cluster = SimulatedCluster.start(4, 3)) {
+            Registry slow = open(cluster, "slow", 10);
+            Arrival arrival = slow.arrive();
+            cluster.runFor(2 * SECOND);
+            Admission next = cluster.await(open(cluster, "other", 10).admitAsync("device", Arguments.none(), _ -> {}));
+            cluster.await(slow.admitAsync("another", Arguments.none(), _ -> {}));
+            CompletableFuture<Admission> late = arrival.admitAsync("device", Arguments.none(), _ -> {});
+            cluster.runFor(SECOND);
+
+            assertThat(late.exceptionNow()).isInstanceOf(TwinlogException.Refused.class);
+            assertThat(next.registration().isLive()).isTrue();
+        }
+    }
+
+    @Test
+    void anArrivalWhoseAdmissionCommitsAfterAnOutageIsAdmitted() {
+        try (SimulatedCluster cluster = SimulatedCluster.start(4, 3)) {
+            Registry broker = open(cluster, "broker", 60);
+            List<SimulatedNode> followers = cluster.nodesExcept(List.of(cluster.awaitLeader()));
+            followers.forEach(SimulatedNode::pause);
+            CompletableFuture<Admission> admission = broker.arrive().admitAsync("device", Arguments.none(), _ -> {});
+            cluster.runFor(15 * SECOND);
+            followers.forEach(SimulatedNode::resume);
+
+            assertThat(cluster.await(admission).registration().isLive()).isTrue();
         }
     }
 

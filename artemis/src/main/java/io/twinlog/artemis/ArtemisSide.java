@@ -1,0 +1,178 @@
+package io.twinlog.artemis;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandler;
+import io.netty.handler.codec.mqtt.MqttConnectMessage;
+import io.netty.handler.codec.mqtt.MqttConnectPayload;
+import io.netty.handler.codec.mqtt.MqttMessage;
+import io.netty.util.ReferenceCountUtil;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.apache.activemq.artemis.api.core.ActiveMQRemoteDisconnectException;
+import org.apache.activemq.artemis.api.core.ActiveMQSecurityException;
+import org.apache.activemq.artemis.core.protocol.mqtt.MQTTConnection;
+import org.apache.activemq.artemis.core.protocol.mqtt.MQTTProtocolHandler;
+import org.apache.activemq.artemis.core.protocol.mqtt.MQTTProtocolManager;
+import org.apache.activemq.artemis.core.remoting.impl.netty.ActiveMQChannelHandler;
+import org.apache.activemq.artemis.core.remoting.server.impl.RemotingServiceImpl;
+import org.apache.activemq.artemis.core.security.impl.SecurityStoreImpl;
+import org.apache.activemq.artemis.core.server.ActiveMQServer;
+import org.apache.activemq.artemis.core.settings.impl.ResourceLimitSettings;
+import org.apache.activemq.artemis.spi.core.protocol.ConnectionEntry;
+import org.apache.activemq.artemis.utils.actors.Actor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Artemis's part of one MQTT connection. Its handlers are called directly, so that it can be given packets after the socket has
+ * closed, and hear of the close only when it is done with them. That takes three of its private fields.
+ */
+final class ArtemisSide {
+    private static final VarHandle QUEUE = field("mqttMessageActor", Actor.class);
+    private static final VarHandle MANAGER = field("protocolManager", MQTTProtocolManager.class);
+    private static final VarHandle CONTEXT = field("ctx", ChannelHandlerContext.class);
+    private static final long POLL_MILLIS = 5;
+
+    private final ActiveMQServer server;
+    private final MQTTConnection connection;
+    private final ChannelHandlerContext context;
+    private final ChannelHandlerContext lifeCycle;
+    private final MQTTProtocolHandler handler;
+    private final MQTTProtocolManager manager;
+    private final Actor<MqttMessage> queue;
+    private volatile CompletableFuture<Boolean> validation = CompletableFuture.completedFuture(false);
+
+    @SuppressWarnings("unchecked")
+    ArtemisSide(ActiveMQServer server, MQTTConnection connection, ChannelHandlerContext context) {
+        this.server = server;
+        this.connection = connection;
+        this.context = context;
+        lifeCycle = context.pipeline().context(ActiveMQChannelHandler.class);
+        handler = (MQTTProtocolHandler) context.handler();
+        manager = (MQTTProtocolManager) MANAGER.get(handler);
+        queue = (Actor<MqttMessage>) QUEUE.get(handler);
+        CONTEXT.set(handler, context);
+        // Or it closes a connection whenever another broker of its cluster takes the ID, even for one that came
+        // earlier.
+        server.getManagementService().removeNotificationListener(manager);
+    }
+
+    private static VarHandle field(String name, Class<?> type) {
+        try {
+            return MethodHandles.privateLookupIn(MQTTProtocolHandler.class, MethodHandles.lookup())
+                    .findVarHandle(MQTTProtocolHandler.class, name, type);
+        } catch (ReflectiveOperationException e) {
+            throw new IllegalStateException("the Twinlog plugin does not work with this version of Artemis", e);
+        }
+    }
+
+    boolean allowsTakeovers() {
+        return manager.isAllowLinkStealing();
+    }
+
+    /** Asks the broker's interceptors, which do not see the CONNECT again. */
+    boolean rejects(MqttConnectMessage connect) {
+        return manager.invokeIncoming(connect, connection) != null;
+    }
+
+    /** Whether the broker's own login modules and its limit on sessions let this client in. */
+    CompletableFuture<Boolean> accepts(MqttConnectPayload client) {
+        validation = CompletableFuture.supplyAsync(
+                () -> {
+                    connection.setClientID(client.clientIdentifier());
+                    try {
+                        return (logsIn(client) || (forgetDenials() && logsIn(client))) && hasRoomFor(client);
+                    } finally {
+                        // Or its close would discard the session of the ID's owner.
+                        connection.setClientID(null);
+                    }
+                },
+                server.getThreadPool());
+        return validation;
+    }
+
+    private boolean logsIn(MqttConnectPayload client) {
+        try {
+            String password = new String(client.passwordInBytes(), UTF_8);
+            server.validateUser(client.userName(), password, connection, manager.getSecurityDomain());
+            return true;
+        } catch (ActiveMQSecurityException denied) {
+            return false;
+        } catch (Exception e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    /** A denial that Artemis remembers may be older than the user, or date from an outage. */
+    private boolean forgetDenials() {
+        return server.getSecurityStore() instanceof SecurityStoreImpl security
+                && security.getAuthenticationCache() != null
+                && security.getAuthenticationCache().asMap().values().removeIf(entry -> !entry.getA());
+    }
+
+    private boolean hasRoomFor(MqttConnectPayload client) {
+        ResourceLimitSettings limits =
+                server.getConfiguration().getResourceLimitSettings().get(client.userName());
+        return limits == null
+                || limits.getMaxSessions() < 0
+                || limits.getMaxSessions()
+                        > server.getSessions().stream()
+                                .filter(session -> client.userName().equals(session.getUsername()))
+                                .filter(session -> !client.clientIdentifier()
+                                        .equals(session.getRemotingConnection().getClientID()))
+                                .count();
+    }
+
+    /** @param idIsAssigned whether to tell the client its ID */
+    void connect(MqttConnectMessage connect, boolean idIsAssigned) {
+        connection.setClientIdAssignedByBroker(idIsAssigned);
+        ConnectionEntry entry =
+                ((RemotingServiceImpl) server.getRemotingService()).getConnectionEntry(connection.getID());
+        if (entry != null && !connection.isDestroyed()) {
+            // The client's keep-alive time counts from here.
+            entry.lastCheck = System.currentTimeMillis();
+            queue.act(connect);
+        }
+    }
+
+    void read(MqttMessage packet) {
+        if (connection.isDestroyed()) {
+            ReferenceCountUtil.release(packet);
+        } else {
+            handler.channelRead(context, packet);
+        }
+    }
+
+    /** Tells Artemis that the socket has closed. Completes once it will do no more for this connection. */
+    CompletableFuture<Boolean> hangUp(@Nullable Throwable cause) {
+        if (!validation.isDone() || queue.remaining() > 0 || !queue.isFlushed()) {
+            CompletableFuture<Boolean> done = new CompletableFuture<>();
+            CompletableFuture.delayedExecutor(POLL_MILLIS, TimeUnit.MILLISECONDS, Runnable::run)
+                    .execute(() -> {
+                        var unused = hangUp(cause).whenComplete((over, error) -> done.complete(true));
+                    });
+            return done;
+        }
+        try {
+            ChannelInboundHandler listener = (ChannelInboundHandler) lifeCycle.handler();
+            if (cause != null) {
+                listener.exceptionCaught(lifeCycle, cause);
+            }
+            listener.channelInactive(lifeCycle);
+        } catch (Exception e) {
+            return CompletableFuture.failedFuture(e);
+        }
+        return CompletableFuture.completedFuture(true)
+                .thenApplyAsync(
+                        told -> {
+                            // The handler does the same on another thread, and does not say when. The second of the two
+                            // does nothing.
+                            connection.fail(new ActiveMQRemoteDisconnectException());
+                            return true;
+                        },
+                        server.getThreadPool());
+    }
+}

@@ -1,0 +1,55 @@
+package io.twinlog.artemis;
+
+import io.twinlog.protocol.Version;
+import io.twinlog.registry.Loss;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The order in which one broker's connections with the same client ID get to Artemis. It too closes the older of two, but goes
+ * by the order in which its threads get to them. So a connection has its turn only once the earlier ones are gone.
+ */
+final class LocalIds {
+    /**
+     * @param gone completes once Artemis is done with this connection and all before it
+     * @param released completes once Twinlog too has forgotten it
+     */
+    record Place(Turnstile holder, Version admittedAt, CompletableFuture<?> gone, CompletableFuture<?> released) {}
+
+    private final Map<String, Place> latest = new HashMap<>();
+
+    synchronized Optional<Place> latest(String clientId) {
+        return Optional.ofNullable(latest.get(clientId));
+    }
+
+    /**
+     * Displaces the earlier connection, and completes when it is this one's turn. Empty if a later one has the ID.
+     *
+     * @param ended completes once Artemis is done with this connection
+     */
+    synchronized Optional<CompletableFuture<?>> queue(
+            String clientId,
+            Turnstile holder,
+            Version admittedAt,
+            CompletableFuture<?> ended,
+            CompletableFuture<?> released) {
+        Place other = latest.get(clientId);
+        if (other != null && other.admittedAt.compareTo(admittedAt) >= 0) {
+            return Optional.empty();
+        }
+        CompletableFuture<?> turn = other == null ? CompletableFuture.completedFuture(true) : other.gone;
+        Place place = new Place(holder, admittedAt, CompletableFuture.allOf(turn, ended), released);
+        latest.put(clientId, place);
+        var unused = place.gone.runAfterBoth(released, () -> forget(clientId, place));
+        if (other != null) {
+            other.holder.dismiss(Loss.DISPLACED);
+        }
+        return Optional.of(turn);
+    }
+
+    private synchronized void forget(String clientId, Place place) {
+        latest.remove(clientId, place);
+    }
+}

@@ -1,0 +1,50 @@
+package io.twinlog.artemis;
+
+import static io.netty.handler.codec.mqtt.MqttConnectReturnCode.CONNECTION_REFUSED_BAD_AUTHENTICATION_METHOD;
+import static io.netty.handler.codec.mqtt.MqttConnectReturnCode.CONNECTION_REFUSED_BAD_USERNAME_OR_PASSWORD;
+import static io.netty.handler.codec.mqtt.MqttConnectReturnCode.CONNECTION_REFUSED_BAD_USER_NAME_OR_PASSWORD;
+import static io.netty.handler.codec.mqtt.MqttConnectReturnCode.CONNECTION_REFUSED_CLIENT_IDENTIFIER_NOT_VALID;
+import static io.netty.handler.codec.mqtt.MqttConnectReturnCode.CONNECTION_REFUSED_IDENTIFIER_REJECTED;
+import static io.netty.handler.codec.mqtt.MqttConnectReturnCode.CONNECTION_REFUSED_NOT_AUTHORIZED;
+import static io.netty.handler.codec.mqtt.MqttConnectReturnCode.CONNECTION_REFUSED_NOT_AUTHORIZED_5;
+import static io.netty.handler.codec.mqtt.MqttConnectReturnCode.CONNECTION_REFUSED_SERVER_UNAVAILABLE;
+import static io.netty.handler.codec.mqtt.MqttConnectReturnCode.CONNECTION_REFUSED_SERVER_UNAVAILABLE_5;
+
+import io.netty.handler.codec.mqtt.MqttConnectReturnCode;
+import io.netty.handler.codec.mqtt.MqttMessage;
+import io.netty.handler.codec.mqtt.MqttMessageBuilders;
+import io.twinlog.client.TwinlogException;
+
+/** Why a CONNECT is refused, with its codes in MQTT 3 and 5. */
+enum Refusal {
+    BAD_USER(CONNECTION_REFUSED_BAD_USER_NAME_OR_PASSWORD, CONNECTION_REFUSED_BAD_USERNAME_OR_PASSWORD),
+    BAD_ID(CONNECTION_REFUSED_IDENTIFIER_REJECTED, CONNECTION_REFUSED_CLIENT_IDENTIFIER_NOT_VALID),
+    BAD_METHOD(CONNECTION_REFUSED_NOT_AUTHORIZED, CONNECTION_REFUSED_BAD_AUTHENTICATION_METHOD),
+    BY_ARTEMIS(CONNECTION_REFUSED_NOT_AUTHORIZED, CONNECTION_REFUSED_NOT_AUTHORIZED_5),
+    UNAVAILABLE(CONNECTION_REFUSED_SERVER_UNAVAILABLE, CONNECTION_REFUSED_SERVER_UNAVAILABLE_5);
+
+    private final MqttConnectReturnCode inMqtt3;
+    private final MqttConnectReturnCode inMqtt5;
+
+    Refusal(MqttConnectReturnCode inMqtt3, MqttConnectReturnCode inMqtt5) {
+        this.inMqtt3 = inMqtt3;
+        this.inMqtt5 = inMqtt5;
+    }
+
+    static Refusal of(Throwable error) {
+        if (!(TwinlogException.unwrap(error) instanceof TwinlogException failure)) {
+            return UNAVAILABLE;
+        }
+        return switch (failure.code()) {
+            case CONDITION_FAILED -> BAD_USER;
+            case TOO_LARGE, ABORTED -> BAD_ID;
+            default -> UNAVAILABLE;
+        };
+    }
+
+    MqttMessage answer(boolean speaksMqtt5) {
+        return MqttMessageBuilders.connAck()
+                .returnCode(speaksMqtt5 ? inMqtt5 : inMqtt3)
+                .build();
+    }
+}

@@ -1,0 +1,125 @@
+package io.twinlog.artemis;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.mqtt.MqttConnAckMessage;
+import io.netty.handler.codec.mqtt.MqttDecoder;
+import io.netty.handler.codec.mqtt.MqttEncoder;
+import io.netty.handler.codec.mqtt.MqttMessage;
+import io.netty.handler.codec.mqtt.MqttMessageBuilders;
+import io.netty.handler.codec.mqtt.MqttMessageType;
+import io.netty.handler.codec.mqtt.MqttPublishMessage;
+import io.netty.handler.codec.mqtt.MqttQoS;
+import io.netty.handler.codec.mqtt.MqttSubAckMessage;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.net.SocketException;
+import java.util.Optional;
+
+/** An MQTT client that sends exactly the packets that it is given, whenever it is given them. */
+final class BareClient implements AutoCloseable {
+    private final EmbeddedChannel codec = new EmbeddedChannel(MqttEncoder.INSTANCE, new MqttDecoder());
+    private final Socket socket;
+
+    BareClient(int port) throws IOException {
+        socket = new Socket(InetAddress.getLoopbackAddress(), port);
+        socket.setSoTimeout(60_000);
+    }
+
+    static MqttMessage message(String topic, String text) {
+        return MqttMessageBuilders.publish()
+                .topicName(topic)
+                .qos(MqttQoS.AT_LEAST_ONCE)
+                .messageId(1)
+                .payload(Unpooled.copiedBuffer(text, UTF_8))
+                .build();
+    }
+
+    /** In one write. */
+    BareClient send(MqttMessage... packets) throws IOException {
+        codec.writeOutbound((Object[]) packets);
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        for (ByteBuf part; (part = codec.readOutbound()) != null; part.release()) {
+            part.readBytes(bytes, part.readableBytes());
+        }
+        socket.getOutputStream().write(bytes.toByteArray());
+        return this;
+    }
+
+    /** Empty if the connection closes first. */
+    Optional<MqttMessage> next(MqttMessageType type) throws IOException {
+        byte[] buffer = new byte[4096];
+        while (true) {
+            for (MqttMessage packet; (packet = codec.readInbound()) != null; ) {
+                if (packet.fixedHeader().messageType() == type) {
+                    return Optional.of(packet);
+                }
+            }
+            try {
+                int length = socket.getInputStream().read(buffer);
+                if (length < 0) {
+                    return Optional.empty();
+                }
+                codec.writeInbound(Unpooled.copiedBuffer(buffer, 0, length));
+            } catch (SocketException reset) {
+                return Optional.empty();
+            }
+        }
+    }
+
+    /** The CONNACK's code, or -1 if the connection closes with none. */
+    int answer() throws IOException {
+        return next(MqttMessageType.CONNACK)
+                .map(packet -> ((MqttConnAckMessage) packet)
+                                .variableHeader()
+                                .connectReturnCode()
+                                .byteValue()
+                        & 0xFF)
+                .orElse(-1);
+    }
+
+    boolean subscribe(String topic) throws IOException {
+        return send(MqttMessageBuilders.subscribe()
+                        .messageId(2)
+                        .addSubscription(MqttQoS.AT_MOST_ONCE, topic)
+                        .build())
+                .next(MqttMessageType.SUBACK)
+                .filter(packet -> ((MqttSubAckMessage) packet)
+                                .payload()
+                                .grantedQoSLevels()
+                                .get(0)
+                        == 0)
+                .isPresent();
+    }
+
+    boolean publish(String topic, String text) throws IOException {
+        return send(message(topic, text)).next(MqttMessageType.PUBACK).isPresent();
+    }
+
+    String receive() throws IOException {
+        return ((MqttPublishMessage) next(MqttMessageType.PUBLISH).orElseThrow())
+                .payload()
+                .toString(UTF_8);
+    }
+
+    boolean isLive() {
+        try {
+            return send(MqttMessage.PINGREQ).next(MqttMessageType.PINGRESP).isPresent();
+        } catch (SocketException closed) {
+            return false;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        socket.close();
+    }
+}

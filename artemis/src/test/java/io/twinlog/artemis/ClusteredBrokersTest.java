@@ -1,0 +1,324 @@
+package io.twinlog.artemis;
+
+import static io.twinlog.client.Columns.with;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.netty.handler.codec.mqtt.MqttConnAckMessage;
+import io.netty.handler.codec.mqtt.MqttMessage;
+import io.netty.handler.codec.mqtt.MqttMessageBuilders;
+import io.netty.handler.codec.mqtt.MqttMessageBuilders.ConnectBuilder;
+import io.netty.handler.codec.mqtt.MqttMessageType;
+import io.netty.handler.codec.mqtt.MqttProperties;
+import io.netty.handler.codec.mqtt.MqttProperties.MqttPropertyType;
+import io.netty.handler.codec.mqtt.MqttVersion;
+import io.twinlog.bugs.KnownBug;
+import io.twinlog.client.Twinlog;
+import io.twinlog.launcher.FreePorts;
+import io.twinlog.launcher.LocalCluster;
+import io.twinlog.launcher.Waiting;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.apache.activemq.artemis.api.core.ActiveMQSecurityException;
+import org.apache.activemq.artemis.api.core.client.ActiveMQClient;
+import org.apache.activemq.artemis.api.core.client.ClientSession;
+import org.apache.activemq.artemis.api.core.client.ServerLocator;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Two brokers that form a cluster, speak a second protocol, have {@link Neighbors}, and log their users in again five times a second. */
+@Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class ClusteredBrokersTest {
+    private static final Duration PATIENCE = Duration.ofSeconds(60);
+    private static final byte[] KEY = "key".getBytes(UTF_8);
+    private static final int UNAVAILABLE = 3;
+
+    private static Path folder;
+    private static LocalCluster cluster;
+    private static Twinlog db;
+    private static BrokerProcess east;
+    private static BrokerProcess west;
+
+    private final List<AutoCloseable> opened = new ArrayList<>();
+
+    @BeforeAll
+    static void start(@TempDir Path given) throws IOException {
+        folder = given;
+        cluster = BrokerProcess.startTwinlog(folder.resolve("cluster"), 1);
+        db = Twinlog.options(cluster.seatAddresses()).timeout(PATIENCE).connect();
+        int ports = FreePorts.find(4);
+        String connect = String.join(",", cluster.seatAddresses());
+        east = BrokerProcess.clustered(folder, "east", connect, ports, ports + 2);
+        west = BrokerProcess.clustered(folder, "west", connect, ports + 2, ports);
+        List.of(east, west).forEach(broker -> broker.awaitLog("Twinlog admits").awaitLog("AMQ221027"));
+        for (String user : List.of("ada", "slow", "limited", "intercepted", "barred")) {
+            putUser(user, KEY, true, "devices");
+        }
+    }
+
+    @AfterEach
+    void closeClients() throws Exception {
+        for (AutoCloseable client : opened) {
+            client.close();
+        }
+    }
+
+    @AfterAll
+    static void stop() {
+        List.of(east, west).forEach(BrokerProcess::close);
+        db.close();
+        cluster.close();
+    }
+
+    @Test
+    void connectedClientsLoseNothingWhileTwinlogIsDown() throws Exception {
+        BareClient reader = admitted(east.port, as("reader"));
+        BareClient writer = admitted(
+                east.port, as("writer").willFlag(true).willTopic("outage").willMessage("gone".getBytes(UTF_8)));
+        putUser("app", KEY, true, "devices");
+        putUser("newcomer", KEY, true, "devices");
+        ClientSession app = eventually(() -> coreSession("app"));
+        cluster.pause("n1");
+        try {
+            assertThatThrownBy(() -> coreSession("newcomer")).isInstanceOf(ActiveMQSecurityException.class);
+            assertThat(connect(east.port, as("late")).answer()).isEqualTo(UNAVAILABLE);
+            assertThatThrownBy(() -> coreSession("app")).isInstanceOf(ActiveMQSecurityException.class);
+
+            assertThat(reader.subscribe("outage")).isTrue();
+            assertThat(writer.publish("outage", "kept")).isTrue();
+            assertThat(reader.receive()).isEqualTo("kept");
+            app.createProducer("outage").send(app.createMessage(true).writeBodyBufferBytes("core".getBytes(UTF_8)));
+            assertThat(reader.receive()).contains("core");
+            writer.close();
+            assertThat(reader.receive()).isEqualTo("gone");
+        } finally {
+            cluster.resume("n1");
+        }
+        admitted(east.port, as("late").username("newcomer"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aNewKeyOrADisabledUserRefusesOnlyNewConnections(boolean enabled) throws Exception {
+        String user = "user-" + enabled;
+        putUser(user, KEY, true, "devices");
+        BareClient device = admitted(east.port, as(user).username(user));
+        putUser(user, enabled ? "new".getBytes(UTF_8) : KEY, enabled, "devices");
+        Thread.sleep(1500);
+
+        assertThat(device.publish("news", "still here")).isTrue();
+        assertThat(connect(east.port, as("other").username(user)).answer()).isEqualTo(4);
+        assertThatThrownBy(() -> coreSession(user)).isInstanceOf(ActiveMQSecurityException.class);
+        assertThat(device.publish("news", "still here")).isTrue();
+
+        putUser(user, KEY, false, "");
+        eventually(() -> assertThat(device.subscribe("secrets" + System.nanoTime())).isFalse());
+    }
+
+    @Test
+    void aClientThatSendsAndLeavesIsHeardButDisplacesNobody() throws Exception {
+        BareClient reader = admitted(east.port, as("listener"));
+        assertThat(reader.subscribe("readings")).isTrue();
+        for (int i = 0; i < 10; i++) {
+            sendAndLeave("sensor", "reading " + i);
+            assertThat(reader.receive()).isEqualTo("reading " + i);
+        }
+
+        BareClient next;
+        east.signal("STOP");
+        try {
+            sendAndLeave("moved", "held up");
+            connect(east.port, as("moved")).close();
+            next = admitted(west.port, as("moved"));
+        } finally {
+            east.signal("CONT");
+        }
+        assertThat(reader.receive()).isEqualTo("held up");
+        assertStays(next, "moved", west);
+    }
+
+    @Test
+    void anAssignedIdIsLiveOnce() throws Exception {
+        BareClient first = connect(east.port, as("").protocolVersion(MqttVersion.MQTT_5));
+        MqttConnAckMessage answer =
+                (MqttConnAckMessage) first.next(MqttMessageType.CONNACK).orElseThrow();
+        String id = (String) answer.variableHeader()
+                .properties()
+                .getProperty(MqttPropertyType.ASSIGNED_CLIENT_IDENTIFIER.value())
+                .value();
+
+        assertStays(first, id, east);
+        admitted(west.port, as(id));
+        assertThat(first.next(MqttMessageType.DISCONNECT)).isPresent();
+    }
+
+    @Test
+    void aKeyNeedNotBeTextAndItsGarbledFormIsNoKey() throws Exception {
+        byte[] key = {(byte) 0xC8, (byte) 0xFF, (byte) 0xD1};
+        putUser("binary", key, true, "devices");
+        assertThat(admitted(east.port, as("binary").username("binary").password(key))
+                        .publish("news", "hello"))
+                .isTrue();
+        assertThatThrownBy(() -> coreSession("binary", new String(key, UTF_8)))
+                .isInstanceOf(ActiveMQSecurityException.class);
+    }
+
+    @Test
+    void aClientThatArtemisRefusesDisplacesNobody() throws Exception {
+        BareClient owner = admitted(east.port, as("wanted"));
+        MqttProperties method = new MqttProperties();
+        method.add(new MqttProperties.StringProperty(MqttPropertyType.AUTHENTICATION_METHOD.value(), "SCRAM-SHA-256"));
+        for (BrokerProcess broker : List.of(west, east)) {
+            assertThat(connect(
+                                    broker.port,
+                                    as("wanted")
+                                            .protocolVersion(MqttVersion.MQTT_5)
+                                            .properties(method))
+                            .answer())
+                    .isEqualTo(0x8C);
+            assertThat(connect(broker.port, as("wanted").username("limited")).answer())
+                    .isNotZero();
+            assertThat(connect(broker.port, as("wanted").username("intercepted"))
+                            .answer())
+                    .isNotZero();
+        }
+        assertStays(owner, "wanted", east);
+    }
+
+    @Test
+    @KnownBug(journal = "b4-another-plugin-refuses-after-the-takeover", failsWith = "the owner of contested")
+    void aClientThatAnotherPluginRefusesDisplacesNobody() throws Exception {
+        BareClient owner = admitted(east.port, as("contested"));
+        assertThat(connect(west.port, as("contested").username("barred")).answer())
+                .isNotZero();
+        assertStays(owner, "contested", east);
+    }
+
+    @Test
+    void aUserNameThatIsTooLongIsABadUser() throws Exception {
+        assertThat(connect(east.port, as("short").username("x".repeat(9000))).answer())
+                .isEqualTo(4);
+    }
+
+    @Test
+    void whereLinksMayNotBeStolenTheFirstConnectionStays() throws Exception {
+        BareClient first = admitted(east.port + 1, as("first"));
+        assertThat(connect(east.port + 1, as("first")).answer()).isNotZero();
+        assertThat(connect(west.port + 1, as("first")).answer()).isNotZero();
+        assertStays(first, "first", east);
+
+        first.send(MqttMessage.DISCONNECT).next(MqttMessageType.DISCONNECT);
+        admitted(east.port + 1, as("first"));
+    }
+
+    @Test
+    void aSlowConnectThatWasGivenUpDoesNotEvictTheNext() throws Exception {
+        BareClient first = connect(east.port, as("impatient").username("slow"));
+        east.awaitLog("A slow login has begun");
+        first.close();
+        BareClient second = admitted(east.port, as("impatient"));
+        Files.createFile(folder.resolve("answer"));
+        Thread.sleep(1000);
+        assertStays(second, "impatient", east);
+    }
+
+    @Test
+    void ofTwoConnectionsThatOverlapOneStays() throws Exception {
+        List<List<BareClient>> pairs = new ArrayList<>();
+        for (int i = 0; i < 30; i++) {
+            List<BareClient> pair = List.of(connect(east.port, as("twin" + i)), connect(west.port, as("twin" + i)));
+            pair.get(0).answer();
+            pair.get(1).answer();
+            pairs.add(pair);
+        }
+        Thread.sleep(1000);
+        eventually(() -> assertThat(pairs)
+                .allMatch(pair -> pair.get(0).isLive() != pair.get(1).isLive()));
+    }
+
+    private static void assertStays(BareClient device, String clientId, BrokerProcess broker) throws Exception {
+        assertThat(Waiting.until(
+                        () -> db.get("mqtt_clients", with("id", clientId)).isPresent() || !device.isLive(), PATIENCE))
+                .isTrue();
+        assertThat(db.get("mqtt_clients", with("id", clientId)).map(row -> row.getString("broker")))
+                .as("the owner of " + clientId)
+                .contains(broker.name);
+        assertThat(device.isLive()).as("the owner of " + clientId).isTrue();
+    }
+
+    private static void putUser(String name, byte[] key, boolean enabled, String roles) {
+        db.put(
+                "mqtt_users",
+                with("name", name)
+                        .and("keyHash", Users.hash(key))
+                        .and("enabled", enabled)
+                        .and("roles", roles));
+    }
+
+    private static ConnectBuilder as(String clientId) {
+        return MqttMessageBuilders.connect()
+                .clientId(clientId)
+                .cleanSession(true)
+                .username("ada")
+                .password(KEY);
+    }
+
+    private BareClient connect(int port, ConnectBuilder connect) throws IOException {
+        BareClient client = new BareClient(port);
+        opened.add(client);
+        return client.send(connect.build());
+    }
+
+    /** It tries again for want of Twinlog, as a real device does. */
+    private BareClient admitted(int port, ConnectBuilder connect) throws IOException {
+        while (true) {
+            BareClient client = connect(port, connect);
+            int answer = client.answer();
+            if (answer != UNAVAILABLE) {
+                assertThat(answer).isZero();
+                return client;
+            }
+        }
+    }
+
+    private static void sendAndLeave(String clientId, String text) throws IOException {
+        try (BareClient sensor = new BareClient(east.port)) {
+            sensor.send(as(clientId).build(), BareClient.message("readings", text), MqttMessage.DISCONNECT);
+        }
+    }
+
+    private ClientSession coreSession(String user) throws Exception {
+        return coreSession(user, "key");
+    }
+
+    private ClientSession coreSession(String user, String password) throws Exception {
+        ServerLocator locator = ActiveMQClient.createServerLocator("tcp://127.0.0.1:" + east.port)
+                .setUseTopologyForLoadBalancing(false);
+        opened.add(locator);
+        return locator.createSessionFactory().createSession(user, password, false, true, true, false, 0);
+    }
+
+    private static <T> T eventually(Callable<T> attempt) throws Exception {
+        for (long end = System.nanoTime() + PATIENCE.toNanos(); ; Thread.sleep(50)) {
+            try {
+                return attempt.call();
+            } catch (AssertionError | ActiveMQSecurityException notYet) {
+                if (System.nanoTime() > end) {
+                    throw notYet;
+                }
+            }
+        }
+    }
+}

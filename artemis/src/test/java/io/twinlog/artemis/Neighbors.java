@@ -1,0 +1,84 @@
+package io.twinlog.artemis;
+
+import io.netty.handler.codec.mqtt.MqttConnectMessage;
+import io.netty.handler.codec.mqtt.MqttMessage;
+import io.twinlog.launcher.Waiting;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import javax.security.auth.Subject;
+import javax.security.auth.callback.Callback;
+import javax.security.auth.callback.CallbackHandler;
+import javax.security.auth.callback.NameCallback;
+import javax.security.auth.callback.UnsupportedCallbackException;
+import javax.security.auth.login.FailedLoginException;
+import javax.security.auth.spi.LoginModule;
+import org.apache.activemq.artemis.api.core.ActiveMQSecurityException;
+import org.apache.activemq.artemis.core.protocol.mqtt.MQTTInterceptor;
+import org.apache.activemq.artemis.core.server.ServerSession;
+import org.apache.activemq.artemis.core.server.plugin.ActiveMQServerPlugin;
+import org.apache.activemq.artemis.spi.core.protocol.RemotingConnection;
+
+/** Other extensions of a broker, beside Twinlog's. Each troubles one user. */
+public final class Neighbors {
+    private Neighbors() {}
+
+    public static final class Interceptor implements MQTTInterceptor {
+        @Override
+        public boolean intercept(MqttMessage packet, RemotingConnection connection) {
+            return !(packet instanceof MqttConnectMessage connect
+                    && "intercepted".equals(connect.payload().userName()));
+        }
+    }
+
+    public static final class Plugin implements ActiveMQServerPlugin {
+        @Override
+        public void afterCreateSession(ServerSession session) throws ActiveMQSecurityException {
+            if ("barred".equals(session.getUsername())) {
+                throw new ActiveMQSecurityException("barred");
+            }
+        }
+    }
+
+    /** It knows nobody. The user "slow" waits for its answer until there is a file named "answer". */
+    public static final class Login implements LoginModule {
+        private CallbackHandler handler;
+
+        @Override
+        public void initialize(Subject subject, CallbackHandler given, Map<String, ?> shared, Map<String, ?> options) {
+            handler = given;
+        }
+
+        @Override
+        public boolean login() throws FailedLoginException {
+            NameCallback name = new NameCallback("user");
+            try {
+                handler.handle(new Callback[] {name});
+            } catch (IOException | UnsupportedCallbackException e) {
+                throw new IllegalStateException(e);
+            }
+            if ("slow".equals(name.getName())) {
+                System.out.println("A slow login has begun");
+                Waiting.until(() -> Files.exists(Path.of("answer")), Duration.ofMinutes(2));
+            }
+            throw new FailedLoginException("unknown");
+        }
+
+        @Override
+        public boolean commit() {
+            return false;
+        }
+
+        @Override
+        public boolean abort() {
+            return false;
+        }
+
+        @Override
+        public boolean logout() {
+            return true;
+        }
+    }
+}

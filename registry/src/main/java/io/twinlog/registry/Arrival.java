@@ -1,0 +1,30 @@
+package io.twinlog.registry;
+
+import io.twinlog.client.Arguments;
+import io.twinlog.protocol.Version;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/** The moment at which a device came. Its admission counts from then, so a slow broker does not displace its next connection. */
+public final class Arrival {
+    private static final long ANSWER_NANOS = Duration.ofMinutes(1).toNanos();
+
+    final Registry registry;
+    final Version seen;
+    final long time;
+
+    Arrival(Registry registry) {
+        this.registry = registry;
+        this.seen = registry.seen;
+        this.time = registry.threads.now();
+    }
+
+    /**
+     * Like {@link Registry#admitAsync}, but it waits at least a minute for the answer. A device that is refused in doubt may
+     * yet displace the ID's owner, and then neither has it.
+     */
+    public CompletableFuture<Admission> admitAsync(String clientId, Arguments arguments, Listener listener) {
+        return new Admitting(this, Math.max(ANSWER_NANOS, registry.timeoutNanos), clientId, arguments, listener)
+                .start();
+    }
+}

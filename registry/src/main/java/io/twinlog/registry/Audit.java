@@ -1,0 +1,70 @@
+package io.twinlog.registry;
+
+import static io.twinlog.client.Columns.with;
+
+import io.twinlog.client.Arguments;
+import io.twinlog.client.Prepared;
+import io.twinlog.client.Result;
+import io.twinlog.client.RowStep;
+import io.twinlog.client.Steps;
+import io.twinlog.protocol.Value;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * Reads the rows of a broker's connections in endless rounds, a thousand a second. Only so does it learn of a row that somebody
+ * other than a registry has deleted or changed, since that leaves no notice.
+ */
+final class Audit {
+    private static final int BATCH = 250;
+    private static final long BATCH_PAUSE_NANOS = Duration.ofMillis(250).toNanos();
+    private static final long ROUND_PAUSE_NANOS = Duration.ofSeconds(5).toNanos();
+
+    private final Registry registry;
+
+    Audit(Registry registry) {
+        this.registry = registry;
+    }
+
+    void start() {
+        registry.threads.after(ROUND_PAUSE_NANOS, () -> readFrom(0));
+    }
+
+    private void readFrom(int place) {
+        if (registry.isClosed() || registry.db.isClosed()) {
+            return;
+        }
+        Steps steps = new Steps();
+        Map<Registration, RowStep> rows = new LinkedHashMap<>();
+        registry.connections.between(place, place + BATCH).stream()
+                .filter(Registration::isAtRest)
+                .forEach(live -> rows.put(live, steps.get(registry.programs.clients, with("id", live.clientId()))));
+        if (rows.isEmpty()) {
+            goOn(place + BATCH);
+            return;
+        }
+        registry.db.reads().run(Prepared.once(steps.toProgram()), Arguments.none(), (result, error) -> {
+            goOn(place + BATCH);
+            if (result != null) {
+                rows.forEach((live, row) -> compare(live, result, row));
+            }
+        });
+    }
+
+    private static void compare(Registration live, Result result, RowStep step) {
+        if (result.row(step)
+                .filter(row -> row.value("connection").equals(Value.of(live.connection())))
+                .isEmpty()) {
+            live.recheck();
+        }
+    }
+
+    private void goOn(int place) {
+        if (place < registry.connections.places()) {
+            registry.threads.after(BATCH_PAUSE_NANOS, () -> readFrom(place));
+        } else {
+            start();
+        }
+    }
+}

@@ -1,0 +1,193 @@
+package io.twinlog.simulation;
+
+import static io.twinlog.client.Columns.with;
+import static io.twinlog.client.TableBuilder.diskTable;
+import static io.twinlog.client.TableBuilder.memoryTable;
+import static io.twinlog.client.Terms.sum;
+import static io.twinlog.client.Terms.value;
+import static io.twinlog.protocol.ColumnType.INT64;
+import static io.twinlog.protocol.ColumnType.STRING;
+import static io.twinlog.simulation.world.Time.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinlog.client.Arguments;
+import io.twinlog.client.Row;
+import io.twinlog.client.Scan;
+import io.twinlog.client.Steps;
+import io.twinlog.client.Twinlog;
+import io.twinlog.client.TwinlogException;
+import io.twinlog.protocol.Limits;
+import io.twinlog.protocol.TableChange;
+import io.twinlog.registry.Admission;
+import io.twinlog.registry.Loss;
+import io.twinlog.registry.Operation;
+import io.twinlog.registry.Registration;
+import io.twinlog.registry.Registry;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The tables name exactly the live connections, whatever happens to their rows. */
+class RegistryRowsTest {
+    private static final String CLIENTS = "registry_clients";
+
+    private final SimulatedCluster cluster = SimulatedCluster.start(1, 3);
+    private final Twinlog db = cluster.connect();
+    private final List<Loss> losses = new ArrayList<>();
+
+    @BeforeEach
+    void createTables() {
+        cluster.await(db.tables()
+                .createAsync(diskTable("queues").key("connection", STRING).build()));
+        cluster.await(db.tables()
+                .createAsync(memoryTable("topics")
+                        .key("connection", STRING)
+                        .key("topic", INT64)
+                        .build()));
+    }
+
+    @AfterEach
+    void close() {
+        cluster.close();
+    }
+
+    @Test
+    void aDeviceThatLeavesDuringAResetIsCleanedUp() {
+        Registration device = admit(open("east", db));
+        cluster.nodes().forEach(SimulatedNode::kill);
+        device.release();
+        cluster.nodes().forEach(SimulatedNode::start);
+
+        assertThat(gone(device)).isTrue();
+        assertThat(rows("queues")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void moreRowsThanOneTransactionMayDeleteAreCleanedUp(boolean released) {
+        Registry east = open("east", db);
+        Registration device = admit(east);
+        Operation subscribe = east.prepare((steps, claim) -> {
+            for (int topic = 0; topic < 1000; topic++) {
+                steps.put(
+                                "topics",
+                                with("connection", claim.connection()).and("topic", sum(claim.arg(0), value(topic))))
+                        .lease(claim.lease())
+                        .quiet();
+            }
+        });
+        for (int first = 0; first <= Limits.WRITES; first += 1000) {
+            cluster.await(device.runAsync(subscribe, new Arguments().add(first)));
+        }
+
+        if (released) {
+            device.release();
+            assertThat(gone(device)).isTrue();
+        }
+        Registration next = admit(open("west", cluster.connect()));
+
+        assertThat(gone(device)).isTrue();
+        assertThat(rows("topics")).isEmpty();
+        assertThat(connections("queues")).containsExactly(next.connection());
+    }
+
+    @Test
+    void aReleaseFreesTheIdAtOnceAndCleansUpWhenTheSchemaAllows() {
+        Registration device = admit(open("east", db));
+        cluster.await(db.tables().changeAsync("topics", TableChange.NONE.rename("connection", "owner")));
+        device.release();
+        cluster.runFor(SECOND);
+        assertThat(rows(CLIENTS)).isEmpty();
+
+        cluster.await(db.tables().changeAsync("topics", TableChange.NONE.rename("owner", "connection")));
+        assertThat(gone(device)).isTrue();
+        assertThat(rows("queues")).isEmpty();
+    }
+
+    @Test
+    void anAdmissionThatCommitsAfterItsDeadlineIsReleased() {
+        open("first", db);
+        Registry east = cluster.await(builder("east", db.withTimeout(Duration.ofMillis(200)))
+                .cleanUp((_, _) -> {})
+                .openAsync());
+        admit(east).release();
+        cluster.runFor(SECOND);
+        cluster.nodes().forEach(node -> node.logDisk().hang(SECOND / 2, false));
+        CompletableFuture<Admission> late = east.admitAsync("device", Arguments.none(), losses::add);
+        cluster.runFor(5 * SECOND);
+
+        assertThat(late.exceptionNow()).isInstanceOf(TwinlogException.UnknownOutcome.class);
+        assertThat(rows("queues")).as("both admissions have committed").hasSize(2);
+        assertThat(rows(CLIENTS)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void anIdIsLiveOnceAfterItsRowOrTableWasRemoved(boolean wholeTable) {
+        Registry west = open("west", cluster.connect());
+        Registration first = admit(open("east", cluster.connect()));
+        Steps delete = new Steps();
+        delete.delete(CLIENTS, with("id", "device"));
+        CompletableFuture<?> removal = wholeTable ? db.tables().dropAsync(CLIENTS) : db.runAsync(delete);
+        cluster.await(removal);
+        Registration second = admit(west);
+        cluster.runFor(10 * SECOND);
+
+        assertThat(first.isLive()).isFalse();
+        assertThat(losses).containsExactly(Loss.DISPLACED);
+        assertThat(connections(CLIENTS)).containsExactly(second.connection());
+        assertThat(connections("queues")).containsExactly(second.connection());
+    }
+
+    @Test
+    void aRowThatIsPutBackIsNoLargerThanItWas() {
+        Registry east = open("east", db);
+        cluster.await(east.admitAsync("earlier", Arguments.none(), losses::add))
+                .registration()
+                .release();
+        admit(east);
+        cluster.runFor(SECOND);
+        int bytes = rows(CLIENTS).getFirst().stored().value().length;
+        cluster.nodes().forEach(SimulatedNode::kill);
+        cluster.nodes().forEach(SimulatedNode::start);
+        cluster.runFor(10 * SECOND);
+
+        assertThat(rows(CLIENTS).getFirst().stored().value()).hasSizeLessThanOrEqualTo(bytes);
+    }
+
+    private static Registry.Builder builder(String broker, Twinlog client) {
+        return Registry.of(client, broker)
+                .rows((steps, claim) -> steps.put("queues", with("connection", claim.connection())))
+                .cleanUp((steps, connection) -> {
+                    steps.delete("queues", with("connection", connection));
+                    steps.deletePrefix("topics", with("connection", connection));
+                });
+    }
+
+    private Registry open(String broker, Twinlog client) {
+        return cluster.await(builder(broker, client).openAsync());
+    }
+
+    private Registration admit(Registry broker) {
+        return cluster.await(broker.admitAsync("device", Arguments.none(), losses::add))
+                .registration();
+    }
+
+    private boolean gone(Registration device) {
+        return cluster.await(device.gone().toCompletableFuture());
+    }
+
+    private List<Row> rows(String table) {
+        return cluster.await(db.reads().scanAsync(Scan.of(table))).rows();
+    }
+
+    private List<String> connections(String table) {
+        return rows(table).stream().map(row -> row.getString("connection")).toList();
+    }
+}
