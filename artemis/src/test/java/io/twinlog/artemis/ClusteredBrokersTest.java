@@ -124,7 +124,8 @@ class ClusteredBrokersTest {
         assertThat(device.publish("news", "still here")).isTrue();
 
         putUser(user, KEY, false, "");
-        eventually(() -> assertThat(device.subscribe("secrets" + System.nanoTime())).isFalse());
+        eventually(() ->
+                assertThat(device.subscribe("secrets" + System.nanoTime())).isFalse());
     }
 
     @Test
