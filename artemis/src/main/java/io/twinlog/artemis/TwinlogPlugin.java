@@ -2,6 +2,7 @@ package io.twinlog.artemis;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import java.io.Serializable;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -25,18 +26,35 @@ import org.jspecify.annotations.Nullable;
  * A broker plugin that checks each MQTT client's user in Twinlog, and gives its client ID to one connection among all the brokers
  * that use the same tables.
  */
-public final class TwinlogPlugin implements ActiveMQServerPlugin {
+public final class TwinlogPlugin implements ActiveMQServerPlugin, Serializable {
+    private static final long serialVersionUID = 1;
+
     /** For the login module, which JAAS makes anew for each login. */
     private static final Set<TwinlogPlugin> RUNNING = ConcurrentHashMap.newKeySet();
 
     private final LocalIds ids = new LocalIds();
+    private Map<String, String> properties = Map.of();
     private @Nullable Settings settings;
     private volatile @Nullable Store store;
     private volatile @Nullable ActiveMQServer broker;
 
     @Override
-    public void init(Map<String, String> properties) {
+    public void init(Map<String, String> given) {
+        properties = Map.copyOf(given);
         settings = Settings.read(properties);
+    }
+
+    /** Artemis serializes its configuration to make that of a colocated backup. */
+    private Object writeReplace() {
+        return new Copy(properties);
+    }
+
+    private record Copy(Map<String, String> properties) implements Serializable {
+        private Object readResolve() {
+            TwinlogPlugin plugin = new TwinlogPlugin();
+            plugin.init(properties);
+            return plugin;
+        }
     }
 
     @Override

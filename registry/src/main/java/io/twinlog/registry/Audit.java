@@ -4,17 +4,16 @@ import static io.twinlog.client.Columns.with;
 
 import io.twinlog.client.Arguments;
 import io.twinlog.client.Prepared;
-import io.twinlog.client.Result;
+import io.twinlog.client.Row;
 import io.twinlog.client.RowStep;
 import io.twinlog.client.Steps;
-import io.twinlog.protocol.Value;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
 /**
  * Reads the rows of a broker's connections in endless rounds, a thousand a second. Only so does it learn of a row that somebody
- * other than a registry has deleted or changed, since that leaves no notice.
+ * other than a registry has deleted or changed, since that leaves no notice, or of a loss while it cannot write.
  */
 final class Audit {
     private static final int BATCH = 250;
@@ -38,7 +37,7 @@ final class Audit {
         Steps steps = new Steps();
         Map<Registration, RowStep> rows = new LinkedHashMap<>();
         registry.connections.between(place, place + BATCH).stream()
-                .filter(Registration::isAtRest)
+                .filter(Registration::isLive)
                 .forEach(live -> rows.put(live, steps.get(registry.programs.clients, with("id", live.clientId()))));
         if (rows.isEmpty()) {
             goOn(place + BATCH);
@@ -47,17 +46,14 @@ final class Audit {
         registry.db.reads().run(Prepared.once(steps.toProgram()), Arguments.none(), (result, error) -> {
             goOn(place + BATCH);
             if (result != null) {
-                rows.forEach((live, row) -> compare(live, result, row));
+                rows.forEach((live, row) ->
+                        live.onAudit(result.row(row).map(Audit::connection).orElse(null)));
             }
         });
     }
 
-    private static void compare(Registration live, Result result, RowStep step) {
-        if (result.row(step)
-                .filter(row -> row.value("connection").equals(Value.of(live.connection())))
-                .isEmpty()) {
-            live.recheck();
-        }
+    private static String connection(Row client) {
+        return client.isNull("connection") ? "" : client.getString("connection");
     }
 
     private void goOn(int place) {

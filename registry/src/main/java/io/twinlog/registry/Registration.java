@@ -59,6 +59,11 @@ public final class Registration {
     /** Set once a write of its rows has had an unknown outcome, and so may still be on its way to the disk. */
     private boolean inDoubt;
 
+    /** Set while its rows cannot be put back for want of room or of a lease. */
+    private boolean cannotWrite;
+    /** The connection that had its ID at the last audit, if it could not write from then on. */
+    private @Nullable String rival;
+
     private boolean rowsAreGone;
     private @Nullable CompletableFuture<Boolean> gone;
 
@@ -195,16 +200,27 @@ public final class Registration {
         recheck();
     }
 
+    /** @param owner the connection that the ID's row names, or null if there is no row */
+    synchronized void onAudit(@Nullable String owner) {
+        boolean isOwn = connection().equals(owner);
+        if (owner != null && owner.equals(rival)) {
+            // It can neither ask nor displace the other, and one of them must go.
+            lose(Loss.DISPLACED);
+        } else if (!isOwn) {
+            recheck();
+        }
+        rival = cannotWrite && !isOwn ? owner : null;
+    }
+
     /** Puts its row back if that is gone, or learns that it has lost its ID. */
-    synchronized void recheck() {
+    private void recheck() {
         if (isAtRest()) {
             busy = true;
             registry.repairs.add(this);
         }
     }
 
-    /** Whether its row should be there. */
-    synchronized boolean isAtRest() {
+    private boolean isAtRest() {
         return state == State.LIVE && !busy;
     }
 
@@ -267,6 +283,7 @@ public final class Registration {
         boolean checkOnly = !mustWrite && during.lease.id().equals(term.lease.id());
         Programs.Restoration restoration = checkOnly ? registry.programs.recheck : registry.programs.restore;
         during.db.run(restoration.program, kept == null ? arguments : arguments.addAll(kept), (result, error) -> {
+            noteWritable(error);
             boolean again = result != null ? restoration.asked(result) : error != null && mayYetRestore(error);
             mustWrite = again && (mustWrite || error instanceof TwinlogException.UnknownOutcome);
             if (!again) {
@@ -274,6 +291,11 @@ public final class Registration {
             }
             endRepair(again);
         });
+    }
+
+    private synchronized void noteWritable(@Nullable TwinlogException error) {
+        cannotWrite = error != null && (error.code() == ErrorCode.MEMORY_FULL || Trouble.endsTerm(error));
+        rival = cannotWrite ? rival : null;
     }
 
     private synchronized boolean mayYetRestore(TwinlogException error) {

@@ -21,6 +21,8 @@ import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.KeyedRequests;
 import io.twinlog.protocol.LeaseId;
 import io.twinlog.protocol.program.Expression;
+import io.twinlog.registry.Registration;
+import io.twinlog.registry.Registry;
 import io.twinlog.server.security.Certificates;
 import java.io.IOException;
 import java.net.URI;
@@ -35,6 +37,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
@@ -147,6 +150,29 @@ class SecuredClusterTest {
                 .isInstanceOfSatisfying(
                         TwinlogException.class,
                         error -> assertThat(error.code()).isEqualTo(code));
+    }
+
+    @Test
+    void aRegistryOutlastsATokenThatComesLate() {
+        AtomicReference<String> token = new AtomicReference<>(credentials("add rotating admin:*"));
+        try (Twinlog db = Twinlog.options(cluster.seatAddresses())
+                        .tls(tls)
+                        .tokenFrom(token::get)
+                        .timeout(PATIENCE)
+                        .connect();
+                Registry registry = Registry.of(db, "east").open()) {
+            Registration device =
+                    registry.admit("device", Arguments.none(), _ -> {}).registration();
+            String next = credentials("rotate rotating --retire");
+            assertFails(ErrorCode.UNAUTHENTICATED, () -> registry.owner("device"));
+            token.set(next);
+
+            assertThat(Waiting.until(
+                            () -> catchThrowable(() -> registry.admit("next", Arguments.none(), _ -> {})) == null,
+                            PATIENCE))
+                    .isTrue();
+            assertThat(device.isLive()).isTrue();
+        }
     }
 
     @Test

@@ -26,6 +26,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLHandshakeException;
+import javax.net.ssl.SSLSocket;
+import javax.net.ssl.SSLSocketFactory;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -84,6 +87,19 @@ class SecuredPortTest {
                 peer.send(node.address(), lane, new byte[100_000]);
                 while (node.nextMessage().length != 100_000) {}
             }
+        }
+    }
+
+    @Test
+    void aClientFollowsItsFileOfAuthorities() throws Exception {
+        Path file = Files.copy(theirs.authority(), folder.resolve("trusted.pem"));
+        SSLSocketFactory sockets = Authority.trusting(file).getSocketFactory();
+        try (SSLSocket before = (SSLSocket) sockets.createSocket("127.0.0.1", node.port)) {
+            assertThat(catchThrowable(before::startHandshake)).isInstanceOf(SSLHandshakeException.class);
+        }
+        Files.write(file, Files.readAllBytes(ours.authority()));
+        try (SSLSocket after = (SSLSocket) sockets.createSocket("127.0.0.1", node.port)) {
+            assertThat(catchThrowable(after::startHandshake)).isNull();
         }
     }
 

@@ -136,6 +136,32 @@ class RegistryTest {
     }
 
     @Test
+    void aBrokerThatCannotWriteStillLearnsThatItHasLost() {
+        try (SimulatedCluster cluster = SimulatedCluster.start(
+                4, 3, node -> new NodeSettings(node, EngineSettings.withBudgets(1 << 20, 1 << 20, 1 << 20)))) {
+            Registry other = open(cluster, "other", 10);
+            Registry paused = open(cluster, "paused", 1);
+            Task process = cluster.clients().getLast().task();
+            List<Loss> losses = new ArrayList<>();
+            cluster.await(paused.admitAsync("device", Arguments.none(), losses::add));
+            process.pause();
+            cluster.runFor(3 * SECOND);
+            Admission moved = cluster.await(other.admitAsync("device", Arguments.none(), _ -> {}));
+            boolean full = false;
+            for (int i = 0; !full; i++) {
+                full = cluster.await(other.admitAsync("filler" + i, Arguments.none(), _ -> {})
+                        .handle((_, error) -> error != null));
+            }
+
+            process.resume();
+            cluster.runFor(25 * SECOND);
+
+            assertThat(losses).containsExactly(Loss.DISPLACED);
+            assertThat(moved.registration().isLive()).isTrue();
+        }
+    }
+
+    @Test
     void manyRivalsForOneIdAreAllAdmittedAndTheLastStays() {
         try (SimulatedCluster cluster = SimulatedCluster.start(4, 3)) {
             List<Registry> brokers = List.of(open(cluster, "a", 10), open(cluster, "b", 10), open(cluster, "c", 10));

@@ -7,6 +7,7 @@ import io.twinlog.client.Arguments;
 import io.twinlog.client.Twinlog;
 import io.twinlog.client.TwinlogException;
 import io.twinlog.registry.Admission;
+import io.twinlog.registry.Loss;
 import io.twinlog.registry.Registry;
 import java.io.IOException;
 import java.io.PrintStream;
@@ -34,21 +35,30 @@ final class Broker {
                 Socket device = devices.accept();
                 Scanner in = new Scanner(device.getInputStream(), UTF_8);
                 PrintStream out = new PrintStream(device.getOutputStream(), true, UTF_8);
-                Thread.startVirtualThread(() -> talk(registry, in, out));
+                Thread.startVirtualThread(() -> talk(registry, device, in, out));
             }
         }
     }
 
-    /** Closing {@code out} closes the socket, and so ends {@code in} too. */
-    private static void talk(Registry registry, Scanner in, PrintStream out) {
+    /** A listener must not wait for a device that has stopped reading, since the news for the others would wait too. */
+    private static void dismiss(Socket device, PrintStream out, Loss why) {
+        Thread goodbye = Thread.startVirtualThread(() -> out.println("goodbye: " + why));
+        Thread.startVirtualThread(() -> {
+            try (device) {
+                goodbye.join(1000);
+            } catch (IOException | InterruptedException e) {
+                System.err.println("could not close a connection: " + e);
+            }
+        });
+    }
+
+    /** Closing {@code out} closes the socket. */
+    private static void talk(Registry registry, Socket device, Scanner in, PrintStream out) {
         try (out) {
             String clientId = in.next();
             String user = in.next();
             try {
-                Admission admission = registry.admit(clientId, Arguments.of(user), why -> {
-                    out.println("goodbye: " + why);
-                    out.close();
-                });
+                Admission admission = registry.admit(clientId, Arguments.of(user), why -> dismiss(device, out, why));
                 out.println("welcome");
                 while (in.hasNext()) {
                     out.println("heard " + in.next());

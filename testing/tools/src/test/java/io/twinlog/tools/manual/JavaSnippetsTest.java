@@ -196,8 +196,39 @@ class JavaSnippetsTest {
         }
     }
 
+    @Test
+    void aDeviceThatStopsReadingDelaysNoOthersGoodbye() throws IOException {
+        db.tables().create(diskTable("logins").key("user", STRING).column("enabled", BOOL));
+        db.put("logins", with("user", "ada").and("enabled", true));
+
+        // The echo of this word is more than the sockets hold.
+        String word = "x".repeat(1 << 20);
+        try (ServerSocket east = startBroker("east");
+                ServerSocket west = startBroker("west");
+                BufferedReader deaf = connect(east, "deaf ada " + word);
+                BufferedReader other = connect(east, "other ada")) {
+            assertThat(deaf.readLine()).isEqualTo("welcome");
+            assertThat((char) deaf.read()).isEqualTo('h');
+            assertThat(other.readLine()).isEqualTo("welcome");
+            for (String clientId : List.of("deaf", "other")) {
+                try (BufferedReader moved = connect(west, clientId + " ada")) {
+                    assertThat(moved.readLine()).isEqualTo("welcome");
+                }
+            }
+            assertThat(other.lines()).containsExactly("goodbye: DISPLACED");
+            eventually(() -> rowsOf("registry_clients") == 0);
+        }
+    }
+
     private static ServerSocket startBroker(String name) throws IOException {
-        ServerSocket devices = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
+        ServerSocket devices = new ServerSocket(0, 0, InetAddress.getLoopbackAddress()) {
+            @Override
+            public java.net.Socket accept() throws IOException {
+                java.net.Socket device = super.accept();
+                device.setSendBufferSize(4096);
+                return device;
+            }
+        };
         Thread.startVirtualThread(() -> {
             try {
                 Broker.serve(db, name, devices);
