@@ -124,8 +124,7 @@ come back meanwhile, committed with that one survivor, and gone again. If its fo
 
 - The rule is argued and simulated, not modelled.
 - A machine rolled back with its process, when no witness is in reach.
-- A fork above what a node knows to be committed, or behind the start of the leader's log, is overwritten without notice.
-- If the lost side of a fork changed the roster more often than the other, gossip spreads its roster. The other side then changes none until it is restarted without those nodes.
+- In a fork that began no [era](bugs/h4-two-histories-share-their-counters.md), entries above what a node knows to be committed are overwritten without notice, and gossip spreads the roster of the side that changed it more often.
 - A node gives up its vote when only its tables are damaged, although its log could have kept it. One path for both was simpler.
 
 A disk that has given up is marked as one that may never found a cluster. Without the mark, damage to every disk would have looked

@@ -67,6 +67,10 @@ final class SettingsFile implements IParameterPreprocessor {
         if (flags.put(flag, line.value()) != null) {
             throw new IllegalArgumentException(line.name() + " is set twice");
         }
+        if (line.name().equals("disk-restored") && !line.value().equalsIgnoreCase("false")) {
+            throw new IllegalArgumentException("disk-restored is for one start, and here it would bar a current disk at"
+                    + " the next. Remove the line, and give --disk-restored on the command line");
+        }
         if (line.name().equals("data")) {
             checkFolder(line, file);
         }

@@ -96,6 +96,7 @@ class ServerOptionsTest {
             memry = 2g     | line 2: there is no setting "memry"
             insecure       | line 2: a setting is written NAME = VALUE
             config = other | line 2: there is no setting "config"
+            disk-restored = true | line 2: disk-restored is for one start
             name = n2      | '--name' (SEAT) should be specified only once
             """)
     void aWrongLineIsNamed(String line, String message) throws IOException {

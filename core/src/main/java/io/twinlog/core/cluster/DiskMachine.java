@@ -23,6 +23,12 @@ public interface DiskMachine {
     /** Applies the entry that starts an epoch, the first one and that of a restored cluster included. */
     void reset(long index, long epoch, WriteBatch effects);
 
+    /**
+     * Follows the {@link #reset} that starts an era. Whatever clients compare must rise to the number, since they may
+     * have seen later values in the history before.
+     */
+    default void beginEra(long index, long number, WriteBatch effects) {}
+
     /** Reads of the table store now see the effects of every entry up to this one. */
     void written(long index);
 }

@@ -44,7 +44,8 @@ final class Registrar {
             leadership = logs.leadership();
             memoryIndex = 0;
             if (leadership != 0) {
-                registration = disk.registration() + 1;
+                // Clients refuse a lower number than they have seen, and only the epoch rises when old disks go on.
+                registration = Math.max(disk.registration() + 1, disk.epoch());
                 diskIndex = logs.proposeDisk(new DiskCommand.Register(registration).encode());
             }
         } else if (memoryIndex == 0 && disk.registeredAt() == diskIndex) {

@@ -125,6 +125,11 @@ public final class DiskChecksum implements DiskMachine {
     }
 
     @Override
+    public void beginEra(long index, long number, WriteBatch effects) {
+        engine.beginEra(index, number, effects);
+    }
+
+    @Override
     public void written(long index) {
         applied = Math.max(applied, index);
         engine.written(index);

@@ -60,6 +60,11 @@ public interface Store {
         done.run();
     }
 
+    /** Keeps a copy of the present content for good, beside the files that {@link #keepSetAside} keeps. */
+    default void keepCopy(Runnable done) {
+        done.run();
+    }
+
     /**
      * Tries a synced write beside the store's own files, and gives the bytes that are free there, or zero if it failed.
      * It is answered after a failure too.

@@ -6,6 +6,7 @@ import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.MalformedException;
 import io.twinlog.protocol.Schema;
+import io.twinlog.protocol.SchemaEdit;
 import io.twinlog.protocol.StoredRow;
 import io.twinlog.protocol.Version;
 import java.util.ArrayDeque;
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DiskState implements DiskMachine {
     private static final int FORMAT = 1;
+    private static final int SKIPPED_IDS = 1000;
 
     /** @param position zero until it is settled */
     public record Committed(long diskIndex, long epoch, long position, byte[] result) {}
@@ -227,6 +229,16 @@ public final class DiskState implements DiskMachine {
         epoch = newEpoch;
         registeredAt = 0;
         writeHead(effects);
+    }
+
+    @Override
+    public void beginEra(long index, long number, WriteBatch effects) {
+        Schema before = schema.get();
+        long revision = Math.max(before.revision() + 1, number);
+        // Ids index an array, so they cannot jump as far. Two eras from the same disks seldom skip alike.
+        int nextId = before.nextId() + SKIPPED_IDS + Math.floorMod(number, SKIPPED_IDS);
+        SchemaEdit jump = new SchemaEdit(before.revision(), revision, nextId, List.of(), List.of());
+        schema.apply(new SchemaChange.Edit(jump, ""), effects);
     }
 
     @Override

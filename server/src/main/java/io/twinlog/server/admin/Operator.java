@@ -24,6 +24,9 @@ public final class Operator {
     /** A new seat must first copy every table. */
     private static final Duration ORDER_TIMEOUT = Duration.ofMinutes(10);
 
+    /** A declaration that is refused for this long lacks a majority, and must not lie in wait for one. */
+    private static final Duration DECLARATION_TIMEOUT = Duration.ofMinutes(1);
+
     private static final Duration SECOND_OPINION_TIMEOUT = Duration.ofSeconds(2);
 
     private final Twinlog client;
@@ -71,7 +74,7 @@ public final class Operator {
 
     /** Takes {@code {"seats": [NAME, ...]}}. */
     public CompletableFuture<Ordered> declareLost(String json) {
-        return ask(client.withTimeout(ORDER_TIMEOUT), AdminActions.DECLARE_LOST, json, Ordered.class);
+        return ask(client.withTimeout(DECLARATION_TIMEOUT), AdminActions.DECLARE_LOST, json, Ordered.class);
     }
 
     /** Takes {@code {"seats": [{"name": ..., "address": ...}, ...]}}. */

@@ -70,6 +70,7 @@ final class Database implements AutoCloseable {
         Database database = open(folder, kind, new RocksOptions(kind, memoryBytes), false);
         try {
             database.checkWhole();
+            WriteAheadFiles.check(folder);
             return database;
         } catch (IOException e) {
             database.close();

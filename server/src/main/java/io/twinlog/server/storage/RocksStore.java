@@ -432,6 +432,16 @@ public final class RocksStore implements Store, AutoCloseable {
     }
 
     @Override
+    public void keepCopy(Runnable done) {
+        Path files = folder.newScratch();
+        onWriter(() -> slot.use(database -> {
+            database.checkpoint(files);
+            folder.keep(files);
+            return done;
+        }));
+    }
+
+    @Override
     public TallyStore tally(String seat) {
         tally = TallyFile.open(data, seat);
         return tally;

@@ -102,14 +102,18 @@ final class StoreFolder {
         boolean keep = Folders.exists(keepMark);
         for (Path database : listSetAside()) {
             if (keep) {
-                Path kept = unusedName(KEPT);
-                Folders.rename(database, kept);
-                LOG.warn("{} may hold data that the cluster lacks. It stays until you delete it", kept);
+                keep(database);
             } else {
                 Folders.delete(database);
             }
         }
         Files.deleteIfExists(keepMark);
+    }
+
+    void keep(Path database) throws IOException {
+        Path kept = unusedName(KEPT);
+        Folders.rename(database, kept);
+        LOG.warn("{} may hold data that the cluster lacks. It stays until you delete it", kept);
     }
 
     private Path unusedName(String stem) throws IOException {

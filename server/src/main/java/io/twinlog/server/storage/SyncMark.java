@@ -9,8 +9,8 @@ import java.nio.file.StandardOpenOption;
 
 /**
  * How far a database is known to have been synced. RocksDB cannot always tell a torn tail from damage further back,
- * but a recovery that ends short of this mark has lost synced writes. The mark is written after each sync and is never
- * synced itself, so it may be behind the truth and is never ahead.
+ * but a recovery that ends short of this mark has lost synced writes. The mark is written after each sync, so it is
+ * never ahead of the truth, and is synced before anything is confirmed.
  */
 final class SyncMark implements AutoCloseable {
     private static final String FILE = "SYNCED";
@@ -33,6 +33,7 @@ final class SyncMark implements AutoCloseable {
                         .put((byte) 1)
                         .flip(),
                 0);
+        file.force(false);
     }
 
     /** Accepts whatever the database holds now. */

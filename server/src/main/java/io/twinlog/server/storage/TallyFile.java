@@ -93,12 +93,16 @@ public final class TallyFile implements TallyStore, AutoCloseable {
         }
     }
 
+    /** A folder at a new path is not compared with folders that are gone. It is checked as after a reboot. */
     private static List<byte[]> readOthers(Path folder, String own) throws IOException {
+        boolean newPath = Files.notExists(folder.resolve(own));
         List<byte[]> others = new ArrayList<>();
         try (DirectoryStream<Path> files = Files.newDirectoryStream(folder)) {
             for (Path count : files) {
                 String name = count.getFileName().toString();
-                if (!name.equals(own) && !name.endsWith(LINK)) {
+                if (!name.equals(own)
+                        && !name.endsWith(LINK)
+                        && !(newPath && Files.notExists(folder.resolve(name + LINK)))) {
                     try {
                         others.add(contentOf(Arrays.copyOf(Files.readAllBytes(count), 1 + MAX_BYTES)));
                     } catch (NoSuchFileException abandoned) {

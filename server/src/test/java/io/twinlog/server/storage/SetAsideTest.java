@@ -48,6 +48,22 @@ class SetAsideTest {
     }
 
     @Test
+    void aKeptCopyOutlivesLaterWritesAndTheDiscardingOfOtherFiles() throws IOException {
+        fill("first", 5, 9);
+        for (StoreKind kind : StoreKind.values()) {
+            try (DrivenStore driven = new DrivenStore(data, kind)) {
+                driven.awaitDone(driven.store::keepCopy);
+                driven.store.discardSetAside();
+                driven.put("row", "later", true);
+            }
+            try (Database kept = Database.openToRead(data.resolve(kind.label()).resolve("kept"), kind, 16 << 20)) {
+                assertThat(kept.get(List.of(DrivenStore.bytes("row")), 100).getFirst())
+                        .hasValue(DrivenStore.bytes("first"));
+            }
+        }
+    }
+
+    @Test
     void recoverCountsTheLogThatTheTablesHaveYetToFlush() throws IOException {
         fill("first", 5, 9);
         setBothAside();

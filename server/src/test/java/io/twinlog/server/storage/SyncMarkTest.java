@@ -8,10 +8,16 @@ import io.twinlog.core.port.WriteBatch;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ObjIntConsumer;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -81,6 +87,51 @@ class SyncMarkTest {
             mark.advance(synced + 1);
         }
         assertThatThrownBy(this::open).isInstanceOf(DamageException.class);
+    }
+
+    @Test
+    void aBadBitBeforeWholeRecordsIsDamageEvenIfTheMarkIsBehind(@TempDir Path log) throws IOException {
+        changeLogBehindItsMark(log, (bytes, at) -> bytes[at] ^= 1);
+        assertThatThrownBy(() -> Database.open(log, StoreKind.LOG, MEMORY_BYTES).close())
+                .isInstanceOf(DamageException.class);
+    }
+
+    @Test
+    void aSectorThatAPowerCutLeftUnwrittenIsNoDamage(@TempDir Path log) throws IOException {
+        changeLogBehindItsMark(log, (bytes, at) -> Arrays.fill(bytes, (at | 511) + 1, (at | 511) + 513, (byte) 0));
+        try (Database opened = Database.open(log, StoreKind.LOG, MEMORY_BYTES)) {
+            assertThat(opened.get(List.of(bytes("first")), 100).getFirst()).isPresent();
+        }
+    }
+
+    private static void changeLogBehindItsMark(Path log, ObjIntConsumer<byte[]> change) throws IOException {
+        Database.create(log, StoreKind.LOG, MEMORY_BYTES);
+        try (Database database = Database.open(log, StoreKind.LOG, MEMORY_BYTES)) {
+            database.write(List.of(new WriteBatch().put(bytes("first"), bytes("v"))), true);
+            for (String key : List.of("second", "third")) {
+                database.write(List.of(new WriteBatch().put(bytes(key), bytes("v".repeat(2000)))), false);
+            }
+        }
+        Path file = Folders.list(log).stream()
+                .filter(path -> path.toString().endsWith(".log"))
+                .max(Comparator.naturalOrder())
+                .orElseThrow();
+        byte[] content = Files.readAllBytes(file);
+        change.accept(content, new String(content, StandardCharsets.ISO_8859_1).indexOf("second"));
+        Files.write(file, content);
+    }
+
+    @Test
+    void theMarkIsFlushedBeforeAWriteIsConfirmed(@TempDir Path events) throws IOException {
+        try (Database tables = open();
+                Recording recording = new Recording()) {
+            recording.enable("jdk.FileForce").withoutThreshold();
+            recording.start();
+            tables.write(List.of(new WriteBatch().put(bytes("row"), bytes("v"))), true);
+            recording.dump(events.resolve("flushes.jfr"));
+        }
+        assertThat(RecordingFile.readAllEvents(events.resolve("flushes.jfr")))
+                .anyMatch(flush -> folder.resolve("SYNCED").toString().equals(flush.getString("path")));
     }
 
     private void writeOldMark(long sequence) throws IOException {

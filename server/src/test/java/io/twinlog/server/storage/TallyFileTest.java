@@ -55,6 +55,23 @@ class TallyFileTest {
     }
 
     @Test
+    void isShownOnlyToEarlierFoldersOnceItsOwnIsGone() throws IOException {
+        Path earlier = Files.createDirectory(data.resolve("earlier"));
+        Path gone = Files.createDirectory(data.resolve("gone"));
+        read(List.of(place), earlier, "n1");
+        try (TallyFile tally = TallyFile.open(List.of(place), gone, "n1")) {
+            tally.write(COUNT);
+        }
+        Files.delete(gone);
+
+        try (TallyFile fresh = TallyFile.open(List.of(place), data, "n1");
+                TallyFile returning = TallyFile.open(List.of(place), earlier, "n1")) {
+            assertThat(fresh.ofOtherFolders()).doesNotContain(COUNT);
+            assertThat(returning.ofOtherFolders()).contains(COUNT);
+        }
+    }
+
+    @Test
     void turnsToTheNextPlace() throws IOException {
         write(List.of(place.resolve("missing"), place));
         assertThat(read(List.of(place), data, "n1")).isEqualTo(COUNT);

@@ -53,8 +53,12 @@ final class BootCheck {
 
     /** Why the disk must be an old copy, or null. A node that was out of reach at the start may tell much later. */
     @Nullable
-    String exposure(long lastIndex) {
+    String exposure(Position last) {
+        long lastIndex = last.index();
         for (Peer peer : witnesses()) {
+            if (!Witness.speaksFor(peer, Era.of(last.term()))) {
+                continue;
+            }
             for (Sighting seen : peer.report().disk().sightings()) {
                 if (!seen.disk().equals(disk) || Boots.eraOf(seen.bootCount()) < Boots.eraOf(boots.count())) {
                     continue;

@@ -56,7 +56,10 @@ record DiskImage(
         return header != null && header.clusterId() == charter.clusterId()
                 ? header
                 : new DiskTables.Header(
-                        charter.clusterId(), Configuration.of(charter.founders()), Roster.first(charter.seats()));
+                        charter.clusterId(),
+                        Configuration.of(charter.founders()),
+                        Roster.first(charter.seats()),
+                        List.of());
     }
 
     /** Why the two stores cannot belong together, or null. */

@@ -79,6 +79,12 @@ public final class DiskMember {
         return group.raft.isEstablishedLeader() && tables.applied().position().term() == group.raft.term();
     }
 
+    /** Whether its term belongs to an era whose first epoch has yet to be applied. Nothing may be served until then. */
+    public boolean awaitsEra() {
+        long epoch = tables.header().roster().epoch().number();
+        return epoch != 0 && Era.outranks(group.raft.term(), epoch);
+    }
+
     /** Returns when it next has work. */
     long poll() {
         group.flush();

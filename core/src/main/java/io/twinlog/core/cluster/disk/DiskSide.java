@@ -20,6 +20,7 @@ import io.twinlog.protocol.ByteSink;
 import io.twinlog.raft.Ballot;
 import io.twinlog.raft.Configuration;
 import io.twinlog.raft.Member;
+import io.twinlog.raft.Message;
 import io.twinlog.raft.Position;
 import io.twinlog.raft.Progress;
 import io.twinlog.raft.Raft;
@@ -47,6 +48,7 @@ public final class DiskSide {
     private final CheckpointSeeker seeker;
     private final Life life = new Life();
     private final Stores stores;
+    private final Crossing crossing;
     private DiskPhase phase = DiskPhase.OPENING;
 
     private @Nullable Identity identity;
@@ -74,6 +76,7 @@ public final class DiskSide {
         this.writeFailure = new WriteFailure(context);
         this.seeker = new CheckpointSeeker(context, peers);
         this.stores = new Stores(context.ports, life);
+        this.crossing = new Crossing(peers, stores);
         this.trust = trust;
         context.levels.onRise(this::keepLevel);
     }
@@ -101,8 +104,29 @@ public final class DiskSide {
         return trust.testimony(image == null ? 0 : image.ballot().term());
     }
 
-    public Vouching vouching() {
-        return new Vouching(member != null && !trust.inDoubt() && !trust.barred(), trust.wantedEntry());
+    public Vouching vouching(boolean led) {
+        return new Vouching(
+                member != null && !trust.inDoubt() && !trust.barred(),
+                trust.wantedEntry(),
+                eraEnds(),
+                led ? 0 : context.ports.clock().wallMillis());
+    }
+
+    private List<Position> eraEnds() {
+        RaftLog log = log();
+        if (log == null) {
+            return List.of();
+        }
+        if (member != null) {
+            return DiskTables.eraEnds(member.tables.header().eraEnds(), member.applied(), log);
+        }
+        DiskTables.Header stored = Objects.requireNonNull(image).headerFor(Objects.requireNonNull(context.charter()));
+        return DiskTables.eraEnds(stored.eraEnds(), log.baseIndex(), log);
+    }
+
+    /** Whether the member may be given this message yet. */
+    public boolean admits(String from, Message message) {
+        return member != null && crossing.admits(from, message, member.group.raft.log());
     }
 
     public boolean healthy() {
@@ -136,6 +160,9 @@ public final class DiskSide {
         RaftLog log = log();
         if (identity == null) {
             return DiskReport.NONE;
+        }
+        if (log != null) {
+            witness.follow(log.last());
         }
         noteAcknowledgements();
         return new DiskReport(
@@ -248,9 +275,15 @@ public final class DiskSide {
         if (log == null || bootCheck == null) {
             return;
         }
+        witness.follow(log.last());
+        String fork = trust.forked() ? null : findFork(bootCheck.disk, log);
+        if (fork != null) {
+            stopAtFork(fork);
+            return;
+        }
         witness.review(log.configuration());
         Identity own = Objects.requireNonNull(identity);
-        String exposure = bootCheck.exposure(log.lastIndex());
+        String exposure = bootCheck.exposure(log.last());
         if (trust.barred()) {
             reviewBarred(own, bootCheck, log);
         } else if (exposure != null && !trust.pardoned()) {
@@ -291,6 +324,19 @@ public final class DiskSide {
         return writeFailure.lasts() ? !writeFailure.mended() : member != null && member.logStuck();
     }
 
+    private @Nullable String findFork(Member own, RaftLog log) {
+        String fellow = witness.unknownFellowVoter(own, log.configuration()).orElse(null);
+        if (fellow == null) {
+            return crossing.review(log);
+        }
+        String how = "the data folder is from before the cluster grew to include " + fellow;
+        if (member != null) {
+            // Its memory tables belong to the other history too, and only the end of the process is rid of those.
+            throw new ForeignFolderException(how + ". Start this node again, and it is rebuilt with its files kept");
+        }
+        return how;
+    }
+
     private void reviewBarred(Identity own, BootCheck check, RaftLog log) {
         switch (trust.reviewBarred(check, log)) {
             case WAIT -> {}
@@ -302,8 +348,13 @@ public final class DiskSide {
                 }
             }
             case RESUME -> {
-                trust.resume();
+                long term = Objects.requireNonNull(image).ballot().term();
+                long eraTerm = trust.resume(check, log, term);
                 endBoot();
+                if (eraTerm > term) {
+                    byte[] ballot = RaftCodec.encode(new Ballot(eraTerm, null));
+                    context.ports.logStore().write(new WriteBatch().put(LogKeys.BALLOT, ballot), false, () -> {});
+                }
                 store(own.with(check.nextEra(trust.tally.highestBoot(own))), this::open);
             }
         }
@@ -512,6 +563,7 @@ public final class DiskSide {
 
     private void putDown() {
         life.end();
+        crossing.interrupt();
         joining = false;
         image = null;
         enter(DiskPhase.OPENING);

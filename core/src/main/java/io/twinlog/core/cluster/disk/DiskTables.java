@@ -13,10 +13,13 @@ import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.MalformedException;
 import io.twinlog.raft.Configuration;
 import io.twinlog.raft.Entry;
+import io.twinlog.raft.Position;
+import io.twinlog.raft.RaftLog;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
@@ -32,17 +35,33 @@ public final class DiskTables {
     /** The next roster. It is void unless it follows the very revision that its proposer saw. */
     private static final int AMENDMENT = 1;
 
-    /** The cluster layer's state as of the applied entry. */
-    public record Header(long clusterId, Configuration configuration, Roster roster) {
+    /** The first roster of an {@link Era}, whose revision jumps. It belongs to feature level 4. */
+    private static final int ERA = 2;
+
+    private static final int KEPT_ERA_ENDS = 32;
+
+    /**
+     * The cluster layer's state as of the applied entry.
+     *
+     * @param eraEnds the last entry before each era
+     */
+    public record Header(long clusterId, Configuration configuration, Roster roster, List<Position> eraEnds) {
         byte[] encode() {
             ByteSink out = new ByteSink().writeLong(clusterId);
             RaftCodec.write(configuration, out);
             roster.write(out);
+            if (!eraEnds.isEmpty()) {
+                out.writeList(eraEnds, RaftCodec::write);
+            }
             return out.toByteArray();
         }
 
         static Header read(ByteSource in) {
-            return new Header(in.readLong(), RaftCodec.readConfiguration(in), Roster.read(in));
+            return new Header(
+                    in.readLong(),
+                    RaftCodec.readConfiguration(in),
+                    Roster.read(in),
+                    in.hasRemaining() ? in.readList(RaftCodec::readPosition) : List.of());
         }
     }
 
@@ -75,7 +94,15 @@ public final class DiskTables {
     }
 
     public static byte[] amendment(Roster next) {
-        ByteSink out = new ByteSink().writeByte(AMENDMENT);
+        return rosterEntry(AMENDMENT, next);
+    }
+
+    public static byte[] firstRosterOfEra(Roster next) {
+        return rosterEntry(ERA, next);
+    }
+
+    private static byte[] rosterEntry(int kind, Roster next) {
+        ByteSink out = new ByteSink().writeByte(kind);
         next.write(out);
         return out.toByteArray();
     }
@@ -89,9 +116,26 @@ public final class DiskTables {
     static List<Roster> amendmentsIn(List<Entry> entries) {
         return entries.stream()
                 .map(Entry::payload)
-                .filter(payload -> payload != null && payload[0] == AMENDMENT)
+                .filter(payload -> payload != null && (payload[0] == AMENDMENT || payload[0] == ERA))
                 .map(DiskTables::readAmendment)
                 .toList();
+    }
+
+    /** The last entry before each era of a log, given those that the tables have recorded. */
+    static List<Position> eraEnds(List<Position> recorded, long applied, RaftLog log) {
+        List<Position> ends = recorded;
+        long lastEra = Era.of(log.last().term());
+        for (long index = applied; Era.of(log.positionAt(index).term()) < lastEra; index++) {
+            ends = withEnd(ends, log.positionAt(index), log.positionAt(index + 1));
+        }
+        return ends;
+    }
+
+    private static List<Position> withEnd(List<Position> ends, Position previous, Position next) {
+        return Era.of(next.term()) == Era.of(previous.term())
+                ? ends
+                : Stream.concat(ends.stream().skip(ends.size() / KEPT_ERA_ENDS), Stream.of(previous))
+                        .toList();
     }
 
     private static Roster readAmendment(byte[] payload) {
@@ -130,6 +174,8 @@ public final class DiskTables {
             if (entry.index() > entries.getFirst().index() && beginsBatch(entry.payload())) {
                 break;
             }
+            List<Position> ends = withEnd(header.eraEnds(), applied.position(), entry.position());
+            header = new Header(header.clusterId(), header.configuration(), header.roster(), ends);
             applied = new LogMark(entry.position(), applied.bytes() + entry.sizeInBytes());
             try {
                 apply(entry, effects);
@@ -170,27 +216,30 @@ public final class DiskTables {
     private void apply(Entry entry, WriteBatch effects) {
         byte[] payload = entry.payload();
         if (entry.configuration() != null) {
-            header = new Header(header.clusterId(), entry.configuration(), header.roster());
+            header = new Header(header.clusterId(), entry.configuration(), header.roster(), header.eraEnds());
         } else if (payload != null && payload[0] == ENGINE_COMMAND) {
             machine.apply(entry.index(), Arrays.copyOfRange(payload, 1, payload.length), effects);
-        } else if (payload != null && payload[0] == AMENDMENT) {
-            amend(entry.index(), readAmendment(payload), effects);
+        } else if (payload != null && (payload[0] == AMENDMENT || payload[0] == ERA)) {
+            amend(entry.index(), readAmendment(payload), payload[0] == ERA, effects);
         } else if (payload != null) {
             throw new MalformedException("the disk log has an entry of kind " + payload[0]);
         }
     }
 
-    private void amend(long index, Roster next, WriteBatch effects) {
+    private void amend(long index, Roster next, boolean beginsEra, WriteBatch effects) {
         Roster before = header.roster();
-        if (next.revision() != before.revision() + 1) {
+        if (beginsEra ? next.revision() <= before.revision() : next.revision() != before.revision() + 1) {
             LOG.debug("Skipped an amendment of an older roster");
             return;
         }
-        header = new Header(header.clusterId(), header.configuration(), next);
+        header = new Header(header.clusterId(), header.configuration(), next, header.eraEnds());
         context.learn(next);
         context.requestReview();
         if (next.epoch().number() != before.epoch().number()) {
             machine.reset(index, next.epoch().number(), effects);
+        }
+        if (beginsEra) {
+            machine.beginEra(index, next.epoch().number(), effects);
         }
     }
 }

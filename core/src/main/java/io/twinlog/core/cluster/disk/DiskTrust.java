@@ -6,12 +6,14 @@ import io.twinlog.core.cluster.membership.Peers;
 import io.twinlog.core.cluster.messages.DiskTestimony;
 import io.twinlog.core.cluster.messages.DiskTestimony.Trust;
 import io.twinlog.core.cluster.messages.Report;
+import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.core.port.NodeLog;
 import io.twinlog.raft.Position;
 import io.twinlog.raft.Raft;
 import io.twinlog.raft.RaftLog;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
@@ -44,6 +46,8 @@ public final class DiskTrust {
     private List<String> awaited = List.of();
     private boolean outnumbered;
     private boolean pardoned;
+    /** The first term of the era that this disk went on in, or zero. It spreads as a fence does. */
+    private long eraTerm;
 
     public DiskTrust(Context context, Peers peers, Supplier<List<String>> declaredLost) {
         this.context = context;
@@ -86,7 +90,8 @@ public final class DiskTrust {
     }
 
     DiskTestimony testimony(long flushedTerm) {
-        return new DiskTestimony(flushedTerm, trust, doubt == null ? 0 : doubt.fence(), awaited, declaredLost.get());
+        return new DiskTestimony(
+                flushedTerm, trust, Math.max(eraTerm, doubt == null ? 0 : doubt.fence()), awaited, declaredLost.get());
     }
 
     /** Why the disk does not count in full, in one line; empty if it does. */
@@ -166,13 +171,26 @@ public final class DiskTrust {
         return outnumbered && ordered && !forked() ? Fate.RESUME : Fate.WAIT;
     }
 
-    /** Lifts the bar. The disk's next boot is in doubt, and counts as old until it has caught up with the newest. */
-    void resume() {
+    /**
+     * Lifts the bar. The disk's next boot is in doubt, and counts as old until it has caught up with the newest. Returns
+     * the term that it must store first.
+     */
+    long resume(BootCheck boot, RaftLog log, long term) {
+        beginEra(hear(boot, log), term);
         LOG.warn("Too few disks are current, so the cluster goes on from the newest. Any later commits are lost");
         bar = "";
         declaredOld = false;
         tally.forget();
-        context.noteRollBack();
+        return eraTerm;
+    }
+
+    /** Disks that go on together share one era, so that the memory tables are reset once. */
+    private void beginEra(Hearing hearing, long term) {
+        long epoch = context.roster().epoch().number();
+        eraTerm = LongStream.concat(LongStream.of(eraTerm), hearing.fences())
+                .filter(begun -> Era.outranks(begun, epoch) && Era.of(begun) >= Era.of(term))
+                .max()
+                .orElseGet(() -> Era.firstTermAfter(Math.max(term, hearing.highestTerm()), epoch, peers.wallMillis()));
     }
 
     void onMemberStarted(Raft raft) {
@@ -186,8 +204,21 @@ public final class DiskTrust {
         Raft raft = member.group.raft;
         peers.heard().stream().filter(Peer::inOurCluster).forEach(peer -> help(peer.report(), raft));
         if (doubt != null) {
-            doubt.review(hear(boot, raft.log()), raft);
+            Hearing hearing = hear(boot, raft.log());
+            doubt.review(hearing, raft);
             awaited = doubt.awaited();
+            // Nothing says that this disk is old, but only the seats that were declared lost could rule it out. A
+            // memory
+            // log that still has a leader is not given up for that: its members have been watching the disks all along.
+            if (doubt.restsOnOperatorsWord()
+                    && !pardoned
+                    && trust == Trust.SOUND
+                    && !hearing.goesOnWithoutUs()
+                    && !hearing.anyoneLed()
+                    && context.levels.current() >= FeatureLevel.RELEASE_0_5) {
+                beginEra(hearing, raft.term());
+                raft.advanceTerm(eraTerm);
+            }
             pardoned = doubt.restsOnOperatorsWord();
             if (doubt.isOver(raft)) {
                 LOG.info("This node's disk holds all that it may have forgotten");

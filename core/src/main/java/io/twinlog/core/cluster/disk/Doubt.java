@@ -66,7 +66,7 @@ final class Doubt {
             if (!mayTakePart()) {
                 spentTerm = Math.max(spentTerm, hearing.highestTerm());
             }
-            restsOnOperatorsWord |= hearing.anyoneDeclaredLost();
+            restsOnOperatorsWord |= hearing.anyoneDeclaredLost() && found.compareTo(floor) < 0;
             lowerFloor(found);
         });
         boolean overlap = !needsEveryone && hearing.floorFromOverlap(0).isPresent();

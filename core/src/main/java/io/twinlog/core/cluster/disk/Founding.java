@@ -52,9 +52,7 @@ final class Founding {
                 .toList();
         context.levels.adopt(
                 peers.seated().stream().mapToInt(Peer::highestLevel).reduce(context.levels.highest(), Math::min));
-        long firstEpoch = identity.restoredFrom() == 0
-                ? 1
-                : Math.max(restoredEpoch + 1, context.ports.clock().wallMillis());
+        long firstEpoch = identity.restoredFrom() == 0 ? 1 : Math.max(restoredEpoch + 1, peers.wallMillis());
         return new Charter(context.newId(), context.newId(), seats, founders, identity.restoredFrom(), firstEpoch);
     }
 

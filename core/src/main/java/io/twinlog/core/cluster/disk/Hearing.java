@@ -18,6 +18,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -88,6 +89,11 @@ final class Hearing {
                         report.diskTestimony().term(), report.disk().last().term()))
                 .max()
                 .orElse(0);
+    }
+
+    LongStream fences() {
+        return witnesses.stream()
+                .mapToLong(peer -> peer.report().diskTestimony().fence());
     }
 
     /** Where the log of the newest leader among the answers ends. */

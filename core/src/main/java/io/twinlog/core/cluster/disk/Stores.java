@@ -67,6 +67,11 @@ final class Stores {
         log.keepSetAside(life.during(() -> tables.keepSetAside(life.during(done))));
     }
 
+    /** Both stores stay in use, and a copy of each stays until an operator deletes it. */
+    void keepCopy(Runnable done) {
+        tables.keepCopy(life.during(() -> log.keepCopy(life.during(done))));
+    }
+
     void discardSetAside() {
         if (!setAsideDiscarded) {
             setAsideDiscarded = true;

@@ -21,8 +21,11 @@ final class Tally {
 
     private static final long CONDEMNED = Long.MAX_VALUE;
 
-    /** @param clusterId zero if the disk had no cluster yet, or if 0.4.0 kept the count */
-    private record Count(long diskId, long bootCount, long bootId, long flushes, long clusterId) {
+    /**
+     * @param clusterId zero if the disk had no cluster yet, or if 0.4.0 kept the count
+     * @param formerDisk the disk whose count this one replaced, or zero
+     */
+    private record Count(long diskId, long bootCount, long bootId, long flushes, long clusterId, long formerDisk) {
         private static final int LEAST_BYTES = 4 * Long.BYTES;
 
         static Stream<Count> read(byte[] kept) {
@@ -34,6 +37,7 @@ final class Tally {
                             in.readLong(),
                             in.readLong(),
                             in.readLong(),
+                            in.hasRemaining() ? in.readLong() : 0,
                             in.hasRemaining() ? in.readLong() : 0));
         }
 
@@ -57,6 +61,8 @@ final class Tally {
     /** The disk and the boot whose flushes are being counted. */
     private @Nullable Identity vouched;
 
+    private long formerDisk;
+
     Tally(TallyStore store) {
         this.store = store;
     }
@@ -67,8 +73,13 @@ final class Tally {
         if (atOtherPaths(disk).anyMatch(count -> count.judge(disk, flushCount) == Verdict.OLD)) {
             return Verdict.OLD;
         }
+        // If its count at another path has been replaced, nothing says how far the disk got there.
+        boolean ranElsewhere = store.ofOtherFolders().stream()
+                .flatMap(Count::read)
+                .anyMatch(count -> count.formerDisk() == disk.diskId());
         return Count.read(store.read())
                 .map(count -> count.judge(disk, flushCount))
+                .filter(verdict -> verdict == Verdict.OLD || !ranElsewhere)
                 .findAny()
                 .orElse(Verdict.UNKNOWN);
     }
@@ -88,6 +99,8 @@ final class Tally {
     /** Starts the count of a disk that is new, or is known to be current. */
     void vouchFor(Identity disk, long flushCount) {
         vouched = disk;
+        Count.read(store.read())
+                .forEach(count -> formerDisk = count.diskId() == disk.diskId() ? count.formerDisk() : count.diskId());
         write(disk, flushCount);
     }
 
@@ -115,6 +128,7 @@ final class Tally {
                 .writeLong(disk.boots().current())
                 .writeLong(flushCount)
                 .writeLong(clusterOf(disk))
+                .writeLong(formerDisk)
                 .toByteArray());
     }
 

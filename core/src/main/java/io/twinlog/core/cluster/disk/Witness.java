@@ -5,6 +5,7 @@ import io.twinlog.core.cluster.membership.Context;
 import io.twinlog.core.cluster.membership.Peer;
 import io.twinlog.core.cluster.membership.Peers;
 import io.twinlog.core.cluster.messages.Boots;
+import io.twinlog.core.cluster.messages.Charter;
 import io.twinlog.core.cluster.messages.DiskPhase;
 import io.twinlog.core.cluster.messages.DiskReport;
 import io.twinlog.core.cluster.messages.Sighting;
@@ -12,8 +13,10 @@ import io.twinlog.core.port.WriteBatch;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.raft.Configuration;
 import io.twinlog.raft.Member;
+import io.twinlog.raft.Position;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /** Remembers the boots and acknowledgements of the other disks, so that an old copy of one is exposed. */
@@ -27,6 +30,8 @@ public final class Witness {
     private boolean writing;
     private long writeAt;
     private int opening;
+    /** That of the last entry in this node's log, or none before the log has been read. */
+    private long era = -1;
 
     public Witness(Context context, Peers peers) {
         this.context = context;
@@ -41,6 +46,41 @@ public final class Witness {
         stored.forEach(this::merge);
         changed = true;
         bootsChanged = true;
+    }
+
+    /** What was seen in one era says nothing of the logs of the next. */
+    void follow(Position last) {
+        if (era >= 0 && Era.of(last.term()) > era) {
+            sightings.clear();
+            changed = true;
+            bootsChanged = true;
+        }
+        era = Era.of(last.term());
+    }
+
+    /** Whether the peer's sightings hold in the given era. */
+    static boolean speaksFor(Peer peer, long era) {
+        return Era.of(peer.report().disk().last().term()) >= era;
+    }
+
+    /**
+     * Names a seat that shares its vote with a founder who, by its own log, has always voted alone. No seat can be added
+     * unseen by such a founder, so its folder is from before the cluster grew. Ask before the peer is {@link #review seen}.
+     */
+    Optional<String> unknownFellowVoter(Member own, Configuration voters) {
+        Charter charter = context.charter();
+        if (charter == null
+                || !charter.founders().equals(List.of(own))
+                || !voters.members().equals(List.of(own))) {
+            return Optional.empty();
+        }
+        return peers.heard().stream()
+                .filter(peer -> peer.inOurCluster() && speaksFor(peer, era))
+                .filter(peer -> peer.report().disk().configuration().members().containsAll(List.of(own, peer.disk())))
+                .map(peer -> peer.seat)
+                .filter(seat -> sightings.keySet().stream()
+                        .noneMatch(seen -> seen.seat().equals(seat)))
+                .findFirst();
     }
 
     List<Sighting> sightings() {
@@ -66,7 +106,7 @@ public final class Witness {
         List<Peer> heard = peers.heard().stream().filter(Peer::inOurCluster).toList();
         for (Peer peer : heard) {
             for (Sighting told : peer.report().disk().sightings()) {
-                if (told.accepted() && voters.contains(told.disk())) {
+                if (told.accepted() && voters.contains(told.disk()) && speaksFor(peer, era)) {
                     merge(told);
                 }
             }
@@ -88,17 +128,21 @@ public final class Witness {
         boolean exposed = known != null && disk.boots().lacks(known.bootCount(), known.bootId());
         if ((phase == DiskPhase.CHECKING || phase.inGroup()) && !exposed) {
             merge(new Sighting(
-                    peer.disk(), disk.boots().count(), disk.boots().current(), phase.inGroup(), disk.acknowledged()));
+                    peer.disk(),
+                    disk.boots().count(),
+                    disk.boots().current(),
+                    phase.inGroup(),
+                    speaksFor(peer, era) ? disk.acknowledged() : 0));
         }
     }
 
     private void merge(Sighting told) {
         Sighting known = sightings.get(told.disk());
-        long era = Boots.eraOf(told.bootCount());
-        if (known == null || era > Boots.eraOf(known.bootCount())) {
+        long bootEra = Boots.eraOf(told.bootCount());
+        if (known == null || bootEra > Boots.eraOf(known.bootCount())) {
             bootsChanged = true;
             put(told);
-        } else if (era < Boots.eraOf(known.bootCount())) {
+        } else if (bootEra < Boots.eraOf(known.bootCount())) {
             return;
         } else if (told.bootCount() > known.bootCount()) {
             bootsChanged = true;

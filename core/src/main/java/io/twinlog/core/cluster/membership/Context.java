@@ -43,7 +43,6 @@ public final class Context {
     private Roster roster;
     private long rosterSince;
     private boolean reviewWanted = true;
-    private long lowestNewEpoch;
     private long sentBytes;
 
     public Context(ClusterSettings settings, Ports ports) {
@@ -85,15 +84,6 @@ public final class Context {
     /** When this node learned of the roster, which is after it was committed. */
     public long rosterSince() {
         return rosterSince;
-    }
-
-    /** Old disks may have forgotten epochs that clients have seen, so the next is taken from the wall clock. */
-    public void noteRollBack() {
-        lowestNewEpoch = ports.clock().wallMillis();
-    }
-
-    public long nextEpoch() {
-        return Math.max(roster.epoch().number() + 1, lowestNewEpoch);
     }
 
     public void join(Charter joined) {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -108,6 +109,18 @@ public final class Peers {
     private static List<Peer> narrowed(List<Peer> all, Predicate<Peer> preferred) {
         List<Peer> best = all.stream().filter(preferred).toList();
         return best.isEmpty() ? all : best;
+    }
+
+    /** The middle one of this node's wall clock and those that it is told, so that a minority of them may be wrong. */
+    public long wallMillis() {
+        long[] clocks = LongStream.concat(
+                        LongStream.of(context.ports.clock().wallMillis()),
+                        heard().stream()
+                                .mapToLong(peer -> peer.report().vouching().wallMillis())
+                                .filter(millis -> millis != 0))
+                .sorted()
+                .toArray();
+        return clocks[clocks.length / 2];
     }
 
     public void forgetOtherClusters() {

@@ -65,6 +65,10 @@ public record Roster(
         return new Roster(revision + 1, next, seats, outgoing, disksOnly, moved);
     }
 
+    public Roster atRevision(long raised) {
+        return new Roster(raised, epoch, seats, outgoing, joiners, moved);
+    }
+
     public Roster beginChange(List<Seat> next, List<Joiner> caughtUp) {
         return new Roster(revision + 1, epoch, next, seats, caughtUp, moved);
     }

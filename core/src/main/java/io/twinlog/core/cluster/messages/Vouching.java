@@ -2,22 +2,29 @@ package io.twinlog.core.cluster.messages;
 
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
+import io.twinlog.raft.Position;
+import java.util.List;
 
 /**
  * What a disk's word is worth to others, and what it needs of the leader. It ends a report, where 0.4.0 ignores it.
  *
  * @param confirmed whether the disk is known to have forgotten nothing. Only then can it vouch for another.
  * @param wantedEntry an index that the leader's log must reach before this disk's doubt can end, or zero
+ * @param eraEnds the last entry of the sender's log before each era that it has entered
+ * @param wallMillis the sender's clock while it knows no lock manager, and otherwise zero
  */
-public record Vouching(boolean confirmed, long wantedEntry) {
+public record Vouching(boolean confirmed, long wantedEntry, List<Position> eraEnds, long wallMillis) {
     void write(ByteSink out) {
-        out.writeBoolean(confirmed).writeVarLong(wantedEntry);
+        out.writeBoolean(confirmed)
+                .writeVarLong(wantedEntry)
+                .writeList(eraEnds, RaftCodec::write)
+                .writeLong(wallMillis);
     }
 
     /** A node of 0.4.0 does not say. Its doubt is over once it has caught up with a leader. */
     static Vouching read(ByteSource in, Standing standing) {
         return in.hasRemaining()
-                ? new Vouching(in.readBoolean(), in.readVarLong())
-                : new Vouching(standing.diskCaughtUp(), 0);
+                ? new Vouching(in.readBoolean(), in.readVarLong(), in.readList(RaftCodec::readPosition), in.readLong())
+                : new Vouching(standing.diskCaughtUp(), 0, List.of(), 0);
     }
 }

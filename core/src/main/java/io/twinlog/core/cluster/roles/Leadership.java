@@ -43,6 +43,7 @@ final class Leadership {
                 && leads(diskRaft, diskRaft.term())
                 && leads(memoryRaft, memoryRaft.term())
                 && memoryRaft.canCommit()
+                && !disk.awaitsEra()
                 && disk.applied() == diskRaft.log().lastIndex()
                 && tables.applied() == memoryRaft.log().lastIndex()
                 && disk.tables.header().roster().epoch().number() == tables.epoch()

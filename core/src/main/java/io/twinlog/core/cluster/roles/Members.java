@@ -2,6 +2,7 @@ package io.twinlog.core.cluster.roles;
 
 import io.twinlog.core.cluster.disk.DiskMember;
 import io.twinlog.core.cluster.disk.DiskSide;
+import io.twinlog.core.cluster.disk.Era;
 import io.twinlog.core.cluster.membership.Context;
 import io.twinlog.core.cluster.membership.Group;
 import io.twinlog.core.cluster.membership.Peers;
@@ -97,9 +98,12 @@ final class Members {
         return memory != null && memory.group.raft.leader() != null;
     }
 
-    /** Whether one node is known to lead both logs. */
+    /** Whether one node is known to lead both logs, in an epoch that no new era is about to end. */
     boolean led() {
-        return memory != null && lockManager().equals(memory.group.leaderSeat());
+        Group diskGroup = diskGroup();
+        return memory != null
+                && lockManager().equals(memory.group.leaderSeat())
+                && (diskGroup == null || !Era.outranks(diskGroup.raft.term(), tables.epoch()));
     }
 
     /** The disk leader is, or is about to be, the lock manager, once the memory log has a leader at all. */

@@ -149,7 +149,8 @@ final class SeatedNode implements Participant {
         switch (message) {
             case Consensus consensus -> {
                 Group group = consensus.epoch() == Group.DISK_EPOCH ? members.diskGroup() : members.memoryGroup();
-                if (group != null) {
+                if (group != null
+                        && (consensus.epoch() != Group.DISK_EPOCH || disk.admits(from, consensus.message()))) {
                     group.receive(from, consensus);
                 }
             }
@@ -325,7 +326,7 @@ final class SeatedNode implements Participant {
                 disk.testimony(),
                 tables.limitBytes(),
                 context.settings.links().rack(),
-                disk.vouching(),
+                disk.vouching(members.led()),
                 stopGuard.departure(),
                 disk.refuses());
     }

@@ -7,6 +7,7 @@ import io.twinlog.core.cluster.ClusterStatus.SeatStatus;
 import io.twinlog.core.cluster.LinkStatus;
 import io.twinlog.core.cluster.Seat;
 import io.twinlog.core.cluster.disk.DiskMember;
+import io.twinlog.core.cluster.disk.Era;
 import io.twinlog.core.cluster.membership.Context;
 import io.twinlog.core.cluster.membership.Group;
 import io.twinlog.core.cluster.membership.Lead;
@@ -326,6 +327,6 @@ final class StatusView {
         }
         RaftLog log = group.raft.log();
         return new ClusterStatus.Log(
-                group.leaderSeat(), group.raft.term(), log.lastIndex(), log.commitIndex(), applied);
+                group.leaderSeat(), Era.termWithin(group.raft.term()), log.lastIndex(), log.commitIndex(), applied);
     }
 }

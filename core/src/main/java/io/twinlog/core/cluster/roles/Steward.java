@@ -4,6 +4,7 @@ import io.twinlog.core.cluster.OrderResult;
 import io.twinlog.core.cluster.Seat;
 import io.twinlog.core.cluster.disk.DiskMember;
 import io.twinlog.core.cluster.disk.DiskTables;
+import io.twinlog.core.cluster.disk.Era;
 import io.twinlog.core.cluster.disk.Voters;
 import io.twinlog.core.cluster.membership.Context;
 import io.twinlog.core.cluster.membership.LossEvidence;
@@ -16,6 +17,7 @@ import io.twinlog.core.cluster.messages.PeerMessage.Order;
 import io.twinlog.core.cluster.messages.PeerMessage.OrderReply;
 import io.twinlog.core.cluster.messages.Roster;
 import io.twinlog.core.cluster.messages.Standing;
+import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.core.port.NodeLog;
 import io.twinlog.raft.Configuration;
 import io.twinlog.raft.Member;
@@ -44,6 +46,9 @@ final class Steward {
     }
 
     void review(DiskMember disk, Standing own) {
+        if (disk.awaitsEra() && isSettled(disk)) {
+            beginEra(disk);
+        }
         if (!mayAmend(disk)) {
             return;
         }
@@ -224,18 +229,36 @@ final class Steward {
         }
     }
 
-    private void reset(DiskMember disk, String cause) {
-        Roster roster = context.roster();
-        if (roster.hasMajority(seat -> !voterOf(seat).equals(Roster.dead(seat)))) {
-            long number = Math.max(
-                    context.nextEpoch(),
-                    Objects.requireNonNull(context.charter()).firstEpoch());
-            LOG.info("Proposing epoch {}, because {}", number, cause);
-            Configuration voters = new Configuration(votersOf(roster.seats()), votersOf(roster.outgoing()));
-            amend(
-                    disk,
-                    roster.reset(new Epoch(number, voters, context.ports.clock().wallMillis(), cause)));
+    /** The memory tables and the roster that gossip has spread may be ahead of every disk, so the era replaces both. */
+    private void beginEra(DiskMember disk) {
+        long first = Era.firstNumber(disk.group.raft.term());
+        Roster next = afterReset(disk.tables.header().roster(), first, "the disks went on from what may be old copies");
+        if (next != null && context.levels.current() >= FeatureLevel.RELEASE_0_5) {
+            long revision =
+                    Math.max(first, Math.max(next.revision(), context.roster().revision() + 1));
+            propose(disk, DiskTables.firstRosterOfEra(next.atRevision(revision)));
+        } else if (next != null) {
+            amend(disk, next);
         }
+    }
+
+    private void reset(DiskMember disk, String cause) {
+        Roster next = afterReset(
+                context.roster(), Objects.requireNonNull(context.charter()).firstEpoch(), cause);
+        if (next != null) {
+            amend(disk, next);
+        }
+    }
+
+    /** Null while too few seats answer to begin an epoch. */
+    private @Nullable Roster afterReset(Roster roster, long lowestEpoch, String cause) {
+        if (!roster.hasMajority(seat -> !voterOf(seat).equals(Roster.dead(seat)))) {
+            return null;
+        }
+        long number = Math.max(context.roster().epoch().number() + 1, lowestEpoch);
+        LOG.info("Proposing epoch {}, because {}", number, cause);
+        Configuration voters = new Configuration(votersOf(roster.seats()), votersOf(roster.outgoing()));
+        return roster.reset(new Epoch(number, voters, context.ports.clock().wallMillis(), cause));
     }
 
     private List<Member> votersOf(List<Seat> seats) {
@@ -254,14 +277,22 @@ final class Steward {
     }
 
     private boolean mayAmend(DiskMember disk) {
-        boolean outstanding = amendment.term() == disk.group.raft.term() && disk.applied() < amendment.index();
-        return disk.inCharge()
-                && !outstanding
+        return isSettled(disk)
+                && !disk.awaitsEra()
                 && disk.tables.header().roster().revision() == context.roster().revision();
     }
 
+    private boolean isSettled(DiskMember disk) {
+        boolean outstanding = amendment.term() == disk.group.raft.term() && disk.applied() < amendment.index();
+        return disk.inCharge() && !outstanding;
+    }
+
     private void amend(DiskMember disk, Roster next) {
-        amendment = new Position(disk.group.propose(DiskTables.amendment(next)), disk.group.raft.term());
+        propose(disk, DiskTables.amendment(next));
+    }
+
+    private void propose(DiskMember disk, byte[] entry) {
+        amendment = new Position(disk.group.propose(entry), disk.group.raft.term());
     }
 
     private static OrderReply waiting(Order order, String why) {

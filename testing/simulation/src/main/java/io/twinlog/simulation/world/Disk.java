@@ -126,6 +126,10 @@ public final class Disk {
         return List.copyOf(kept);
     }
 
+    void keepCopy() {
+        kept.add(new Image(new TreeMap<>(visible)));
+    }
+
     void setAside() {
         setAside.add(new Image(visible));
         wipe();

@@ -292,6 +292,11 @@ public final class DiskStore implements Store {
     }
 
     @Override
+    public void keepCopy(Runnable done) {
+        submit(new Job(disk::keepCopy, false, done));
+    }
+
+    @Override
     public TallyStore tally(String seat) {
         return task.host().tally();
     }

@@ -522,6 +522,26 @@ class DisksTest {
         assertThat(survivor.epoch()).isGreaterThan(1_000_000_000_000L);
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {-3_600_000, 3_600_000})
+    void aRestoreGoesByMostClocks(long foundersError) {
+        ToyCluster all = agedCluster();
+        all.nodes.forEach(ToyNode::kill);
+        Disk.Image backup = all.nodes.getFirst().tableDisk.image();
+        for (ToyNode node : all.nodes) {
+            node.logDisk.wipe();
+            node.tableDisk.restore(backup);
+            writeWithATool(all, node, RestoreMark.batch(FeatureLevel.HIGHEST));
+        }
+        all.ledger = new Ledger();
+        all.nodes.getFirst().host.jumpWallClock(foundersError);
+
+        all.nodes.forEach(ToyNode::start);
+
+        all.awaitReady(all.nodes);
+        assertThat(all.leader().epoch() - all.nodes.getLast().task.wallMillis()).isBetween(-10_000L, 0L);
+    }
+
     @Test
     void aSecondRestoreFromOneBackupIsNotDrawnIntoTheClusterThatItReplaces() {
         ToyCluster all = agedCluster();

@@ -4,6 +4,7 @@ import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.twinlog.bugs.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -78,6 +79,25 @@ class VouchingTest {
     }
 
     @Test
+    void endingARebootedDisksWaitKeepsMemoryTablesThatAMajorityStillHolds() {
+        ToyCluster all = ToyCluster.running(1, 5);
+        List<ToyNode> followers = all.followers();
+        ToyNode rebooted = followers.getFirst();
+        ToyNode lost = followers.getLast();
+        lost.cutPower();
+        rebooted.cutPower();
+        followers.get(1).logDisk.corrupt();
+        all.world.runFor(2 * SECOND);
+        rebooted.start();
+        all.world.runFor(5 * SECOND);
+
+        all.order(done -> rebooted.cluster.declareLost(names(List.of(lost)), done), rebooted);
+
+        all.expectAgreement(all.nodes.stream().filter(node -> node != lost).toList());
+        assertThat(rebooted.epoch()).isEqualTo(1);
+    }
+
+    @Test
     void foldersThatWereLeftBehindByAMoveAreOld() {
         ToyCluster all = ToyCluster.running(1, 3);
         all.nodes.forEach(ToyNode::kill);
@@ -100,6 +120,31 @@ class VouchingTest {
         all.nodes.forEach(ToyNode::start);
         all.expectAgreement(all.nodes);
         assertThat(all.logged("gives up its vote")).isZero();
+    }
+
+    @Test
+    void foldersThatAMoveLeftBehindWaitEvenIfTheMovedOnesWereReplaced() {
+        ToyCluster all = ToyCluster.running(1, 3);
+        List<ToyNode> moved = all.nodes.subList(0, 2);
+        all.nodes.forEach(ToyNode::kill);
+        List<Runnable> leftBehind = moved.stream().map(ToyNode::snapshot).toList();
+        moved.forEach(node -> node.host.setDataPath("moved"));
+        all.nodes.forEach(ToyNode::start);
+        all.expectAgreement(all.nodes);
+        for (ToyNode node : moved) {
+            node.kill();
+            node.wipe();
+            node.start();
+            all.expectAgreement(all.nodes);
+        }
+        all.nodes.forEach(ToyNode::kill);
+        leftBehind.forEach(Runnable::run);
+        moved.forEach(node -> node.host.setDataPath(""));
+
+        moved.forEach(ToyNode::start);
+        all.world.runFor(10 * SECOND);
+
+        assertThat(moved.getFirst().cluster.status().awaitedSeats()).containsExactly("n3");
     }
 
     @Test
@@ -152,6 +197,79 @@ class VouchingTest {
 
         assertThatThrownBy(() -> all.world.runFor(5 * SECOND))
                 .hasStackTraceContaining("the data folder of n1 belongs to cluster");
+    }
+
+    @Test
+    @KnownBug(journal = "h10-machine-rolled-back-with-its-memory", failsWith = "two nodes differ")
+    void aMachineThatIsRolledBackWithItsCountOfFlushesWaits() {
+        ToyCluster all = ToyCluster.running(1, 3);
+        ToyNode holder = all.leader();
+        ToyNode stale = all.followers().getFirst();
+        ToyNode old = all.followers().getLast();
+        stale.kill();
+        old.kill();
+        Runnable snapshot = old.snapshot();
+        byte[] count = old.host.tally().read();
+        old.start();
+        all.expectAgreement(List.of(holder, old));
+        holder.kill();
+        old.kill();
+        snapshot.run();
+        old.host.tally().write(count);
+
+        old.start();
+        stale.start();
+        all.world.runFor(10 * SECOND);
+
+        assertThat(stale.cluster.status().disk().leader()).isNull();
+    }
+
+    @Test
+    @KnownBug(journal = "h10-folder-from-before-the-cluster-grew", failsWith = "it serves alone")
+    void aFounderFromBeforeTheGrowthDoesNotServeAlone() {
+        ToyCluster all = ToyCluster.running(1, 1);
+        startFounderFromBeforeTheGrowth(all);
+        assertThat(all.nodes.getFirst().ready()).as("it serves alone").isFalse();
+    }
+
+    @Test
+    void aFounderThatServedAloneGivesWayToTheClusterThatGrew() {
+        ToyCluster all = ToyCluster.running(1, 1);
+        ToyNode founder = all.nodes.getFirst();
+        Ledger ofTheMajority = startFounderFromBeforeTheGrowth(all);
+        all.quiet = true;
+        all.world.runFor(SECOND);
+        all.ledger = ofTheMajority;
+
+        all.nodes.subList(1, 3).forEach(ToyNode::start);
+        assertThatThrownBy(() -> all.world.runFor(5 * SECOND)).hasStackTraceContaining("before the cluster grew");
+        founder.kill();
+        all.quiet = false;
+        all.expectAgreement(all.nodes.subList(1, 3));
+        founder.start();
+
+        all.expectAgreement(all.nodes);
+        all.world.runFor(2 * SECOND);
+        assertThat(all.logged("gives up its vote")).isEqualTo(1);
+        assertThat(founder.logDisk.kept()).hasSize(1);
+    }
+
+    /** Returns the history of the cluster that grew, whose other nodes are down. */
+    private static Ledger startFounderFromBeforeTheGrowth(ToyCluster all) {
+        ToyNode founder = all.nodes.getFirst();
+        Runnable snapshot = founder.snapshot();
+        all.addNode();
+        all.addNode();
+        assertThat(all.changeSeats(founder, all.nodes).done()).isTrue();
+        all.expectAgreement(all.nodes);
+        all.nodes.forEach(ToyNode::kill);
+        founder.cutPower();
+        snapshot.run();
+        Ledger grown = all.ledger;
+        all.ledger = new Ledger();
+        founder.start();
+        all.world.runFor(15 * SECOND);
+        return grown;
     }
 
     private static List<String> names(List<ToyNode> nodes) {

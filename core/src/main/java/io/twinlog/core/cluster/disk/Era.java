@@ -1,0 +1,43 @@
+package io.twinlog.core.cluster.disk;
+
+/**
+ * A history that goes on from old disks, on the operator's word, begins an <em>era</em>. The history that it replaces may
+ * have used any later term, epoch or revision, so all of them jump to the era's number, which comes from the wall clocks.
+ * The number is the upper part of the disk log's term. So Raft stores and spreads it, and whoever leads knows it.
+ */
+public final class Era {
+    private static final long TERMS = 1_000_000;
+    private static final long LOWEST = 1_000_000;
+    /** The year 2096. A clock that says more would leave no room for terms. */
+    private static final long HIGHEST_CLOCK = 4_000_000_000_000L;
+    /** Makes room for what the lost history counted, if the clocks are of no use, and for terms that overflow. */
+    private static final long STRIDE = 1000;
+
+    private Era() {}
+
+    /** Zero in a cluster whose history has never gone back. */
+    static long of(long term) {
+        return term < LOWEST * TERMS ? 0 : term / TERMS;
+    }
+
+    /** The term as an operator sees it. */
+    public static long termWithin(long term) {
+        return term - of(term) * TERMS;
+    }
+
+    /** The first term of an era above all that is known. */
+    static long firstTermAfter(long term, long epoch, long wallMillis) {
+        long aboveKnown = Math.max(of(term), epoch) + STRIDE;
+        return Math.max(aboveKnown, Math.clamp(wallMillis, LOWEST, HIGHEST_CLOCK)) * TERMS;
+    }
+
+    /** Whether the epoch is from before the term's era, and so must end before anything else happens. */
+    public static boolean outranks(long term, long epoch) {
+        return of(term) > epoch;
+    }
+
+    /** The lowest number for the first epoch, roster and schema of the term's era. */
+    public static long firstNumber(long term) {
+        return of(term) + STRIDE;
+    }
+}

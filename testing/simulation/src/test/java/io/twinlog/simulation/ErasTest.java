@@ -1,0 +1,266 @@
+package io.twinlog.simulation;
+
+import static io.twinlog.protocol.ColumnType.INT64;
+import static io.twinlog.simulation.Scripts.DISK;
+import static io.twinlog.simulation.Scripts.MEMORY;
+import static io.twinlog.simulation.Scripts.connectAndCreateTables;
+import static io.twinlog.simulation.Scripts.count;
+import static io.twinlog.simulation.Scripts.increment;
+import static io.twinlog.simulation.world.Time.MILLISECOND;
+import static io.twinlog.simulation.world.Time.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinlog.client.TableBuilder;
+import io.twinlog.client.Twinlog;
+import io.twinlog.core.cluster.ClusterStatus;
+import io.twinlog.protocol.TableChange;
+import io.twinlog.protocol.Value;
+import io.twinlog.simulation.checks.Agreement;
+import io.twinlog.simulation.world.Dice;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Histories that go back on the operator's word, and meet the seats, clients and replicas that knew the one before. */
+class ErasTest {
+    private SimulatedCluster cluster;
+    private Twinlog db;
+    private List<SimulatedNode> all;
+
+    @AfterEach
+    void stop() {
+        cluster.close();
+    }
+
+    /** {@code -Deras.from} and {@code -Deras.seeds} choose others. */
+    static LongStream seeds() {
+        long from = Long.getLong("eras.from", 0);
+        return LongStream.range(from, from + Long.getLong("eras.seeds", 30));
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void seatsThatWereDeclaredLostReturnWithAnotherHistory(long seed) {
+        start(seed, seed % 3 == 0 ? 5 : 3);
+        Dice dice = cluster.world().dice().fork();
+        List<SimulatedNode> stale = dice.some(all, all.size() / 2);
+        List<SimulatedNode> working = cluster.nodesExcept(stale);
+        List<SimulatedNode> old = dice.some(working, 1 + dice.nextInt(working.size() - 1));
+        List<SimulatedNode> lost =
+                working.stream().filter(node -> !old.contains(node)).toList();
+        List<SimulatedNode> left = cluster.nodesExcept(lost);
+        stale.forEach(SimulatedNode::kill);
+        List<Runnable> snapshots = old.stream().map(OldCopies::take).toList();
+        for (int resets = dice.nextInt(4); resets > 0; resets--) {
+            restart(working);
+            commit(dice.nextInt(10));
+        }
+        commit(dice.pick(1, 1, 2, 20));
+        long lostEpoch = status(lost.getFirst()).epoch();
+
+        for (SimulatedNode node : old) {
+            boolean reboot = dice.nextBoolean();
+            node.host().setPowered(!reboot);
+            node.kill();
+            OldCopies.flag(node, dice.nextBoolean());
+        }
+        snapshots.forEach(Runnable::run);
+        lost.stream().filter(_ -> dice.nextBoolean()).forEach(SimulatedNode::kill);
+        cluster.isolate(lost);
+        left.forEach(SimulatedNode::start);
+        old.forEach(node -> OldCopies.flag(node, false));
+        cluster.runFor(5 * SECOND);
+        assertThat(cluster.await(cluster.declareLost(dice.pick(left), lost)).done())
+                .isTrue();
+        cluster.awaitReady(left);
+        for (int resets = dice.pick(0, 0, 1, 2); resets > 0; resets--) {
+            restart(left);
+        }
+        long epoch = status(left.getFirst()).epoch();
+        assertThat(epoch).isGreaterThan(lostEpoch);
+        int commits = dice.pick(1, 3, 30);
+        db = cluster.connect();
+        long before = cluster.await(count(db, "a", DISK));
+        commit(commits);
+
+        boolean oneLeaves = dice.chance(0.3);
+        if (oneLeaves) {
+            dice.pick(left).kill();
+        }
+        cluster.heal();
+        lost.forEach(SimulatedNode::start);
+        cluster.runFor(dice.spread(MILLISECOND, 5 * SECOND));
+        all.forEach(SimulatedNode::start);
+        cluster.runFor(5 * SECOND);
+        cluster.awaitReady(all);
+
+        assertThat(cluster.await(count(db, "a", DISK))).isEqualTo(before + commits);
+        if (!oneLeaves) {
+            assertThat(all).allMatch(node -> status(node).epoch() == epoch);
+            assertThat(cluster.await(count(db, "a", MEMORY))).isEqualTo(commits);
+        }
+        cluster.runFor(2 * SECOND);
+        assertThat(lost).allMatch(node -> !node.logDisk().kept().isEmpty());
+        assertThat(left).allMatch(node -> node.logDisk().kept().isEmpty());
+        Agreement.checkAtRest(cluster, all);
+    }
+
+    @Test
+    void seatsThatMissedNothingSimplyRejoin() {
+        start(1, 5);
+        List<SimulatedNode> lost = all.subList(3, 5);
+        all.forEach(SimulatedNode::cutPower);
+        cluster.nodesExcept(lost).forEach(SimulatedNode::start);
+        cluster.runFor(5 * SECOND);
+        cluster.await(cluster.declareLost(all.getFirst(), lost));
+        commit(5);
+
+        lost.forEach(SimulatedNode::start);
+
+        cluster.awaitReady(all);
+        assertThat(cluster.world().trace().counts().keySet()).noneMatch(line -> line.contains("gives up its vote"));
+        assertThat(all).allMatch(node -> node.logDisk().kept().isEmpty());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void theEpochRisesWhoeverLeadsAndWhicheverClockIsWrong(int wrongClock) {
+        start(1, 3);
+        List<SimulatedNode> restored = all.subList(0, 2);
+        List<Runnable> snapshots = all.stream().map(OldCopies::take).toList();
+        commit(5);
+        cluster.runFor(SECOND);
+        all.getLast().kill();
+        Runnable newest = OldCopies.take(all.getLast());
+        restart(restored);
+        restart(restored);
+
+        for (long jump : new long[] {3_600_000, -7_200_000}) {
+            long seen = status(all.getFirst()).epoch();
+            all.forEach(SimulatedNode::cutPower);
+            snapshots.forEach(Runnable::run);
+            newest.run();
+            all.get(wrongClock).host().jumpWallClock(jump);
+            restored.forEach(node -> OldCopies.flag(node, true));
+            restart(all);
+            assertThat(status(all.getFirst()).epoch()).isGreaterThan(seen);
+            cluster.runFor(3 * SECOND);
+        }
+    }
+
+    @Test
+    void disksThatGoBackOneAtATimeResetTheMemoryTables() {
+        start(1, 3);
+        SimulatedNode lagging =
+                cluster.nodesExcept(List.of(cluster.awaitLeader())).getFirst();
+        List<SimulatedNode> restored = cluster.nodesExcept(List.of(lagging));
+        List<Runnable> snapshots = restored.stream().map(OldCopies::take).toList();
+        lagging.disks().forEach(disk -> disk.setFull(true));
+        commit(15);
+        long epoch = status(lagging).epoch();
+        for (SimulatedNode node : restored) {
+            node.kill();
+            snapshots.get(restored.indexOf(node)).run();
+            OldCopies.flag(node, true);
+            node.start();
+            cluster.await("it is up", () -> node.node().cluster().up());
+            cluster.runFor(2 * SECOND);
+        }
+
+        lagging.disks().forEach(disk -> disk.setFull(false));
+
+        cluster.awaitReady(all);
+        assertThat(status(lagging).epoch()).isGreaterThan(epoch);
+        assertThat(cluster.await(count(db, "a", MEMORY))).isZero();
+        assertThat(cluster.await(count(db, "a", DISK))).isEqualTo(1);
+        commit(1);
+    }
+
+    @Test
+    void aRunningClientAttachesAgainAfterEveryDiskHasGoneBack() {
+        start(1, 3);
+        Runnable restore = snapshotAll();
+        for (int failovers = 0; failovers < 4; failovers++) {
+            restart(List.of(cluster.awaitLeader()));
+            commit(1);
+        }
+
+        restore.run();
+
+        assertThat(cluster.await(count(db, "a", DISK))).isEqualTo(1);
+        commit(1);
+    }
+
+    @Test
+    void aRunningClientForgetsTheSchemaOfTheHistoryBefore() {
+        start(1, 3);
+        Runnable restore = snapshotAll();
+        cluster.await(db.tables().changeAsync(DISK, TableChange.NONE.drop("count")));
+        cluster.await(db.tables().changeAsync(DISK, TableChange.NONE.add("count", INT64, Value.of(0L))));
+        assertThat(cluster.await(count(db, "a", DISK))).isZero();
+        int firstUnusedId = cluster.await(db.tables().schemaAsync()).nextId();
+
+        restore.run();
+
+        assertThat(cluster.await(count(db, "a", DISK))).isEqualTo(1);
+        cluster.await(db.tables().createAsync(Scripts.counters(TableBuilder.memoryTable("later"))));
+        cluster.await(increment(db, "a", "later"));
+        assertThat(cluster.await(db.tables().schemaAsync()).table("later").id()).isGreaterThanOrEqualTo(firstUnusedId);
+    }
+
+    @Test
+    void aReplicaFollowsIntoTheNewHistory() {
+        start(1, 3);
+        SimulatedNode replica = cluster.addReplica();
+        replica.start();
+        Runnable restore = snapshotAll();
+        restart(all);
+        cluster.await("it follows", () -> status(replica).epoch() == 2);
+
+        restore.run();
+
+        cluster.await(
+                "it follows again",
+                () -> status(replica).epoch() == status(all.getFirst()).epoch());
+        cluster.awaitReady(List.of(replica));
+    }
+
+    private void start(long seed, int seats) {
+        cluster = SimulatedCluster.start(seed, seats);
+        db = connectAndCreateTables(cluster);
+        all = cluster.nodes();
+        commit(1);
+        cluster.runFor(SECOND);
+    }
+
+    /** Returns what restores every folder as the manual says. */
+    private Runnable snapshotAll() {
+        List<Runnable> snapshots = all.stream().map(OldCopies::take).toList();
+        return () -> {
+            all.forEach(SimulatedNode::kill);
+            snapshots.forEach(Runnable::run);
+            all.forEach(node -> OldCopies.flag(node, true));
+            restart(all);
+        };
+    }
+
+    private void commit(int times) {
+        for (int i = 0; i < times; i++) {
+            cluster.await(increment(db, "a", DISK, MEMORY));
+        }
+    }
+
+    private void restart(List<SimulatedNode> nodes) {
+        nodes.forEach(SimulatedNode::kill);
+        nodes.forEach(SimulatedNode::start);
+        cluster.awaitReady(nodes);
+    }
+
+    private static ClusterStatus status(SimulatedNode node) {
+        return node.node().cluster().status();
+    }
+}
