@@ -159,8 +159,10 @@ public final class Mirror implements AutoCloseable {
         if (firstFilled.isDone() || filling == null) {
             return;
         }
-        long left =
-                filling.progressedAt() + calls.timeoutNanos() - calls.timing().now();
+        // A healthy watch may be silent for longer than a very short timeout.
+        long left = filling.progressedAt()
+                + Math.max(calls.timeoutNanos(), CHECK_PERIOD_NANOS)
+                - calls.timing().now();
         if (left > 0) {
             var unused = calls.after(Math.min(left, CHECK_PERIOD_NANOS)).thenRunAsync(this::awaitFirstFill, mailbox);
         } else {

@@ -3,7 +3,10 @@ package io.twinlog.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.protocol.ByteSink;
+import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Results;
+import io.twinlog.protocol.Version;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -25,5 +28,22 @@ class MirrorDeadlineTest extends ScriptedTest {
         cluster.pass(200);
         assertThat(mirror).isDone();
         assertThat(failure(mirror)).isInstanceOf(TwinlogException.Refused.class);
+    }
+
+    @Test
+    void aVeryShortTimeoutStillWaitsForTheWatchsNextWord() {
+        CompletableFuture<Mirror> mirror =
+                cluster.connect().withTimeout(Duration.ofMillis(50)).mirrorAsync("memory", List.of());
+        cluster.nextCall().done(1, 10, cluster.schema.encode());
+        ScriptedCluster.Received watch = cluster.nextCall();
+        watch.done(10);
+        ByteSink page = new ByteSink();
+        Results.writeRows(page, 0, MEMORY.id(), List.of(), false);
+        cluster.nextCall().done(1, 11, page.toByteArray());
+
+        cluster.pass(100);
+        watch.link().reply(new Reply.Changes(watch.call().sequence(), MEMORY.id(), List.of(), new Version(1, 11)));
+
+        assertThat(cluster.outcome(mirror).version()).isEqualTo(new Version(1, 11));
     }
 }
