@@ -5,6 +5,7 @@ import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Keys;
 import io.twinlog.protocol.Table;
 import io.twinlog.protocol.Value;
+import io.twinlog.protocol.wire.Texts;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
@@ -63,7 +64,14 @@ final class RowMap {
     }
 
     private byte[] encode(List<Value> leading) {
-        return TwinlogException.translating(() -> Keys.encodePrefix(table, leading));
+        return TwinlogException.translating(() -> {
+            for (Value value : leading) {
+                if (value instanceof Value.Text text) {
+                    Texts.requireWellFormed(text.value());
+                }
+            }
+            return Keys.encodePrefix(table, leading);
+        });
     }
 
     void put(Row row) {

@@ -49,6 +49,19 @@ final class SchemaGuard {
         return new SchemaGuard(other, tableName, epoch, test);
     }
 
+    /** For a program that has run under locks, and has yet to commit. */
+    Result check(Result result, Schema newest) {
+        if (epoch != 0 && result.epoch() != epoch) {
+            throw TwinlogException.of(
+                    ErrorCode.WRONG_EPOCH,
+                    "the table " + tableName + " was emptied by a reset while it was being listed");
+        }
+        return TwinlogException.translating(() -> {
+            test.accept(newest);
+            return result;
+        });
+    }
+
     void run(Calls calls, Arguments arguments, Callback callback) {
         var unused = run(calls, arguments)
                 .whenComplete((result, error) -> calls.driver().execute(() -> {

@@ -115,13 +115,26 @@ public final class Transaction {
         open();
         Piece piece = Piece.of(program, arguments);
         sendWrites(true);
-        return inTurn(() -> attempt.read(piece, 0));
+        SchemaGuard guard = program.guard;
+        if (guard != null) {
+            takeLocks();
+        }
+        return inTurn(() -> guard == null
+                ? attempt.read(piece, 0)
+                : attempt.read(piece, 0)
+                        .thenApply(result ->
+                                guard.check(result, calls.client().catalog.newest())));
     }
 
     /** Sends a program with the commit, as the transaction's last steps. Nothing may follow it. */
     public void runAtCommit(Prepared program, Arguments arguments) {
         open();
-        closing = Piece.of(program, arguments);
+        if (program.guard == null) {
+            closing = Piece.of(program, arguments);
+        } else {
+            // What it assumes is checked on its result, so it needs a round trip of its own.
+            var unused = runAsync(program, arguments);
+        }
         ended = true;
     }
 

@@ -1,6 +1,5 @@
 package io.twinlog.protocol;
 
-import io.twinlog.protocol.wire.Texts;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -26,7 +25,7 @@ public final class Keys {
         return key.toByteArray();
     }
 
-    /** Leading columns of a table's key, taken as a program takes them. Throws a {@link Failure} if they do not fit it. */
+    /** Leading columns of a table's key, taken as a program takes them. Text must be well formed. Throws a {@link Failure} if they do not fit it. */
     public static byte[] encodePrefix(Table table, List<Value> leading) {
         if (leading.size() > table.keyColumns()) {
             throw ErrorCode.BAD_REQUEST.failure("the prefix has more columns than the key of table " + table.name());
@@ -34,9 +33,6 @@ public final class Keys {
         ByteSink key = new ByteSink();
         for (int slot = 0; slot < leading.size(); slot++) {
             ColumnType type = table.columnAt(slot).type();
-            if (leading.get(slot) instanceof Value.Text text) {
-                Texts.requireWellFormed(text.value());
-            }
             byte[] value = Values.encode(List.of(type.widen(leading.get(slot))));
             if (value[0] != type.tag()) {
                 throw table.wrongType(slot, value[0]);

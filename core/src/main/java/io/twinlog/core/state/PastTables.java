@@ -3,6 +3,7 @@ package io.twinlog.core.state;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.Table;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -28,10 +29,14 @@ public final class PastTables {
     private long heapBytes;
     private long knownFrom;
 
+    /** The same for the tables whose names share each hash, so that one table's many changes cost the others nothing. */
+    private final long[] knownFromByName = new long[4096];
+
     void startAt(long position) {
         formers.clear();
         heapBytes = 0;
         knownFrom = position;
+        Arrays.fill(knownFromByName, position);
     }
 
     void onChange(long position, Schema before, Schema after) {
@@ -46,6 +51,7 @@ public final class PastTables {
             Former oldest = formers.removeFirst();
             heapBytes -= oldest.heapBytes();
             knownFrom = oldest.until;
+            knownFromByName[placeOf(oldest.table.name())] = oldest.until;
         }
     }
 
@@ -65,6 +71,15 @@ public final class PastTables {
     /** Whether every change after this position is known. */
     public boolean reaches(long position) {
         return position >= knownFrom;
+    }
+
+    /** The same for the tables of one name. */
+    public boolean reaches(long position, String name) {
+        return position >= knownFromByName[placeOf(name)];
+    }
+
+    private int placeOf(String name) {
+        return Math.floorMod(name.hashCode(), knownFromByName.length);
     }
 
     /** The table with the names that it had at this position, or null if it has them still. It may have later additions. */

@@ -259,7 +259,7 @@ public final class Watches implements AutoCloseable {
             long number = watch.nextRecord++;
             History.Applied record = history.get(number);
             if (record == null
-                    || !past().reaches(watch.position)
+                    || !past().reaches(watch.position, watch.table.name())
                     || new MemoryEntry(record.entry()).position() > watch.position) {
                 end(watch, Reply.WatchEnd.GAP);
                 return bytes;

@@ -9,6 +9,8 @@ import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.client.Arguments;
+import io.twinlog.client.Prepared;
 import io.twinlog.client.Result;
 import io.twinlog.client.Scan;
 import io.twinlog.client.TableBuilder;
@@ -53,6 +55,18 @@ class ContinuedScanTest extends EngineScenario {
         assertFails(db.staleReads().countAsync(scan), code);
         assertFails(db.transactAsync(tx -> tx.scanAsync(scan)), code);
         assertFails(scanAndWrite(db, scan, DISK), code);
+        Prepared both = steps(steps -> {
+                    steps.scan(scan);
+                    steps.add(DISK, id("pages"), "count", value(1));
+                })
+                .prepare();
+        assertFails(db.transactAsync(tx -> tx.runAsync(both, Arguments.none()).handle((_, _) -> 0)), code);
+        assertFails(
+                db.transactAsync(tx -> {
+                    tx.runAtCommit(both, Arguments.none());
+                    return CompletableFuture.completedFuture(0);
+                }),
+                code);
         assertThat(count(DISK, "pages")).isZero();
     }
 
@@ -65,6 +79,16 @@ class ContinuedScanTest extends EngineScenario {
         await(db.tables().dropIndexAsync(SALES, "report"));
         createIndex("day", "shop");
         assertThat(list(next)).hasSize(13);
+        Prepared going = steps(steps -> {
+                    steps.scan(next);
+                    steps.put(MEMORY, row("pages", 1));
+                })
+                .prepare();
+        await(db.transactAsync(tx -> {
+            tx.runAtCommit(going, Arguments.none());
+            return CompletableFuture.completedFuture(0);
+        }));
+        assertThat(count(MEMORY, "pages")).isOne();
 
         await(db.tables().dropIndexAsync(SALES, "report"));
         createIndex("shop", "day");

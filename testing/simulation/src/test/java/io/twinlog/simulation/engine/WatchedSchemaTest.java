@@ -2,10 +2,12 @@ package io.twinlog.simulation.engine;
 
 import static io.twinlog.client.TableBuilder.diskTable;
 import static io.twinlog.protocol.ColumnType.INT64;
+import static io.twinlog.protocol.ColumnType.STRING;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.client.Row;
+import io.twinlog.client.TableBuilder;
 import io.twinlog.client.WatchEvent;
 import io.twinlog.protocol.TableChange;
 import io.twinlog.protocol.Version;
@@ -90,5 +92,26 @@ class WatchedSchemaTest extends EngineScenario {
         cluster.runFor(SECOND);
 
         assertThat(heard).containsExactly("count=1 other=2", "other=4 count=3", "other=5 last=6");
+    }
+
+    @Test
+    void manyRenamesCostAGapOnlyToTheWatchesOfTheirOwnTable() {
+        TableBuilder wide = diskTable("wide").key("id", STRING);
+        for (int column = 0; column < 250; column++) {
+            wide = wide.column("c" + column, STRING);
+        }
+        create(wide);
+        Version start = run(_ -> {}).version();
+        await(increment(db, "a", DISK));
+        for (int column = 0; column < 40; column++) {
+            change("wide", TableChange.NONE.rename("c" + column, "d" + column));
+        }
+
+        await(db.watchAsync(DISK, List.of(), start, this::hear));
+        cluster.runFor(SECOND);
+        await(db.watchAsync("wide", List.of(), start, this::hear));
+        cluster.runFor(SECOND);
+
+        assertThat(heard).containsExactly("count=1", "Gap");
     }
 }
