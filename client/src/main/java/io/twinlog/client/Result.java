@@ -116,6 +116,11 @@ public final class Result {
         return names.table(id);
     }
 
+    /** The same results, which do not keep their program in memory. */
+    public Result withoutProgram() {
+        return new Result(done, names);
+    }
+
     /** The same as the node that answered had it, which is what gave a page its order. */
     public Table tableAsServed(int id) {
         return names.tableAsServed(id);

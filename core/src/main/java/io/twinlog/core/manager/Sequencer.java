@@ -10,6 +10,7 @@ import io.twinlog.core.locks.LockOwner;
 import io.twinlog.core.locks.LockTable;
 import io.twinlog.core.state.Cut;
 import io.twinlog.core.state.DiskCommand;
+import io.twinlog.core.state.DiskState;
 import io.twinlog.core.state.MemoryEntry;
 import io.twinlog.core.state.MemoryState;
 import io.twinlog.core.state.RequestVersions;
@@ -26,6 +27,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -289,6 +292,32 @@ final class Sequencer {
         proposed.forEach(uncommitted -> uncommitted.answers.abandon());
         open.abandon();
         proposed.clear();
+        boolean unpublishes =
+                memory.tail().publishedDiskIndex() != memory.committed().publishedDiskIndex();
         memory.rollBack(shut);
+        if (unpublishes) {
+            republishUnsettled(shut);
+        }
+    }
+
+    /**
+     * A rollback forgets the recent disk writes. The table store lacks those that are not settled, and no settling comes
+     * while this node is cut off, so they are taken from the outbox again.
+     */
+    private void republishUnsettled(Gate.Shut shut) {
+        long published = memory.committed().publishedDiskIndex();
+        DiskState disk = context.disk();
+        Map<Long, DiskCommand.Commit> unsettled = disk.outbox().headMap(published, true);
+        Map<Long, Long> positions = memory.outcomes().publishedPositions();
+        if (!unsettled.containsKey(published) || !positions.keySet().containsAll(unsettled.keySet())) {
+            return;
+        }
+        context.diskRows().restartAt(shut, disk.settledThrough());
+        unsettled.forEach((diskIndex, commit) -> {
+            Version version = new Version(memory.epoch(), Objects.requireNonNull(positions.get(diskIndex)));
+            byte[] writes =
+                    requestVersions.stamp(commit, memory.schema(), version).writes();
+            context.diskRows().publish(shut, diskIndex, new Writes(new ByteSource(writes)));
+        });
     }
 }

@@ -2,6 +2,7 @@ package io.twinlog.core.memory;
 
 import io.twinlog.protocol.ByteSink;
 import java.util.Arrays;
+import java.util.List;
 
 /** The keys of one row's entries, one for each index of its table. */
 final class EntryKeys {
@@ -15,6 +16,17 @@ final class EntryKeys {
 
     /** @param valueLength {@link MemoryTable#ABSENT} for no row, which has no entries */
     void derive(SecondaryIndex[] indexes, RowKey key, byte[] value, int valueOffset, int valueLength) {
+        derive(indexes, List.of(), key, value, valueOffset, valueLength);
+    }
+
+    /** @param leftOut the indexes in which the row is to have no entry */
+    void derive(
+            SecondaryIndex[] indexes,
+            List<MemoryTable> leftOut,
+            RowKey key,
+            byte[] value,
+            int valueOffset,
+            int valueLength) {
         if (bounds.length <= indexes.length) {
             bounds = new int[indexes.length + 1];
         }
@@ -23,7 +35,7 @@ final class EntryKeys {
         }
         bytes.truncate(0);
         for (int i = 0; i < indexes.length; i++) {
-            if (valueLength != MemoryTable.ABSENT) {
+            if (valueLength != MemoryTable.ABSENT && (leftOut.isEmpty() || !leftOut.contains(indexes[i].entries()))) {
                 indexes[i].columns().append(key.array(), key.offset(), value, valueOffset, valueLength, bytes);
                 if (bytes.size() > bounds[i]) {
                     bytes.writeRaw(key.array(), key.offset(), key.length());

@@ -4,6 +4,7 @@ import static io.twinlog.core.memory.MemoryTable.ABSENT;
 
 import io.twinlog.protocol.ByteSink;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -53,6 +54,7 @@ final class IndexKeeper {
      *
      * @param length {@link MemoryTable#ABSENT} to delete
      * @param mayStay false if the row must get its entries even though its columns stay the same
+     * @param leftOut the indexes in which it is to have no entry
      */
     int write(
             MemoryTable table,
@@ -62,7 +64,8 @@ final class IndexKeeper {
             int offset,
             int length,
             ByteSink old,
-            boolean mayStay) {
+            boolean mayStay,
+            List<MemoryTable> leftOut) {
         long oldRow = rowCursor.findRow(key.array(), key.offset(), key.length());
         if (oldRow == 0 && length == ABSENT) {
             rowCursor.close();
@@ -72,7 +75,7 @@ final class IndexKeeper {
         int oldLength = oldRow == 0 ? ABSENT : Rows.appendValue(oldRow, old);
         SecondaryIndex[] indexes = table.secondaries;
         before.derive(indexes, key, old.array(), oldAt, oldLength);
-        after.derive(indexes, key, value, offset, length);
+        after.derive(indexes, leftOut, key, value, offset, length);
         if (mayStay
                 && oldRow != 0
                 && length != ABSENT

@@ -50,7 +50,7 @@ final class RowTrimmer {
                     bytes += BYTES_PER_ROW + keyLength + valueLength;
                     return bytes < BYTES_PER_STEP;
                 });
-        keys.forEach(key -> access.renewEntries(table, new RowKey(key)));
+        keys.forEach(key -> access.renewEntries(table, new RowKey(key), null));
         after = ended ? null : keys.getLast();
         if (ended) {
             tables.remove();

@@ -3,7 +3,9 @@ package io.twinlog.core.memory;
 import static io.twinlog.core.memory.MemoryTable.ABSENT;
 
 import io.twinlog.protocol.ByteSink;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -120,6 +122,18 @@ public final class TableAccess implements AutoCloseable {
 
     /** Stores the row, and keeps its index entries. Appends the old value to {@code old}, and returns as {@link #get} does. */
     public int put(MemoryTable table, RowKey key, byte[] value, int offset, int length, ByteSink old) {
+        return put(table, key, value, offset, length, old, List.of());
+    }
+
+    /** A put of a row that gets no entry in some of its table's indexes, whose builds have yet to reach it. */
+    public int put(
+            MemoryTable table,
+            RowKey key,
+            byte[] value,
+            int offset,
+            int length,
+            ByteSink old,
+            List<MemoryTable> leftOut) {
         checkWritable(table);
         checkSlice("key", key.array(), key.offset(), key.length(), Block.MAX_KEY_LENGTH);
         checkSlice("value", value, offset, length, Block.MAX_VALUE_LENGTH);
@@ -130,7 +144,7 @@ public final class TableAccess implements AutoCloseable {
         }
         int oldLength = table.secondaries.length == 0
                 ? editor.put(table, hash, key, value, offset, length, old)
-                : keeper.write(table, hash, key, value, offset, length, old, true);
+                : keeper.write(table, hash, key, value, offset, length, old, true, leftOut);
         keepUp();
         return oldLength;
     }
@@ -144,7 +158,7 @@ public final class TableAccess implements AutoCloseable {
         }
         return table.secondaries.length == 0
                 ? editor.remove(table, hash, key, old)
-                : keeper.write(table, hash, key, key.array(), 0, ABSENT, old, true);
+                : keeper.write(table, hash, key, key.array(), 0, ABSENT, old, true, List.of());
     }
 
     /**
@@ -155,18 +169,46 @@ public final class TableAccess implements AutoCloseable {
         return mode == Mode.LATCHING && keeper.isNewEntryAlone(index, columnBytes);
     }
 
-    /** Gives a row exactly the entries of its table's present indexes, which an older row may lack. Returns as {@link #get} does. */
-    public int renewEntries(MemoryTable table, RowKey key) {
+    /**
+     * Gives a row a new block, with the entries that it has in its table's present indexes. It gains none but the one that
+     * is asked for, since nothing has checked the room for the others. Returns as {@link #get} does.
+     *
+     * @param wanted an index in which an older row may lack its entry
+     */
+    public int renewEntries(MemoryTable table, RowKey key, @Nullable MemoryTable wanted) {
         checkWritable(table);
         ByteSink value = new ByteSink();
         int length = get(table, key, true, value);
-        int hash = table.hashOf(key);
-        if (length < 0 || !open(table, hash, key, Cursor.WRITE)) {
-            return length < 0 ? length : BUSY;
+        if (length < 0) {
+            return length;
         }
-        int outcome = keeper.write(table, hash, key, value.array(), 0, length, value, false);
+        List<MemoryTable> leftOut = lackedEntries(table, key, value.array(), 0, length);
+        int hash = table.hashOf(key);
+        if (leftOut == null || !open(table, hash, key, Cursor.WRITE)) {
+            return BUSY;
+        }
+        leftOut.remove(wanted);
+        int outcome = keeper.write(table, hash, key, value.array(), 0, length, value, false, leftOut);
         keepUp();
         return outcome;
+    }
+
+    /** The indexes that lack an entry which this row calls for. Null if it meets another access's latch. */
+    public @Nullable List<MemoryTable> lackedEntries(
+            MemoryTable table, RowKey key, byte[] value, int offset, int length) {
+        SecondaryIndex[] indexes = table.secondaries;
+        EntryKeys entries = new EntryKeys();
+        entries.derive(indexes, key, value, offset, length);
+        List<MemoryTable> lacked = new ArrayList<>();
+        for (int i = 0; i < indexes.length; i++) {
+            int found = entries.has(i) ? get(indexes[i].entries(), entries.get(i), true, new ByteSink(1)) : 0;
+            if (found == BUSY) {
+                return null;
+            } else if (found == ABSENT) {
+                lacked.add(indexes[i].entries());
+            }
+        }
+        return lacked;
     }
 
     private void keepUp() {

@@ -8,6 +8,11 @@ public interface AdminHandler {
     /** Sends one {@link Reply.Done} or {@link Reply.Failed} with this sequence number, or throws a {@link Failure}. */
     void handle(ClientConnection connection, long sequence, Command.Admin command);
 
+    /** Whether the request only asks how things stand, and changes nothing. */
+    default boolean isReport(Command.Admin command) {
+        return true;
+    }
+
     /** Frees whatever it holds for a connection. */
     default void onClosed(ClientConnection connection) {}
 }

@@ -84,7 +84,7 @@ public final class Node implements AutoCloseable {
     }
 
     public void onAdmin(AdminHandler handler) {
-        desk.onAdmin(handler);
+        desk.onAdmin(new AdminLimit(handler, clock));
     }
 
     /** Whether it is up and caught up in both groups, and has applied the registration of a lock manager. */

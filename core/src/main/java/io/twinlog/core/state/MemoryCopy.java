@@ -1,8 +1,10 @@
 package io.twinlog.core.state;
 
 import io.twinlog.core.commit.Gate;
+import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
+import io.twinlog.protocol.Index;
 import io.twinlog.protocol.Schema;
 import java.util.HashSet;
 import java.util.Set;
@@ -16,8 +18,15 @@ import org.jspecify.annotations.Nullable;
 public final class MemoryCopy {
     private static final byte[] START = {};
 
+    // The bits of a part's first byte.
+    private static final int FIRST = 1;
+
+    /** Each row is followed by the ids of the indexes whose builds have yet to give it an entry. */
+    private static final int LISTS_LACKED_ENTRIES = 2;
+
     private final MemoryState state;
     private final boolean first;
+    private final boolean listsLackedEntries;
     private final ByteSink rows = new ByteSink();
     private final CRC32C keyHash = new CRC32C();
     private final int stripe;
@@ -25,9 +34,11 @@ public final class MemoryCopy {
     private byte @Nullable [] next;
     private long readBytes;
 
-    /** Reads the rows at once, at the tail. Indexes are left out, because the joiner derives them from the rows. */
-    public MemoryCopy(MemoryState state, byte[] cursor, int partBytes) {
+    /** Reads the rows at once, at the tail. Indexes are left out, because the joiner derives them from the rows. It
+     * must not derive more than the builds have made so far, for which there may be no room. */
+    public MemoryCopy(MemoryState state, byte[] cursor, int partBytes, int featureLevel) {
         this.state = state;
+        this.listsLackedEntries = featureLevel >= FeatureLevel.RELEASE_0_5 && buildsMemoryIndex(state.schema());
         this.first = cursor.length == 0;
         ByteSource in = new ByteSource(cursor);
         int fromTable = first ? 0 : in.readVarInt();
@@ -44,6 +55,16 @@ public final class MemoryCopy {
                 readTable(id, id == fromTable ? after : null, partBytes);
             }
         }
+        if (listsLackedEntries) {
+            listLackedEntries();
+        }
+    }
+
+    private static boolean buildsMemoryIndex(Schema schema) {
+        return schema.tables().stream()
+                .filter(table -> !TableRef.of(table).onDisk())
+                .flatMap(table -> table.indexes().stream())
+                .anyMatch(index -> index.state() == Index.State.BUILDING);
     }
 
     private void readTable(int id, byte @Nullable [] after, int partBytes) {
@@ -65,6 +86,17 @@ public final class MemoryCopy {
         });
     }
 
+    private void listLackedEntries() {
+        Writes row = new Writes(new ByteSource(rows.toByteArray()));
+        rows.truncate(0);
+        while (row.next()) {
+            rows.writeVarLong(row.tableId())
+                    .writeBytes(row.array(), row.keyOffset(), row.keyLength())
+                    .writeBytes(row.array(), row.valueOffset(), row.valueLength())
+                    .writeList(state.tables().lackedEntries(row), (id, out) -> out.writeVarLong(id));
+        }
+    }
+
     /** The cursor of the next part, or null after the last. */
     public byte @Nullable [] next() {
         return next;
@@ -72,7 +104,8 @@ public final class MemoryCopy {
 
     /** Call this when exactly what was read is committed. */
     public byte[] content() {
-        ByteSink out = new ByteSink(rows.size() + 64).writeBoolean(first);
+        ByteSink out = new ByteSink(rows.size() + 64)
+                .writeByte((first ? FIRST : 0) | (listsLackedEntries ? LISTS_LACKED_ENTRIES : 0));
         if (first) {
             state.committed().write(out.writeVarLong(state.registration()).writeString(state.registeredNode()));
             state.outcomes().write(out);
@@ -82,11 +115,27 @@ public final class MemoryCopy {
 
     public static void install(Gate gate, MemoryState state, Backlog backlog, byte[] content) {
         ByteSource in = new ByteSource(content);
-        if (in.readBoolean()) {
+        int bits = in.readByte();
+        if ((bits & FIRST) != 0) {
             state.register(in.readVarLong(), in.readString());
             state.startAt(gate.shut(), Cut.read(in));
             state.outcomes().read(in);
         }
-        backlog.addRows(new Writes(in));
+        if ((bits & LISTS_LACKED_ENTRIES) == 0) {
+            backlog.addRows(new Writes(in));
+            return;
+        }
+        // Appliers keep no order between a row and an entry that a build makes for it, so these rows go in between
+        // rounds.
+        backlog.finishAll();
+        while (in.hasRemaining()) {
+            state.tables()
+                    .putLacking(
+                            gate.shut(),
+                            in.readVarInt(),
+                            in.readBytes(),
+                            in.readBytes(),
+                            in.readList(ByteSource::readVarInt));
+        }
     }
 }

@@ -15,12 +15,11 @@ import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.Table;
 import io.twinlog.protocol.Values;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.IntStream;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -28,11 +27,13 @@ import org.jspecify.annotations.Nullable;
 public final class MemoryTables {
     private final MemoryStore store;
     private final Gate gate;
-    /** The tables lie in an array by their id, because every transaction looks them up a dozen times. */
-    private @Nullable MemoryTable[] tables = new MemoryTable[Schema.FIRST_TABLE_ID];
+    /** Every table and index, by its id. */
+    private final Int2ObjectHashMap<MemoryTable> tables = new Int2ObjectHashMap<>();
 
     /** Each index, by its id. */
     private final Int2ObjectHashMap<Indexed> indexes = new Int2ObjectHashMap<>();
+
+    private final IdentityHashMap<MemoryTable, Integer> indexIds = new IdentityHashMap<>();
 
     private record Indexed(MemoryTable rows, IndexedColumns columns) {}
 
@@ -62,12 +63,12 @@ public final class MemoryTables {
     }
 
     public MemoryTable table(int id) {
-        return Objects.requireNonNull(tables[id]);
+        return Objects.requireNonNull(tables.get(id));
     }
 
     /** Null if it is not a memory table, or not yet or no longer there. */
     public @Nullable MemoryTable find(int id) {
-        return id < tables.length ? tables[id] : null;
+        return tables.get(id);
     }
 
     /** Changes whenever any lease does. */
@@ -118,9 +119,27 @@ public final class MemoryTables {
         int outcome = access.get(table(id), entry, true, new ByteSink(1));
         if (outcome == MemoryTable.ABSENT) {
             outcome = access.renewEntries(
-                    index.rows, new RowKey(entry.array(), rowKey, entry.offset() + entry.length() - rowKey));
+                    index.rows, new RowKey(entry.array(), rowKey, entry.offset() + entry.length() - rowKey), table(id));
         }
         return outcome == TableAccess.BUSY ? outcome : Writes.NONE;
+    }
+
+    /** The ids of the indexes whose builds have yet to give this row its entry. Shuts the gate. */
+    List<Integer> lackedEntries(Writes row) {
+        RowKey key = new RowKey(row.array(), row.keyOffset(), row.keyLength());
+        List<MemoryTable> lacked = Objects.requireNonNull(store.access()
+                .lackedEntries(owned(row.tableId()), key, row.array(), row.valueOffset(), row.valueLength()));
+        return lacked.stream().map(indexIds::get).map(Objects::requireNonNull).toList();
+    }
+
+    /** Puts a row of a copy, which has no entry in these indexes. */
+    void putLacking(Gate.Shut shut, int id, byte[] key, byte[] value, List<Integer> lacked) {
+        if (lacked.isEmpty()) {
+            overwrite(store.access(), id, key, value);
+        } else {
+            List<MemoryTable> leftOut = lacked.stream().map(this::table).toList();
+            var _ = store.access().put(table(id), new RowKey(key), value, 0, value.length, new ByteSink(), leftOut);
+        }
     }
 
     /** A write that nobody will undo, of a row that no other access can have latched. */
@@ -174,6 +193,7 @@ public final class MemoryTables {
         Indexed indexed = new Indexed(table(table.id()), new IndexedColumns(table, index));
         indexes.put(index.id(), indexed);
         add(index.id(), store.createIndex(indexed.rows, indexed.columns, Limits.KEY_BYTES));
+        indexIds.put(table(index.id()), index.id());
     }
 
     /** Drops the tables below this id that the schema does not have. */
@@ -182,23 +202,18 @@ public final class MemoryTables {
         for (int id : ids()) {
             if (id >= Schema.FIRST_TABLE_ID && id < belowId && !kept.contains(new TableRef(id, false))) {
                 store.drop(table(id));
-                tables[id] = null;
+                indexIds.remove(table(id));
+                tables.remove(id);
                 indexes.remove(id);
             }
         }
     }
 
     List<Integer> ids() {
-        return IntStream.range(0, tables.length)
-                .filter(id -> tables[id] != null)
-                .boxed()
-                .toList();
+        return tables.keySet().stream().sorted().toList();
     }
 
     private void add(int id, MemoryTable table) {
-        if (id >= tables.length) {
-            tables = Arrays.copyOf(tables, 2 * id);
-        }
-        tables[id] = table;
+        tables.put(id, table);
     }
 }

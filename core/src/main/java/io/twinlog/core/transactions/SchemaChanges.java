@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * first, and commits an edit of the schema in the disk log.
  */
 public final class SchemaChanges {
+    private static final int MOST_BYTES_OF_A_CHAR = 3;
+
     private SchemaChanges() {}
 
     /** Makes the operation for a command that reads or changes the schema. */
@@ -125,7 +127,10 @@ public final class SchemaChanges {
             Table table = workspace.schema().table(tableName);
             Index index = building(table, indexId);
             Index.State state = problem.isEmpty() ? Index.State.READY : Index.State.FAILED;
-            replaceIndex(workspace, table, index, new Index(indexId, index.definition(), state, problem));
+            // On a full schema the build must still end, so the problem is cut to the room that is left.
+            long room = Limits.SCHEMA_BYTES - workspace.schema().definitionBytes() - Integer.BYTES;
+            String kept = problem.substring(0, Math.clamp(room / MOST_BYTES_OF_A_CHAR, 0, problem.length()));
+            replaceIndex(workspace, table, index, new Index(indexId, index.definition(), state, kept));
         };
     }
 

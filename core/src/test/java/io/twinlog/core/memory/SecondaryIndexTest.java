@@ -45,7 +45,9 @@ class SecondaryIndexTest {
         MemoryTable byName = store.createIndex(table, SecondaryIndexTest::name, MAX_ENTRY_BYTES);
         MemoryTable byDigit = store.createIndex(table, SecondaryIndexTest::digit, MAX_ENTRY_BYTES);
         churn(table, store.access(), random, 0, 1, 3000);
-        rows.keySet().forEach(key -> store.access().renewEntries(table, keyOf(key)));
+        for (MemoryTable index : List.of(byName, byDigit)) {
+            rows.keySet().forEach(key -> store.access().renewEntries(table, keyOf(key), index));
+        }
         assertEntries(byName, SecondaryIndexTest::name);
 
         MemoryTable ballast = store.createHashed();

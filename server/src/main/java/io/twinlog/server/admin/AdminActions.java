@@ -82,6 +82,11 @@ public final class AdminActions implements AdminHandler {
     }
 
     @Override
+    public boolean isReport(Command.Admin command) {
+        return List.of(STATUS, LOCKS, LEASES).contains(command.action());
+    }
+
+    @Override
     public void handle(ClientConnection connection, long sequence, Command.Admin command) {
         Failure.checkLimit(command.argument().length(), ARGUMENT_CHARS, "characters in an operator's request");
         if (backups != null && command.action().startsWith(BackupSource.PREFIX)) {

@@ -31,14 +31,17 @@ public final class Transactions {
 
     /** A transaction that has committed. It writes itself as the answer of {@code POST /v1/tx}. */
     public record Answered(Prepared prepared, Result result) {
+        /** It keeps nothing of the request but its outline, since a slow reader may hold it for long. */
         public Json.Output json() {
+            Result bare = result.withoutProgram();
             return ResultWriter.transaction(
-                    prepared.program(), result.version(), result.steps(), result::table, result::tableAsServed);
+                    Outline.of(prepared.program()), result.version(), result.steps(), bare::table, bare::tableAsServed);
         }
 
-        /** About what it takes to keep this until it has been written: the results as they came, and decoded. */
+        /** About what it takes to keep its JSON until that has been written: the outline, and the results as they came and decoded. */
         public long heldBytes() {
-            long bytes = 2L * result.encoded().length;
+            long bytes = 2L * result.encoded().length
+                    + Outline.bytesOf(prepared.program().steps());
             for (StepResult step : result.steps()) {
                 bytes += ROW_BYTES
                         * (step instanceof StepResult.Rows page

@@ -1,7 +1,9 @@
 package io.twinlog.server.runtime;
 
 import com.sun.management.OperatingSystemMXBean;
+import io.twinlog.core.offheap.AddressSpace;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -21,6 +23,9 @@ public record MemoryBudget(long totalBytes) {
     private static final long LEAST_TABLE_STORE_BYTES = 64 << 20;
 
     private static final long LEAST_LENT_BYTES = 16 << 20;
+    /** All tables lie in one range of addresses. */
+    private static final long MOST_SHARED_BYTES = AddressSpace.BYTES / 64 * 63;
+
     private static final long SMALLEST_BYTES = 1 << 30;
     private static final long USUAL_BYTES = 2L << 30;
     private static final Pattern SIZE = Pattern.compile("([0-9]{1,7})([kmg])(i?b)?");
@@ -38,12 +43,13 @@ public record MemoryBudget(long totalBytes) {
     static long availableBytes() {
         long limit =
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
-        return limit - Math.max(0, Runtime.getRuntime().maxMemory() - HEAP_BYTES);
+        return Math.min(limit, ParentGroups.lowestLimit(Path.of("/")))
+                - Math.max(0, Runtime.getRuntime().maxMemory() - HEAP_BYTES);
     }
 
     /** @param setting null for the usual size, or where that does not fit, for most of what is available */
     static MemoryBudget within(long availableBytes, @Nullable String setting) {
-        long fitting = availableBytes >= USUAL_BYTES ? USUAL_BYTES : Math.max(SMALLEST_BYTES, availableBytes / 8 * 7);
+        long fitting = Math.clamp(availableBytes / 8 * 7, SMALLEST_BYTES, USUAL_BYTES);
         MemoryBudget budget = new MemoryBudget(setting == null ? fitting : parseSize(setting));
         if (budget.totalBytes > availableBytes) {
             throw new IllegalArgumentException("the node would use " + (budget.totalBytes >> 20)
@@ -73,7 +79,7 @@ public record MemoryBudget(long totalBytes) {
     /** For the memory tables. The row cache, the log's window and the watches' history borrow what those do not use. */
     public long sharedBytes() {
         long stores = logStoreBytes() + Math.max(tableStoreBytes(), LEAST_TABLE_STORE_BYTES);
-        return totalBytes - HEAP_BYTES - PROCESS_BYTES - stores;
+        return Math.min(totalBytes - HEAP_BYTES - PROCESS_BYTES - stores, MOST_SHARED_BYTES);
     }
 
     /** The most that the log's window could ever borrow. */

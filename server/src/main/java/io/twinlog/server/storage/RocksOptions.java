@@ -1,5 +1,6 @@
 package io.twinlog.server.storage;
 
+import io.twinlog.protocol.Limits;
 import io.twinlog.server.OpenFileBudget;
 import java.util.Properties;
 import org.rocksdb.BlockBasedTableConfig;
@@ -20,6 +21,15 @@ import org.rocksdb.WALRecoveryMode;
 final class RocksOptions implements AutoCloseable {
     private static final int FILTER_BITS_PER_KEY = 10;
     private static final int SMALLEST_BLOB_BYTES = 64;
+
+    /** Twice the longest key. An index has a key for each block, and would otherwise be as large as the rows. */
+    private static final int BLOCK_BYTES = 2 * Limits.KEY_BYTES;
+
+    private static final int KEYS_THAT_SHARE_A_PREFIX = 16;
+
+    /** A merge holds a whole file's index in memory. */
+    private static final long TABLE_FILE_BYTES = 32 << 20;
+
     private static final long MAX_MEMTABLE_BYTES = 64 << 20;
 
     private final Cache cache;
@@ -41,7 +51,8 @@ final class RocksOptions implements AutoCloseable {
                 .setIndexType(IndexType.kTwoLevelIndexSearch)
                 .setCacheIndexAndFilterBlocks(true)
                 .setCacheIndexAndFilterBlocksWithHighPriority(true)
-                .setPinTopLevelIndexAndFilter(true);
+                // What is pinned stays beyond the cache's size.
+                .setPinTopLevelIndexAndFilter(false);
         if (kind == StoreKind.TABLES) {
             tables.setFilterPolicy(filter).setPartitionFilters(true);
             // Nearly every read passes the memtables by, and a filter is much cheaper than searching them.
@@ -49,7 +60,10 @@ final class RocksOptions implements AutoCloseable {
             // Every flush spans all keys, the state's and the rows', so each merge of level 0 rewrites the whole
             // level below. That level is therefore small, and takes many flushes at a time.
             options.setLevel0FileNumCompactionTrigger(8).setMaxBytesForLevelBase(4 * memtableBytes);
-            tables.setPinL0FilterAndIndexBlocksInCache(true);
+            options.setTargetFileSizeBase(TABLE_FILE_BYTES);
+            tables.setBlockSize(BLOCK_BYTES)
+                    .setMetadataBlockSize(BLOCK_BYTES)
+                    .setIndexBlockRestartInterval(KEYS_THAT_SHARE_A_PREFIX);
         } else {
             // Every flush of the log spans all keys too, because it includes the ballot. So entries go to files of
             // their own, which no merge rewrites, and which are deleted whole once the log is cut.

@@ -3,13 +3,18 @@ package io.twinlog.server.runtime;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import io.twinlog.core.offheap.AddressSpace;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class MemoryBudgetTest {
     @ParameterizedTest
-    @CsvSource({"1024, 1024", "1536, 1344", "2048, 2048", "65536, 2048"})
+    @CsvSource({"1024, 1024", "1536, 1344", "2048, 1792", "2560, 2048", "65536, 2048"})
     void theDefaultFitsWhatIsAvailable(long availableMib, long chosenMib) {
         assertThat(MemoryBudget.within(availableMib << 20, null).totalBytes()).isEqualTo(chosenMib << 20);
     }
@@ -27,5 +32,23 @@ class MemoryBudgetTest {
         assertThatIllegalArgumentException()
                 .isThrownBy(new SettingsBuilder("n1", "n1=127.0.0.1:7400").memory("9999999g")::build)
                 .withMessageContainingAll("--memory", "container or machine");
+    }
+
+    @Test
+    void theLimitOfAParentGroupCounts(@TempDir Path root) throws IOException {
+        assertThat(ParentGroups.lowestLimit(root)).isEqualTo(Long.MAX_VALUE);
+        Path own = Files.createDirectories(root.resolve("sys/fs/cgroup/stores.slice/twinlog.service"));
+        Files.writeString(
+                Files.createDirectories(root.resolve("proc/self")).resolve("cgroup"),
+                "0::/stores.slice/twinlog.service\n");
+        Files.writeString(own.resolve("memory.max"), "max\n");
+        Files.writeString(own.resolveSibling("memory.max"), "1610612736\n");
+
+        assertThat(ParentGroups.lowestLimit(root)).isEqualTo(1536L << 20);
+    }
+
+    @Test
+    void theTablesAreNeverGivenMoreThanTheirAddresses() {
+        assertThat(new MemoryBudget(512L << 30).sharedBytes()).isLessThan(AddressSpace.BYTES);
     }
 }

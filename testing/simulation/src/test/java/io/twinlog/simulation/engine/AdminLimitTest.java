@@ -1,0 +1,48 @@
+package io.twinlog.simulation.engine;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static io.twinlog.simulation.world.Time.MILLISECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Reply;
+import io.twinlog.simulation.SimulatedNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class AdminLimitTest extends EngineScenario {
+    @Test
+    void aFloodOfRequestsIsAnsweredAFewAtATime() {
+        SimulatedNode node = follower();
+        List<Runnable> answers = new ArrayList<>();
+        node.node()
+                .onAdmin((connection, sequence, _) ->
+                        answers.add(() -> connection.send(new Reply.Done(sequence, 1, 0, new byte[] {'1'}))));
+
+        List<CompletableFuture<String>> flood = many(500, _ -> on(node).adminAsync("status", ""));
+        cluster.runFor(20 * MILLISECOND);
+
+        assertThat(answers).hasSizeBetween(3, 16);
+        int before = answers.size();
+        CompletableFuture<String> bystander =
+                cluster.connect().onNode(node.seat().address()).adminAsync("status", "");
+        cluster.await("another connection's request is taken", () -> answers.size() > before);
+        List<Runnable> taken = List.copyOf(answers);
+        node.life().task().deliver(() -> taken.forEach(Runnable::run));
+        assertThat(await(bystander)).isEqualTo("1");
+        assertThat(flood).anyMatch(CompletableFuture::isDone);
+    }
+
+    @Test
+    void aBugInAReportIsLoggedAndDoesNotLeaveTheLoop() {
+        SimulatedNode node = follower();
+        node.node().onAdmin((_, _, _) -> {
+            throw new IllegalStateException("the report is broken");
+        });
+
+        // The simulator ends at any logged error, which a process does not.
+        assertThatThrownBy(() -> await(on(node).adminAsync("status", ""))).hasMessageContaining("logged an error: An operator's request failed");
+    }
+}
