@@ -1,5 +1,15 @@
 package io.twinlog.simulation.engine;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import static io.twinlog.simulation.world.Time.MILLISECOND;
+import static io.twinlog.protocol.ColumnType.STRING;
+import io.twinlog.client.Scan;
+import io.twinlog.protocol.Value;
+import io.twinlog.protocol.TableChange;
+import io.twinlog.client.RowStep;
+import java.time.Duration;
+import io.twinlog.protocol.LeaseId;
 import static io.twinlog.client.TableBuilder.memoryTable;
 import static io.twinlog.protocol.ColumnType.INT64;
 import static io.twinlog.simulation.world.Time.SECOND;
@@ -41,5 +51,29 @@ class UpkeepTest extends EngineScenario {
                         .getFirst()
                         .state())
                 .isEqualTo(Index.State.FAILED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void tinyRowsWithLongIndexEntriesAreDeletedWhenTheirTimeIsUp(boolean leased) {
+        LeaseId lease = await(db.leases().grantAsync(Duration.ofMinutes(5)));
+        load(300, (steps, number) -> {
+            RowStep put = steps.put(MEMORY, id(numbered(number))).quiet();
+            var _ = leased ? put.lease(lease) : put.ttl(Duration.ofSeconds(5));
+        });
+        TableChange change = TableChange.NONE;
+        for (int i = 0; i < 7; i++) {
+            change = change.add("c" + i, STRING, Value.of("d".repeat(1000)));
+        }
+        await(db.tables().changeAsync(MEMORY, change));
+        for (int i = 0; i < 10; i++) {
+            await(db.tables().createIndexAsync(MEMORY, new IndexDefinition("i" + i, many(7, column -> "c" + column), false)));
+        }
+        assertThat(list(Scan.of(MEMORY))).hasSize(300);
+
+        await(db.leases().endAsync(lease));
+        cluster.runFor(leased ? 20 * MILLISECOND : 7 * SECOND);
+
+        assertThat(list(Scan.of(MEMORY))).isEmpty();
     }
 }

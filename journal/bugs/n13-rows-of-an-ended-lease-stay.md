@@ -1,0 +1,7 @@
+# The rows of an ended lease stayed for ever
+
+- **Found by:** an independent test of load.
+- **How it showed:** 1,000 tiny rows had ten index entries of 7 KB each. After their lease had ended they were never deleted.
+- **Cause:** A sweep measured its batch by the rows alone. With their entries it passed the limit on a transaction's writes, and the same batch was sent again for ever. Expiry measured its batches in the same way.
+- **Fix:** Both stop at 1 MiB of writes, entries included, and leave the rest to the next batch.
+- **Test:** `UpkeepTest.tinyRowsWithLongIndexEntriesAreDeletedWhenTheirTimeIsUp`
