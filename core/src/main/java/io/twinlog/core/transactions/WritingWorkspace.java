@@ -14,6 +14,8 @@ public abstract sealed class WritingWorkspace extends Workspace permits DirectWo
     /** What a memory table spends on a row beside its key and value. */
     private static final int ROW_OVERHEAD = 16;
 
+    private static final int BATCH_BYTES = 1 << 20;
+
     private static final int LOCKS_PER_ROW_OF_WORK = 16;
 
     /** How many locks the last run has had to look at. */
@@ -49,6 +51,11 @@ public abstract sealed class WritingWorkspace extends Workspace permits DirectWo
     @Override
     final boolean keepsWritesPrivate() {
         return this instanceof LockingWorkspace;
+    }
+
+    /** Whether a transaction of the store's own has written enough, with its index entries, and should leave the rest to the next. */
+    static boolean hasWrittenABatch(Workspace workspace) {
+        return workspace instanceof WritingWorkspace writing && writing.writeBytes >= BATCH_BYTES;
     }
 
     public final boolean hasWritten() {

@@ -1,5 +1,7 @@
 package io.twinlog.core.worker;
 
+import org.slf4j.Logger;
+import io.twinlog.core.port.NodeLog;
 import io.twinlog.core.callers.Binding;
 import io.twinlog.core.callers.FairQueue;
 import io.twinlog.core.callers.Line;
@@ -28,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  * room, or given to the worker to run. This is the one place where a call is shed, and it happens before any work on it.
  */
 final class Intake {
+    private static final Logger LOG = NodeLog.of(Intake.class);
+
 
     /** A turn ends after this many messages that gave the worker nothing to run. */
     private static final int MOST_PASSED = 1024;
@@ -275,7 +279,7 @@ final class Intake {
     /** Returns true if the call is sound and runs here. Otherwise it has been refused, or has gone to the loop. */
     private boolean dispatch(Call call) {
         try {
-            check(call);
+            checkOrFail(call);
             if (runsHere(call)) {
                 return true;
             }
@@ -316,6 +320,22 @@ final class Intake {
     private void stall() {
         stalled = true;
         worker.attendTo(session);
+    }
+
+    /** A check changes nothing, so a bug in it need not stop this node, and then the next one that the call is sent to. */
+    private void checkOrFail(Call call) {
+        try {
+            check(call);
+        } catch (Failure | MalformedException expected) {
+            throw expected;
+        } catch (RuntimeException bug) {
+            throw asFailure(bug);
+        }
+    }
+
+    static Failure asFailure(RuntimeException bug) {
+        LOG.error("The check of a request failed unexpectedly", bug);
+        return ErrorCode.INTERNAL.failure("the request could not be checked: " + bug);
     }
 
     /** Checks its bytes and its rights, and finds its program. */

@@ -1,5 +1,6 @@
 package io.twinlog.core.worker;
 
+import io.twinlog.protocol.MalformedException;
 import io.twinlog.core.callers.Pool;
 import io.twinlog.core.port.Access;
 import io.twinlog.core.transactions.PreparedProgram;
@@ -100,6 +101,10 @@ final class SessionPrograms {
             return kept == null ? null : new Slot(kept, null, size, stepCount);
         } catch (Failure refusal) {
             return refused(refusal);
+        } catch (MalformedException malformed) {
+            throw malformed;
+        } catch (RuntimeException bug) {
+            return refused(Intake.asFailure(bug));
         }
     }
 
