@@ -92,7 +92,8 @@ public final class LeaseOperations {
         ByteSink value = workspace.foundRow;
         for (RowKey key : rowKeys) {
             value.clear();
-            if (!WritingWorkspace.hasWrittenABatch(workspace) && workspace.get(rows, key, true, value) != Writes.NONE
+            if (!WritingWorkspace.hasWrittenABatch(workspace)
+                    && workspace.get(rows, key, true, value) != Writes.NONE
                     && isClosed.test(new ByteSource(value.array()).readVarLong())) {
                 value.clear();
                 workspace.write(rows, key, null, value);

@@ -1,10 +1,9 @@
 package io.twinlog.core.worker;
 
-import org.slf4j.Logger;
-import io.twinlog.core.port.NodeLog;
 import io.twinlog.core.callers.Binding;
 import io.twinlog.core.callers.FairQueue;
 import io.twinlog.core.callers.Line;
+import io.twinlog.core.port.NodeLog;
 import io.twinlog.core.transactions.ProgramSource;
 import io.twinlog.core.transactions.SchemaChanges;
 import io.twinlog.protocol.ByteSource;
@@ -24,6 +23,7 @@ import java.util.Arrays;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
 
 /**
  * Takes a session's calls from its inbox in order. Each is dropped, refused, handed to the loop, held back for lack of
@@ -31,7 +31,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Intake {
     private static final Logger LOG = NodeLog.of(Intake.class);
-
 
     /** A turn ends after this many messages that gave the worker nothing to run. */
     private static final int MOST_PASSED = 1024;

@@ -1,6 +1,5 @@
 package io.twinlog.core.worker;
 
-import io.twinlog.protocol.MalformedException;
 import io.twinlog.core.callers.Pool;
 import io.twinlog.core.port.Access;
 import io.twinlog.core.transactions.PreparedProgram;
@@ -8,6 +7,7 @@ import io.twinlog.core.transactions.Programs;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Limits;
+import io.twinlog.protocol.MalformedException;
 import io.twinlog.protocol.program.Program;
 import io.twinlog.protocol.wire.EncodedProgram;
 import io.twinlog.protocol.wire.Wire;

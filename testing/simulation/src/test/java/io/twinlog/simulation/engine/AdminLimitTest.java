@@ -1,10 +1,9 @@
 package io.twinlog.simulation.engine;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Reply;
 import io.twinlog.simulation.SimulatedNode;
 import java.util.ArrayList;
@@ -43,6 +42,7 @@ class AdminLimitTest extends EngineScenario {
         });
 
         // The simulator ends at any logged error, which a process does not.
-        assertThatThrownBy(() -> await(on(node).adminAsync("status", ""))).hasMessageContaining("logged an error: An operator's request failed");
+        assertThatThrownBy(() -> await(on(node).adminAsync("status", "")))
+                .hasMessageContaining("logged an error: An operator's request failed");
     }
 }

@@ -1,10 +1,10 @@
 package io.twinlog.simulation.engine;
 
-import io.twinlog.core.port.Lane;
-import io.twinlog.core.state.MemoryState;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.core.port.Lane;
+import io.twinlog.core.state.MemoryState;
 import io.twinlog.simulation.SimulatedNode;
 import java.util.List;
 import org.junit.jupiter.api.Test;

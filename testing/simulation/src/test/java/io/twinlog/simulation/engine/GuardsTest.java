@@ -29,6 +29,7 @@ class GuardsTest extends EngineScenario {
         client.send(prepared ? new Request.Prepare(1, get.toProgram()) : client.call(1000, get));
 
         // The simulator ends at any logged error, which a process does not.
-        assertThatThrownBy(() -> cluster.runFor(SECOND)).hasMessageContaining("logged an error: The check of a request");
+        assertThatThrownBy(() -> cluster.runFor(SECOND))
+                .hasMessageContaining("logged an error: The check of a request");
     }
 }

@@ -1,25 +1,25 @@
 package io.twinlog.simulation.engine;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import static io.twinlog.simulation.world.Time.MILLISECOND;
-import static io.twinlog.protocol.ColumnType.STRING;
-import io.twinlog.client.Scan;
-import io.twinlog.protocol.Value;
-import io.twinlog.protocol.TableChange;
-import io.twinlog.client.RowStep;
-import java.time.Duration;
-import io.twinlog.protocol.LeaseId;
 import static io.twinlog.client.TableBuilder.memoryTable;
 import static io.twinlog.protocol.ColumnType.INT64;
+import static io.twinlog.protocol.ColumnType.STRING;
+import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.client.RowStep;
+import io.twinlog.client.Scan;
 import io.twinlog.client.TableBuilder;
 import io.twinlog.protocol.Index;
 import io.twinlog.protocol.IndexDefinition;
+import io.twinlog.protocol.LeaseId;
+import io.twinlog.protocol.TableChange;
+import io.twinlog.protocol.Value;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The store's own transactions must end, whatever the schema. */
 class UpkeepTest extends EngineScenario {
@@ -67,7 +67,8 @@ class UpkeepTest extends EngineScenario {
         }
         await(db.tables().changeAsync(MEMORY, change));
         for (int i = 0; i < 10; i++) {
-            await(db.tables().createIndexAsync(MEMORY, new IndexDefinition("i" + i, many(7, column -> "c" + column), false)));
+            await(db.tables()
+                    .createIndexAsync(MEMORY, new IndexDefinition("i" + i, many(7, column -> "c" + column), false)));
         }
         assertThat(list(Scan.of(MEMORY))).hasSize(300);
 
