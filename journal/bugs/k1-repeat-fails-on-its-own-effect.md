@@ -8,7 +8,7 @@
 
 **Fix.** Every error that is not retryable is looked up first (`KeyedCall.Run.explain`). A look-up that fails gives `unknown_outcome`, unless its error shows that there is no record.
 
-**Test.** `KeyedCallTest.aRepeatGetsTheFirstAnswerThoughItsOwnEffectGivesItTheWrongType`.
+**Test.** `KeyedCallTest.aRepeatGetsTheFirstAnswerThoughItsOwnEffectGivesItTheWrongType` and `aRepeatWhoseRecordCannotBeLookedUpIsNotToldThatItWasNotApplied`.
 
 **Cost.** `wrong_type` takes two more round trips, and `forbidden` one.
 

@@ -32,6 +32,8 @@ final class RowLoader {
     private static final int BATCH_BYTES = 1 << 20;
     private static final Expression NONE = new Expression.Literal(Value.NULL);
 
+    private static final Failure NOW_EXPIRES = ErrorCode.ALREADY_DEFINED.failure("the table's rows can now expire");
+
     /** Errors that one row of a batch can cause. */
     private static final Set<ErrorCode> ROW_ERRORS =
             EnumSet.of(ErrorCode.ROW_EXISTS, ErrorCode.UNIQUE_VIOLATION, ErrorCode.TOO_LARGE, ErrorCode.BAD_REQUEST);
@@ -80,6 +82,9 @@ final class RowLoader {
     private final AtomicLong loaded = new AtomicLong();
     private List<Line> filling = new ArrayList<>();
     private int fillingBytes;
+    /** Whether the programs take it that rows can have a time to live. A table may gain that at any moment. */
+    private boolean expires;
+
     private @Nullable Sent inFlight;
     private List<List<String>> lastColumns = List.of();
     private @Nullable Prepared repeated;
@@ -88,6 +93,7 @@ final class RowLoader {
         this.db = db;
         this.table = table;
         this.operation = operation;
+        this.expires = table.expires();
     }
 
     long loaded() {
@@ -130,6 +136,12 @@ final class RowLoader {
             loaded.addAndGet(lines.size());
         } catch (CompletionException error) {
             Problem problem = Problem.of(error).orElseThrow(() -> error);
+            if (!expires && problem.code() == NOW_EXPIRES.code()) {
+                expires = true;
+                lastColumns = List.of();
+                await(send(lines));
+                return;
+            }
             if (lines.size() == 1 || !ROW_ERRORS.contains(problem.code())) {
                 throw stoppedAt(lines.getFirst().number(), problem.code(), problem.message());
             }
@@ -163,10 +175,14 @@ final class RowLoader {
         Set<String> names = new LinkedHashSet<>();
         columnsOfRows.forEach(names::addAll);
         names.remove(Table.TTL);
+        boolean madeForExpiry = expires;
         return program.assuming(table.name(), schema -> {
             Table now = schema.withId(table.id());
             if (now == null) {
                 throw ClientCommand.droppedMeanwhile(table);
+            }
+            if (now.expires() && !madeForExpiry) {
+                throw NOW_EXPIRES;
             }
             for (String name : names) {
                 if (!now.columnAt(table.slotOf(name)).name().equals(name)) {
@@ -189,7 +205,7 @@ final class RowLoader {
             boolean whole = operation == Step.RowOperation.UPSERT
                     && columns.size() - (columns.contains(Table.TTL) ? 1 : 0)
                             == table.definition().columns().size();
-            if (whole && table.expires()) {
+            if (whole && expires) {
                 values.putIfAbsent(Table.TTL, NONE);
             }
             Expression lease = whole && table.definition().storage() == Storage.MEMORY ? NONE : null;

@@ -15,6 +15,8 @@ import io.twinlog.protocol.ColumnType;
 import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.Table;
 import io.twinlog.protocol.TableChange;
+import io.twinlog.protocol.Value;
+import io.twinlog.protocol.program.Step;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -26,6 +28,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -155,6 +158,21 @@ class ExportImportTest {
                     .isTrue();
             replaceUsers();
         }
+    }
+
+    @Test
+    void aWholeRowLosesATimeToLiveThoughItsTableHadNoneWhenTheImportBegan() {
+        Table before = db.tables().schema().table("users");
+        RowLoader loader = new RowLoader(db, before, Step.RowOperation.UPSERT);
+        Steps steps = new Steps();
+        steps.put("users", Columns.with("id", "a")).ttl(Duration.ofHours(1));
+        db.run(steps);
+        loader.add(RowLoader.Line.of(
+                1, Map.of("id", Value.of("a"), "name", Value.of("Ada"), "credit", Value.of(1)), before));
+        loader.finish();
+        Row row = db.get("users", Columns.with("id", "a")).orElseThrow();
+        assertThat(row.getString("name")).isEqualTo("Ada");
+        assertThat(row.isNull(Table.TTL)).isTrue();
     }
 
     private static long deadlineOf(String id) {

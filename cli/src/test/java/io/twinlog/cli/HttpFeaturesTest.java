@@ -4,8 +4,17 @@ import static io.twinlog.cli.Http.json;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.twinlog.bugs.KnownBug;
+import io.twinlog.client.Arguments;
+import io.twinlog.client.Columns;
+import io.twinlog.client.Result;
+import io.twinlog.client.Steps;
+import io.twinlog.client.Twinlog;
 import io.twinlog.launcher.LocalCluster;
+import io.twinlog.protocol.ByteSink;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -169,6 +178,28 @@ class HttpFeaturesTest {
         String put = step("put", create("quoted", "memory"), "'row': {'id': 1}");
         JsonNode first = keyed("n1", "a\\1").tx(put).ok();
         assertThat(keyed("n2", "\"a\\\\1\"").tx(put).ok()).isEqualTo(first);
+    }
+
+    /** The first copy is filed as a node of release 0.4 files it, with its quotes. */
+    @Test
+    @KnownBug(journal = "k5-quoted-key-in-a-rolling-upgrade", failsWith = "the version of the repeat")
+    void aKeyInQuotesThatAnOlderNodeHasServedIsNotRunAgain() {
+        String table = create("upgraded", "memory");
+        String body = "{\"steps\": [" + step("put", table, "'row': {'id': 1}") + "]}";
+        byte[] request =
+                new ByteSink().writeString("POST /v1/tx").toByteArrayWith(body.getBytes(StandardCharsets.UTF_8));
+        Steps put = new Steps();
+        put.put(table, Columns.with("id", 1));
+        try (Twinlog older = cluster.client().timeout(Duration.ofMinutes(1)).connect()) {
+            Result first = older.keyed("\"older\"", request).run(put.prepare(), Arguments.none());
+            assertThat(keyed("n1", "\"older\"")
+                            .send("POST", "/v1/tx", body)
+                            .ok()
+                            .get("version")
+                            .asText())
+                    .as("the version of the repeat")
+                    .isEqualTo(first.version().toString());
+        }
     }
 
     @Test

@@ -34,6 +34,10 @@ public final class Redaction {
         ByteSink out = new ByteSink(value.length).writeRaw(value, 0, at);
         for (int slot = table.keyColumns(); at < value.length; slot++) {
             int end = Values.end(value, at);
+            if (end <= at || end > value.length) {
+                // Kept results hold whatever their owner has written.
+                throw new MalformedException("a value passes the end of its row");
+            }
             if (slot < table.slotCount() && table.isDropped(slot)) {
                 out.writeByte(Values.NULL);
             } else {

@@ -1,5 +1,10 @@
 package io.twinlog.cli.operate;
 
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import io.twinlog.client.Twinlog;
 import io.twinlog.client.TwinlogException;
 import io.twinlog.core.cluster.ClusterStatus.SeatStatus;
@@ -17,37 +22,57 @@ import java.util.stream.Collectors;
 final class Confirmations {
     private static final Duration PATIENCE = Duration.ofMillis(3L * CredentialReader.GRACE_MILLIS);
 
+    private enum Answer {
+        OBEYS,
+        NOT_YET,
+        /** It has obeyed a change of the asker's own credential, or has never heard of that credential. */
+        REFUSES_THE_ASKER,
+        /** A node of release 0.4 does not know the question. */
+        CANNOT_BE_ASKED
+    }
+
     private Confirmations() {}
 
     /** Throws an {@link IllegalStateException} that names the seats which have not. */
     static void await(Twinlog db, List<SeatStatus> seats, Version change) throws InterruptedException {
-        List<SeatStatus> awaited = new ArrayList<>(seats);
-        long end = System.nanoTime() + PATIENCE.toNanos();
         Operator operator = new Operator(db.withTimeout(Duration.ofMillis(CredentialReader.GRACE_MILLIS)));
+        Map<String, String> addresses = seats.stream().collect(Collectors.toMap(SeatStatus::name, SeatStatus::address));
+        await(addresses, address -> operator.obeysCredentials(address, change), PATIENCE);
+    }
+
+    static void await(Map<String, String> addresses, Function<String, CompletableFuture<Boolean>> obeys, Duration patience)
+            throws InterruptedException {
+        Map<String, String> awaited = new TreeMap<>(addresses);
+        long end = System.nanoTime() + patience.toNanos();
+        boolean askerKeepsItsRights = false;
         while (true) {
-            List<CompletableFuture<Boolean>> answers = awaited.stream()
-                    .map(seat -> operator.obeysCredentials(seat.address(), change)
-                            .exceptionally(Confirmations::cannotBeAsked))
-                    .toList();
-            for (int seat = answers.size() - 1; seat >= 0; seat--) {
-                if (answers.get(seat).join()) {
+            Map<String, CompletableFuture<Answer>> asked = new TreeMap<>();
+            awaited.forEach((seat, address) -> asked.put(seat, obeys.apply(address).handle(Confirmations::answerOf)));
+            List<Answer> answers = asked.values().stream().map(CompletableFuture::join).toList();
+            askerKeepsItsRights |= answers.contains(Answer.OBEYS);
+            asked.forEach((seat, answer) -> {
+                if (answer.join() == Answer.OBEYS || answer.join() == Answer.CANNOT_BE_ASKED) {
                     awaited.remove(seat);
                 }
-            }
-            if (awaited.isEmpty()) {
+            });
+            if (awaited.isEmpty() || (!askerKeepsItsRights && !answers.contains(Answer.NOT_YET))) {
                 return;
             } else if (System.nanoTime() - end > 0) {
-                throw unconfirmed(awaited.stream().map(SeatStatus::name).collect(Collectors.joining(", ")));
+                throw unconfirmed(String.join(", ", awaited.keySet()));
             }
             Thread.sleep(CredentialReader.REFRESH_MILLIS);
         }
     }
 
-    /** A node of release 0.4 does not know the question. One that refuses the asker has obeyed a change of the asker's own credential. */
-    private static boolean cannotBeAsked(Throwable error) {
-        return TwinlogException.unwrap(error) instanceof TwinlogException refusal
-                && List.of(ErrorCode.BAD_REQUEST, ErrorCode.UNAUTHENTICATED, ErrorCode.FORBIDDEN)
-                        .contains(refusal.code());
+    private static Answer answerOf(@Nullable Boolean obeys, @Nullable Throwable error) {
+        if (error == null || !(TwinlogException.unwrap(error) instanceof TwinlogException refusal)) {
+            return Objects.equals(obeys, true) ? Answer.OBEYS : Answer.NOT_YET;
+        }
+        return switch (refusal.code()) {
+            case BAD_REQUEST -> Answer.CANNOT_BE_ASKED;
+            case UNAUTHENTICATED, FORBIDDEN -> Answer.REFUSES_THE_ASKER;
+            default -> Answer.NOT_YET;
+        };
     }
 
     private static IllegalStateException unconfirmed(String seats) {

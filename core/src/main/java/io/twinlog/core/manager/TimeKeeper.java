@@ -1,5 +1,6 @@
 package io.twinlog.core.manager;
 
+import java.util.List;
 import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.core.port.NodeLog;
 import io.twinlog.core.state.DiskCommand;
@@ -95,7 +96,7 @@ final class TimeKeeper {
     }
 
     private boolean hasHeardEnough(long nowNanos) {
-        boolean agree = walls.agreedAtLeast().isPresent();
+        boolean agree = agreedWall().isPresent();
         boolean enough = agree || walls.allHaveAnswered() || nowNanos >= patienceEndNanos;
         if (enough && !agree && !hasWarned) {
             LOG.warn(
@@ -106,8 +107,13 @@ final class TimeKeeper {
         return enough;
     }
 
+    /** A clock that disagreed before a reset cannot say how long that took. */
+    private OptionalLong agreedWall() {
+        return walls.agreedAtLeast(clock.isRunning() || stored == null ? List.of() : stored.dissenters());
+    }
+
     private long timeAfterReset() {
-        OptionalLong wall = walls.agreedAtLeast();
+        OptionalLong wall = agreedWall();
         if (stored == null) {
             return wall.orElse(walls.earliest()) + leadInSchema();
         }
@@ -125,7 +131,7 @@ final class TimeKeeper {
         }
         long early = stored.leadMillis().orElse(0) - now.leadMillis().orElse(0);
         long age = now.millis() - stored.millis();
-        return early > TOLERANCE_MILLIS
+        return !now.dissenters().equals(stored.dissenters()) || early > TOLERANCE_MILLIS
                 || early < -LATE_TOLERANCE_MILLIS
                 || age > STORE_MILLIS
                 || age < -TOLERANCE_MILLIS;
@@ -134,7 +140,9 @@ final class TimeKeeper {
     private StoredTime now() {
         long millis = clock.nowMillis();
         OptionalLong wall = walls.agreedAtMost();
-        return new StoredTime(millis, wall.isEmpty() ? wall : OptionalLong.of(millis - wall.getAsLong()));
+        return wall.isEmpty()
+                ? new StoredTime(millis, wall, List.of())
+                : new StoredTime(millis, OptionalLong.of(millis - wall.getAsLong()), walls.farFrom(wall.getAsLong()));
     }
 
     /** The disk log keeps its order, so no row that is written from now on can be stored without this. */

@@ -1,5 +1,6 @@
 package io.twinlog.core.manager;
 
+import java.util.List;
 import io.twinlog.core.cluster.Logs;
 import io.twinlog.core.cluster.Seat;
 import io.twinlog.core.port.Clock;
@@ -52,20 +53,28 @@ public final class WallClocks {
         return bySeat.size() >= logs.seats().size();
     }
 
-    /** A time that an agreeing majority has reached. */
-    OptionalLong agreedAtLeast() {
-        OptionalLong lead = highestAgreed(Lead::atLeast);
+    /** A time that an agreeing majority has reached, with none of these seats in it. */
+    OptionalLong agreedAtLeast(List<String> without) {
+        OptionalLong lead = highestAgreed(Lead::atLeast, without);
         return lead.isEmpty() ? lead : OptionalLong.of(steadyMillis() + lead.getAsLong());
     }
 
     /** A time that an agreeing majority has not passed. */
     OptionalLong agreedAtMost() {
-        OptionalLong lag = highestAgreed(lead -> -lead.atMost());
+        OptionalLong lag = highestAgreed(lead -> -lead.atMost(), List.of());
         return lag.isEmpty() ? lag : OptionalLong.of(steadyMillis() - lag.getAsLong());
     }
 
-    private OptionalLong highestAgreed(ToLongFunction<Lead> reading) {
-        long[] sorted = bySeat.values().stream().mapToLong(reading).sorted().toArray();
+    /** The seats whose clocks do not agree with this time. */
+    List<String> farFrom(long millis) {
+        return bySeat.entrySet().stream()
+                .filter(seat -> Math.abs(steadyMillis() + seat.getValue().atMost() - millis) > AGREEMENT_MILLIS)
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    private OptionalLong highestAgreed(ToLongFunction<Lead> reading, List<String> without) {
+        long[] sorted = bySeat.entrySet().stream().filter(seat -> !without.contains(seat.getKey())).map(Map.Entry::getValue).mapToLong(reading).sorted().toArray();
         int majority = logs.seats().size() / 2 + 1;
         for (int lowest = sorted.length - majority; lowest >= 0; lowest--) {
             if (sorted[lowest + majority - 1] - sorted[lowest] <= AGREEMENT_MILLIS) {

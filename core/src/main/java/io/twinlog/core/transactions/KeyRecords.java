@@ -15,7 +15,6 @@ final class KeyRecords {
     private int[] ids = {};
 
     private long growthBytes;
-    private boolean takesKey;
 
     KeyRecords(MemoryState state) {
         this.state = state;
@@ -23,12 +22,11 @@ final class KeyRecords {
 
     void begin() {
         growthBytes = 0;
-        takesKey = false;
     }
 
     /** Returns false, and counts nothing, for a write to any other table. */
     @SuppressWarnings("ReferenceEquality") // A schema is never changed in place.
-    boolean count(TableRef table, long growth, int oldLength) {
+    boolean count(TableRef table, long growth) {
         if (knownSchema != state.schema()) {
             knownSchema = state.schema();
             ids = knownSchema.find(KeyedRequests.IN_MEMORY.name()).stream()
@@ -39,7 +37,6 @@ final class KeyRecords {
         for (int id : ids) {
             if (id == table.id()) {
                 growthBytes += growth;
-                takesKey |= id == ids[0] && growth > 0 && oldLength == Writes.NONE;
                 return true;
             }
         }
@@ -48,10 +45,6 @@ final class KeyRecords {
 
     long growthBytes() {
         return growthBytes;
-    }
-
-    boolean takesKey() {
-        return takesKey;
     }
 
     long usedBytes() {

@@ -23,6 +23,9 @@ public final class Room {
 
     private static final int SMALL_RECORD_BYTES = 4 << 10;
 
+    /** More than the note of its version adds to a record, and less than any new record takes. */
+    private static final int VERSION_NOTE_BYTES = 64;
+
     private static final Failure TOO_MANY_RECORDS = ErrorCode.MEMORY_FULL.failure(
             "the records of keyed requests fill their share of the memory tables until older ones expire; quiet steps make them smaller");
     private static final Failure TOO_MANY_OUTCOMES =
@@ -103,10 +106,11 @@ public final class Room {
         long growth = workspace.growthBytes();
         long beyond = tableBytes / OVERSHOOT_DIVISOR;
         long free = tableBytes - store.usedBytes() - reservedBytes.get() - growth;
-        boolean freesRows = growth < records.growthBytes() && growth <= SMALL_RECORD_BYTES;
+        // Otherwise a queue whose jobs are taken by keyed deletes would turn all the room into records.
+        boolean makesRoom = free < beyond && growth < records.growthBytes() && growth <= SMALL_RECORD_BYTES;
         long share = Math.max(beyond, free) / (records.growthBytes() <= SMALL_RECORD_BYTES ? 1 : 2);
         return (growth > 0 && (free < -beyond || isOvershot(store, tableBytes)))
-                || (records.takesKey() && !freesRows && records.usedBytes() + records.growthBytes() > share);
+                || (records.growthBytes() > VERSION_NOTE_BYTES && !makesRoom && records.usedBytes() + records.growthBytes() > share);
     }
 
     /** The client's own figure is read only when it can matter, since the loop keeps changing it. */

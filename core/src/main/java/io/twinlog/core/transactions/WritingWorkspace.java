@@ -81,7 +81,7 @@ public abstract sealed class WritingWorkspace extends Workspace permits DirectWo
         putsUsersRows = putsUsersRows();
         if (!table.onDisk()) {
             long growth = footprint(keyLength, valueLength) - footprint(keyLength, oldLength);
-            boolean isRecord = keyRecords.count(table, growth, oldLength);
+            boolean isRecord = keyRecords.count(table, growth);
             putsUsersRows |= !isRecord && valueLength != Writes.NONE && table.id() >= Schema.FIRST_TABLE_ID;
             growthBytes += growth;
         }

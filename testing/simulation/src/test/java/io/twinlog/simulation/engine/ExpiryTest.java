@@ -5,6 +5,8 @@ import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.bugs.KnownBug;
+import io.twinlog.client.Columns;
 import io.twinlog.client.Result;
 import io.twinlog.client.Scan;
 import io.twinlog.client.WatchEvent;
@@ -119,6 +121,43 @@ class ExpiryTest extends EngineScenario {
         cluster.runFor(10 * SECOND);
         reset();
         assertGoesWithinASecondOf(due, DISK, "a");
+    }
+
+    @Test
+    @KnownBug(journal = "t1-most-clocks-come-back-ahead", failsWith = "a row with an hour to live")
+    void aMajorityOfClocksThatComeBackAYearAheadChangeNothing() {
+        putFor(DISK, "a", 3600);
+        cluster.runFor(SECOND);
+        cluster.nodes().subList(0, 2).forEach(node -> node.host().jumpWallClock(YEAR_MILLIS));
+        reset();
+        cluster.runFor(SECOND);
+        assertThat(count(DISK, "a")).as("a row with an hour to live").isOne();
+    }
+
+    @Test
+    void oneOfTwoSlowClocksThatComesBackRightChangesNothing() {
+        cluster.nodes().subList(0, 2).forEach(node -> node.host().jumpWallClock(-YEAR_MILLIS));
+        putFor(DISK, "a", 3600);
+        cluster.runFor(SECOND);
+        cluster.nodes().forEach(SimulatedNode::kill);
+        cluster.nodes().getFirst().host().jumpWallClock(YEAR_MILLIS);
+        reset();
+        cluster.runFor(5 * SECOND);
+        assertThat(count(DISK, "a")).isOne();
+    }
+
+    @Test
+    @KnownBug(journal = "t3-locked-index-range-stops-expiry", failsWith = "a row that nobody has locked")
+    void aRowThatIsDueInALockedRangeOfAnIndexHoldsUpNoOther() {
+        await(db.tables().createIndexAsync(MEMORY, new IndexDefinition("by_count", List.of("count"), false)));
+        putFor(MEMORY, "counted", 1);
+        run(steps -> steps.put(MEMORY, row("other", 2)).ttl(Duration.ofSeconds(1)));
+        OpenTransaction holder = begin();
+        for (int turn = 0; turn < 6; turn++) {
+            await(holder.tx().countAsync(Scan.of(MEMORY).index("by_count").prefix(Columns.with("count", 1))));
+            cluster.runFor(SECOND / 2);
+        }
+        assertThat(count(MEMORY, "other")).as("a row that nobody has locked").isZero();
     }
 
     @Test

@@ -9,6 +9,7 @@ import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Arguments;
 import io.twinlog.client.KeyedCall;
 import io.twinlog.client.Prepared;
@@ -241,6 +242,29 @@ class KeyedCallTest extends EngineScenario {
         StepResult.OneRow displaced = (StepResult.OneRow) again.steps().getFirst();
         assertThat(again.toRow(displaced.tableId(), displaced.row()).getLong("count"))
                 .isOne();
+    }
+
+    @Test
+    @KnownBug(journal = "s9-kept-answer-of-a-client-that-died", failsWith = "the name of the first answer")
+    void aRepeatNamesTheColumnsAsTheyWereThoughTheFirstClientDiedAtTheCommit() {
+        await(claim(db, DISK, 1));
+        claimAndDieAtTheCommit(DISK, 2);
+        await(db.tables().changeAsync(DISK, TableChange.NONE.rename("count", "total")));
+        Result again = await(claim(db, DISK, 2));
+        StepResult.OneRow displaced = (StepResult.OneRow) again.steps().getFirst();
+        assertThat(again.table(displaced.tableId()).columnAt(1).name())
+                .as("the name of the first answer")
+                .isEqualTo("count");
+    }
+
+    @Test
+    void aRepeatWhoseRecordCannotBeLookedUpIsNotToldThatItWasNotApplied() {
+        await(claim(db, MEMORY, 1));
+        AtomicInteger sends = new AtomicInteger();
+        assertFails(
+                claim(db.onlyWhile(() -> sends.getAndIncrement() == 0), MEMORY, 1),
+                ErrorCode.UNKNOWN_OUTCOME,
+                "has run before");
     }
 
     @Test

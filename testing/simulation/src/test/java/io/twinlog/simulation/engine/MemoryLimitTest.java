@@ -9,9 +9,11 @@ import io.twinlog.client.Arguments;
 import io.twinlog.client.Result;
 import io.twinlog.client.Scan;
 import io.twinlog.client.Steps;
+import io.twinlog.client.TableBuilder;
 import io.twinlog.core.manager.EngineSettings;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.IndexDefinition;
+import io.twinlog.protocol.KeyedRequests;
 import io.twinlog.protocol.LeaseId;
 import java.time.Duration;
 import java.util.List;
@@ -103,6 +105,28 @@ class MemoryLimitTest extends EngineScenario {
         await(allOf(many(40, number -> put(MEMORY, numbered(number)))));
         assertFails(rewrite, ErrorCode.MEMORY_FULL, "records of keyed requests");
         await(keyed("rewrite 0", steps -> steps.put(MEMORY, id("document").and("data", DATA))));
+    }
+
+    @Test
+    void keyedDeletesThatReturnTheirRowsKeepToTheShareToo() {
+        CompletableFuture<Result> take = CompletableFuture.completedFuture(null);
+        for (int job = 0; job < 200 && await(take.handle((_, error) -> error == null)); job++) {
+            String key = "take " + job;
+            take = put(MEMORY, "job").thenCompose(_ -> keyed(key, steps -> steps.delete(MEMORY, id("job"))));
+        }
+        await(allOf(many(40, number -> put(MEMORY, numbered(number)))));
+    }
+
+    @Test
+    void theDefinitionsThatAreNotedWithResultsKeepToTheShareToo() {
+        TableBuilder wide = memoryTable("wide").key("id", STRING);
+        many(100, column -> wide.column("c".repeat(100) + column, STRING));
+        create(wide);
+        await(keyed("first", steps -> steps.put("wide", id("a"))));
+        await(allOf(many(200, number -> keyed("burst " + number, steps -> steps.put("wide", id("a"))))));
+        cluster.runFor(1000 * MILLISECOND);
+        await(allOf(many(40, number -> put(MEMORY, numbered(number)))));
+        assertThat(list(Scan.of(KeyedRequests.IN_MEMORY.name()))).noneMatch(record -> record.isNull("answer"));
     }
 
     @Test

@@ -1,0 +1,33 @@
+package io.twinlog.cli.operate;
+
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.twinlog.client.TwinlogException;
+import io.twinlog.protocol.ErrorCode;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class ConfirmationsTest {
+    /** Each seat's address says how it answers. */
+    private static void await(String first, String second) throws InterruptedException {
+        Confirmations.await(
+                Map.of("n1", first, "n2", second),
+                address -> address.equals("obeys")
+                        ? CompletableFuture.completedFuture(true)
+                        : CompletableFuture.failedFuture(TwinlogException.of(ErrorCode.UNAUTHENTICATED, "unknown")),
+                Duration.ZERO);
+    }
+
+    @Test
+    void aSeatThatDoesNotKnowATokenWhichOthersTakeHasConfirmedNothing() {
+        assertThatThrownBy(() -> await("obeys", "refuses")).hasMessageContaining("not confirmed by n2");
+    }
+
+    @Test
+    void seatsThatAllRefuseAnAskerWhoRevokedItselfHaveConfirmedThat() {
+        assertThatCode(() -> await("refuses", "refuses")).doesNotThrowAnyException();
+    }
+}

@@ -1,0 +1,13 @@
+# Keyed deletes that returned their rows filled the memory tables
+
+**Found by** a review of the fix.
+
+**How it showed.** A queue's jobs were each taken by a keyed delete, and their records took all the room.
+
+**Cause.** A request that freed as much as its record took was exempt from the share, so that deletes work in full tables.
+
+**Fix.** It is exempt only while the tables are within 1/128 of their limit.
+
+**Test.** `MemoryLimitTest.keyedDeletesThatReturnTheirRowsKeepToTheShareToo`.
+
+**Cost.** A keyed delete is refused while the records fill their share and the tables are not full. One with no key works.
