@@ -146,6 +146,9 @@ class HttpClusterTest {
 
         var stopped = CompletableFuture.runAsync(() -> cluster.stop(follower), Thread::startVirtualThread);
         while (status.status() == 200) {
+            // With the others silent, only a second signal makes the node go.
+            Thread.sleep(20);
+            cluster.handle(follower).ifPresent(ProcessHandle::destroy);
             status = http.get("/v1/status");
         }
 

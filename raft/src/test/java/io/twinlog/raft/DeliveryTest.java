@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.function.Predicate;
+import io.twinlog.bugs.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -46,14 +47,22 @@ class DeliveryTest {
 
     @Test
     void followersThatTheMajorityDoesNotNeedGetFewerAppendsAtNoCostToCommits() {
+        assertThat(appendsFor800Entries()).as("of 6,400 appends").isBetween(5L * 800, 13L * 800 / 2);
+    }
+
+    @Test
+    @KnownBug(journal = "f4-a-spare-follower-gets-every-append", failsWith = "of 6,400 appends")
+    void onlyTheFollowersThatTheMajorityNeedsGetEveryAppend() {
+        assertThat(appendsFor800Entries()).as("of 6,400 appends").isBetween(4L * 800, 11L * 800 / 2);
+    }
+
+    private long appendsFor800Entries() {
         start(BATCHED);
         group.sent.clear();
         assertThat(load(800)).isOne();
         group.run(8 * MS);
         expectAllLevel();
-        assertThat(group.sent.stream().filter(Message.Append.class::isInstance).count())
-                .as("of 6,400 appends")
-                .isBetween(5L * 800, 13L * 800 / 2);
+        return group.sent.stream().filter(Message.Append.class::isInstance).count();
     }
 
     @Test

@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
+import io.twinlog.bugs.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -36,6 +37,14 @@ class HardInputsTest {
             connectionsDoNotReadTheChangesOfALargeSchema(venue, bystander);
             theSmallestNodeLimitsTheTables(venue, bystander);
         }
+    }
+
+    @Test
+    @KnownBug(journal = "f4-less-room-for-tables", failsWith = "room for memory tables")
+    void theDefaultMemoryHolds1250MebibytesOfTables() {
+        assertThat(new MemoryBudget(2L << 30).memoryTableBytes())
+                .as("room for memory tables")
+                .isGreaterThanOrEqualTo(1_250L << 20);
     }
 
     private static void watchersOverHttpStopReading(Venue venue, Bystander bystander) throws IOException {
@@ -113,7 +122,6 @@ class HardInputsTest {
         bystander.takeTurn();
 
         NodeStatus status = venue.status(0);
-        // The aim was 1,250 MiB. journal/counted-budget.md says why the process cannot spare that.
         assertThat(large).isGreaterThanOrEqualTo(1_175L << 20);
         assertThat(status.memory().tableLimitBytes()).isEqualTo(small);
         assertThat(status.memory().tableBytes()).isBetween(small - (16 << 20), small + (1 << 20));

@@ -10,6 +10,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
+import io.twinlog.bugs.KnownBug;
+import java.nio.file.Files;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -92,6 +96,28 @@ class DroppedTableTest {
             tables.reclaim();
             assertThat(tableFileBytes()).isLessThan(ROW_BYTES);
         }
+    }
+
+    @Test
+    @KnownBug(journal = "dropped-key-stays-in-the-manifest", failsWith = "MANIFEST-")
+    void noFileKeepsOneOfItsKeys() throws IOException {
+        Path folder = data.resolve("tables/current");
+        String key = "dropped-zed@example.com";
+        try (DrivenStore tables = new DrivenStore(data, StoreKind.TABLES)) {
+            tables.put(key, "", true);
+        }
+        try (Database tables = Database.open(folder, StoreKind.TABLES, 16 << 20)) {
+            tables.write(List.of(new WriteBatch().deleteRange(bytes("d"), bytes("e"))), true);
+            tables.reclaim();
+        }
+
+        List<Path> holders = new ArrayList<>();
+        for (Path file : Folders.list(folder)) {
+            if (Files.readString(file, StandardCharsets.ISO_8859_1).contains(key)) {
+                holders.add(file.getFileName());
+            }
+        }
+        assertThat(holders).isEmpty();
     }
 
     private long tableFileBytes() throws IOException {

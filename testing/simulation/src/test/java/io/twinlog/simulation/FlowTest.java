@@ -19,6 +19,7 @@ import io.twinlog.simulation.world.Uplink.Condition;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import io.twinlog.bugs.KnownBug;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -32,6 +33,7 @@ class FlowTest {
     private static final int MOST_OPEN_CALLS = 200;
 
     private final Set<String> deliveries = new HashSet<>();
+    private long seed = Long.getLong("seed", 1);
     private SimulatedCluster cluster;
     private Twinlog db;
     private SimulatedNode leader;
@@ -110,6 +112,17 @@ class FlowTest {
 
         assertThat(committed).as("92 in 100 of the 2,370 that the links carry").isGreaterThan(2180);
         assertThat(longestQueue).isLessThan(20);
+    }
+
+    /** Over a third of all seeds fail, and any change to the messages changes which. It ends at the first. */
+    @Test
+    @KnownBug(journal = "full-links-recover-slowly", failsWith = "of the 2,370 that the links carry")
+    void fullLinksAreFullAgainAfterAPauseOnEverySeed() {
+        for (seed = 4; seed < 40; seed++) {
+            fullLinksAreFullAgainAfterAPauseAndTheirQueueIsShort();
+            stop();
+            openCalls = 0;
+        }
     }
 
     @Test
@@ -216,7 +229,7 @@ class FlowTest {
     }
 
     private void start(Links links, int seats) {
-        cluster = SimulatedCluster.start(Long.getLong("seed", 1), seats, node -> settings(node.with(links)));
+        cluster = SimulatedCluster.start(seed, seats, node -> settings(node.with(links)));
         db = cluster.connect();
         cluster.await(db.tables()
                 .createAsync(TableBuilder.memoryTable("rows")

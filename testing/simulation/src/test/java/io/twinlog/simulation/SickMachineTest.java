@@ -14,6 +14,7 @@ import io.twinlog.simulation.world.Uplink.Condition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import io.twinlog.bugs.KnownBug;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -187,6 +188,23 @@ class SickMachineTest {
             run(3 * SECOND);
         }
         assertThat(leaders).hasSize(7).containsOnlyOnce(sick);
+    }
+
+    @Test
+    @KnownBug(journal = "f8-a-starved-lock-manager-keeps-the-lead", failsWith = "the leaders in turn")
+    void theLeadLeavesAMachineWithAFifthOfAProcessor() {
+        runRationed(start(9, Sickness.STARVED));
+        assertThat(leaders).as("the leaders in turn").hasSizeGreaterThan(1);
+    }
+
+    /** For 30 s the node runs for 10 ms in every 50, as under a processor quota. */
+    private void runRationed(SimulatedNode node) {
+        for (int period = 0; period < 600; period++) {
+            node.pause();
+            run(40 * MILLISECOND);
+            node.resume();
+            run(10 * MILLISECOND);
+        }
     }
 
     private SimulatedNode start(int seats, Sickness coming) {

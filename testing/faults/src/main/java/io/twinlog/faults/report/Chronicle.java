@@ -87,8 +87,9 @@ public final class Chronicle {
         say(state + " " + name + ": " + detail);
     }
 
+    /** A scenario that was asked for and skipped has shown nothing, so the run does not pass. */
     public synchronized boolean passed() {
-        return results.stream().noneMatch(result -> result.state() == Result.State.FAILED);
+        return results.stream().allMatch(result -> result.state() == Result.State.PASSED);
     }
 
     public synchronized List<Event> events() {

@@ -165,15 +165,10 @@ public final class SchemaChurn {
         if (succeeded(move)) {
             return move.answer().join().version().position() >= Version.END_OF_EPOCH;
         }
-        if (error(move).outcome() == Outcome.UNKNOWN && !recordsMayBeDropped && !ranShortOfRecords()) {
+        if (error(move).outcome() == Outcome.UNKNOWN && !recordsMayBeDropped) {
             throw new AssertionError("model: an outcome is unknown, though no record was dropped", error(move));
         }
         return error(move).outcome() != Outcome.NOT_APPLIED;
-    }
-
-    /** A node whose room for records is short drops those of clients that have had no connection for two seconds. */
-    private boolean ranShortOfRecords() {
-        return world.trace().counts().containsKey("Dropping the sessions of clients that are gone, for lack of room");
     }
 
     /** A refusal has no version, so it is enough that it was true at some step of the replay. */

@@ -25,6 +25,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import io.twinlog.bugs.KnownBug;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -306,6 +308,42 @@ class ExactlyOnceTest extends EngineScenario {
 
         assertFails(call, ErrorCode.UNKNOWN_OUTCOME, "dropped");
         assertCounts(table, 1);
+    }
+
+    @Test
+    @KnownBug(journal = "k11-records-are-dropped-early", failsWith = "its records were dropped")
+    void aCommitIsReportedAfterAShortAbsenceThoughOthersFillTheRoomForRecords() {
+        run(steps -> steps.put(MEMORY, id("large").and("data", new byte[1 << 20])));
+        CompletableFuture<Result> call = incrementUnanswered(MEMORY);
+        Twinlog greedy = connectWithoutRetries();
+        cluster.clients().getLast().openSockets().forEach(socket -> socket.otherEnd().stall(FOR_EVER));
+        var _ = greedy.runAsync(steps(steps -> {
+            many(10, _ -> steps.get(MEMORY, id("large")));
+            steps.put(MEMORY, id("b"));
+        }));
+        cluster.runFor(MILLISECOND);
+        cluster.clients().getLast().task().pause();
+        process().openSockets().forEach(socket -> socket.sever(0));
+
+        cluster.runFor(4 * SECOND);
+        thaw();
+
+        await(call);
+        assertCounts(MEMORY, 1);
+    }
+
+    @Test
+    @KnownBug(journal = "k11-only-while-gives-unknown", failsWith = "may have taken effect, but its caller no longer")
+    void aCommitIsReportedAfterAFailoverThoughItsConditionHasTurnedFalse() {
+        AtomicBoolean wanted = new AtomicBoolean(true);
+        CompletableFuture<Result> call = unanswered(() -> increment(db.onlyWhile(wanted::get), "a", MEMORY));
+
+        wanted.set(false);
+        manager().kill();
+        thaw();
+
+        await(call);
+        assertCounts(MEMORY, 1);
     }
 
     @Override

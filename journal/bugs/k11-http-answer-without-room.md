@@ -1,0 +1,7 @@
+# A committed HTTP write is told "unknown" when its answer has no room (open)
+
+- **Found by** a review of the promises against the source.
+- **How it showed.** With the node's room for answers overdrawn by half, a write whose answer is over 1 KiB gets `unknown_outcome`. The message says that it committed, and at which version. That is none of the three promised cases.
+- **Cause.** Room for the answer is looked for only after the commit, and `AnswerWriter.send` refuses instead of waiting for it.
+- **Fix.** None was tried.
+- **Test.** `AnswerWriterTest`, which is expected to fail. It drives the writer alone; the bug was not shown on a running node.
