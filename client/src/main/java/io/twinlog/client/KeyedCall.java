@@ -158,9 +158,10 @@ public final class KeyedCall {
         CompletableFuture<Result> note = tables.length == 0
                 ? record.note(db, table, version)
                 : record.note(db, table, version.and(RequestRecord.appending(tables)))
-                        .exceptionallyCompose(thrown -> is(thrown, ErrorCode.TOO_LARGE) || is(thrown, ErrorCode.MEMORY_FULL)
-                                ? record.note(db, table, version)
-                                : CompletableFuture.failedFuture(thrown));
+                        .exceptionallyCompose(
+                                thrown -> is(thrown, ErrorCode.TOO_LARGE) || is(thrown, ErrorCode.MEMORY_FULL)
+                                        ? record.note(db, table, version)
+                                        : CompletableFuture.failedFuture(thrown));
         if (inMemory) {
             noted = note.handle((written, error) -> error == null);
             return CompletableFuture.completedFuture(result);

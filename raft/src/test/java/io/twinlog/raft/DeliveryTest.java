@@ -3,9 +3,9 @@ package io.twinlog.raft;
 import static io.twinlog.raft.TestGroup.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.bugs.KnownBug;
 import java.util.List;
 import java.util.function.Predicate;
-import io.twinlog.bugs.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

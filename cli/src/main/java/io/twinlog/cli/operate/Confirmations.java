@@ -1,22 +1,20 @@
 package io.twinlog.cli.operate;
 
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.Objects;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 import io.twinlog.client.Twinlog;
 import io.twinlog.client.TwinlogException;
 import io.twinlog.core.cluster.ClusterStatus.SeatStatus;
-import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Version;
 import io.twinlog.server.admin.Operator;
 import io.twinlog.server.security.CredentialReader;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Finds out whether every seat has put a change of the credentials into effect. */
 final class Confirmations {
@@ -40,15 +38,18 @@ final class Confirmations {
         await(addresses, address -> operator.obeysCredentials(address, change), PATIENCE);
     }
 
-    static void await(Map<String, String> addresses, Function<String, CompletableFuture<Boolean>> obeys, Duration patience)
+    static void await(
+            Map<String, String> addresses, Function<String, CompletableFuture<Boolean>> obeys, Duration patience)
             throws InterruptedException {
         Map<String, String> awaited = new TreeMap<>(addresses);
         long end = System.nanoTime() + patience.toNanos();
         boolean askerKeepsItsRights = false;
         while (true) {
             Map<String, CompletableFuture<Answer>> asked = new TreeMap<>();
-            awaited.forEach((seat, address) -> asked.put(seat, obeys.apply(address).handle(Confirmations::answerOf)));
-            List<Answer> answers = asked.values().stream().map(CompletableFuture::join).toList();
+            awaited.forEach(
+                    (seat, address) -> asked.put(seat, obeys.apply(address).handle(Confirmations::answerOf)));
+            List<Answer> answers =
+                    asked.values().stream().map(CompletableFuture::join).toList();
             askerKeepsItsRights |= answers.contains(Answer.OBEYS);
             asked.forEach((seat, answer) -> {
                 if (answer.join() == Answer.OBEYS || answer.join() == Answer.CANNOT_BE_ASKED) {

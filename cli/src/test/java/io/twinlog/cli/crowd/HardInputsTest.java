@@ -5,6 +5,7 @@ import static io.twinlog.cli.crowd.Stock.MEMORY;
 import static io.twinlog.client.Columns.with;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Prepared;
 import io.twinlog.client.Twinlog;
 import io.twinlog.core.cluster.ClusterStatus;
@@ -15,7 +16,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
-import io.twinlog.bugs.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 

@@ -1,6 +1,5 @@
 package io.twinlog.core.manager;
 
-import java.util.List;
 import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.core.port.NodeLog;
 import io.twinlog.core.state.DiskCommand;
@@ -8,6 +7,7 @@ import io.twinlog.core.state.ExpiryClock;
 import io.twinlog.core.state.StoredTime;
 import io.twinlog.core.state.TableRef;
 import io.twinlog.protocol.Table;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -131,7 +131,8 @@ final class TimeKeeper {
         }
         long early = stored.leadMillis().orElse(0) - now.leadMillis().orElse(0);
         long age = now.millis() - stored.millis();
-        return !now.dissenters().equals(stored.dissenters()) || early > TOLERANCE_MILLIS
+        return !now.dissenters().equals(stored.dissenters())
+                || early > TOLERANCE_MILLIS
                 || early < -LATE_TOLERANCE_MILLIS
                 || age > STORE_MILLIS
                 || age < -TOLERANCE_MILLIS;

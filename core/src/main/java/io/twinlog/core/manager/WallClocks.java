@@ -1,10 +1,10 @@
 package io.twinlog.core.manager;
 
-import java.util.List;
 import io.twinlog.core.cluster.Logs;
 import io.twinlog.core.cluster.Seat;
 import io.twinlog.core.port.Clock;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
@@ -74,7 +74,12 @@ public final class WallClocks {
     }
 
     private OptionalLong highestAgreed(ToLongFunction<Lead> reading, List<String> without) {
-        long[] sorted = bySeat.entrySet().stream().filter(seat -> !without.contains(seat.getKey())).map(Map.Entry::getValue).mapToLong(reading).sorted().toArray();
+        long[] sorted = bySeat.entrySet().stream()
+                .filter(seat -> !without.contains(seat.getKey()))
+                .map(Map.Entry::getValue)
+                .mapToLong(reading)
+                .sorted()
+                .toArray();
         int majority = logs.seats().size() / 2 + 1;
         for (int lowest = sorted.length - majority; lowest >= 0; lowest--) {
             if (sorted[lowest + majority - 1] - sorted[lowest] <= AGREEMENT_MILLIS) {

@@ -1,8 +1,8 @@
 package io.twinlog.core.state;
 
-import java.util.List;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
+import java.util.List;
 import java.util.OptionalLong;
 
 /**
@@ -20,6 +20,9 @@ public record StoredTime(long millis, OptionalLong leadMillis, List<String> diss
     }
 
     static StoredTime read(ByteSource in) {
-        return new StoredTime(in.readLong(), in.readBoolean() ? OptionalLong.of(in.readLong()) : OptionalLong.empty(), in.readList(ByteSource::readString));
+        return new StoredTime(
+                in.readLong(),
+                in.readBoolean() ? OptionalLong.of(in.readLong()) : OptionalLong.empty(),
+                in.readList(ByteSource::readString));
     }
 }

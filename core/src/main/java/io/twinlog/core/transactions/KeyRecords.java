@@ -2,7 +2,6 @@ package io.twinlog.core.transactions;
 
 import io.twinlog.core.state.MemoryState;
 import io.twinlog.core.state.TableRef;
-import io.twinlog.core.state.Writes;
 import io.twinlog.protocol.KeyedRequests;
 import io.twinlog.protocol.Schema;
 import java.util.List;

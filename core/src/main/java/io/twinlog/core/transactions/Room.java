@@ -110,7 +110,9 @@ public final class Room {
         boolean makesRoom = free < beyond && growth < records.growthBytes() && growth <= SMALL_RECORD_BYTES;
         long share = Math.max(beyond, free) / (records.growthBytes() <= SMALL_RECORD_BYTES ? 1 : 2);
         return (growth > 0 && (free < -beyond || isOvershot(store, tableBytes)))
-                || (records.growthBytes() > VERSION_NOTE_BYTES && !makesRoom && records.usedBytes() + records.growthBytes() > share);
+                || (records.growthBytes() > VERSION_NOTE_BYTES
+                        && !makesRoom
+                        && records.usedBytes() + records.growthBytes() > share);
     }
 
     /** The client's own figure is read only when it can matter, since the loop keeps changing it. */

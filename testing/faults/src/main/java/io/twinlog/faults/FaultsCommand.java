@@ -45,7 +45,9 @@ public final class FaultsCommand implements Callable<Integer> {
     @Nullable
     Path chosenFolder;
 
-    @Option(names = "--loopback", description = "Use no Linux namespaces. Scenarios that cut links are skipped, and fail the run.")
+    @Option(
+            names = "--loopback",
+            description = "Use no Linux namespaces. Scenarios that cut links are skipped, and fail the run.")
     boolean loopback;
 
     @Option(

@@ -6,6 +6,7 @@ import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Steps;
 import io.twinlog.client.TableBuilder;
 import io.twinlog.client.Twinlog;
@@ -14,7 +15,6 @@ import io.twinlog.simulation.world.Uplink.Condition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
-import io.twinlog.bugs.KnownBug;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

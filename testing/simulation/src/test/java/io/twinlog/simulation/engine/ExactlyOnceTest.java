@@ -7,6 +7,7 @@ import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Columns;
 import io.twinlog.client.Committed;
 import io.twinlog.client.Result;
@@ -23,10 +24,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import io.twinlog.bugs.KnownBug;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -316,7 +316,10 @@ class ExactlyOnceTest extends EngineScenario {
         run(steps -> steps.put(MEMORY, id("large").and("data", new byte[1 << 20])));
         CompletableFuture<Result> call = incrementUnanswered(MEMORY);
         Twinlog greedy = connectWithoutRetries();
-        cluster.clients().getLast().openSockets().forEach(socket -> socket.otherEnd().stall(FOR_EVER));
+        cluster.clients()
+                .getLast()
+                .openSockets()
+                .forEach(socket -> socket.otherEnd().stall(FOR_EVER));
         var _ = greedy.runAsync(steps(steps -> {
             many(10, _ -> steps.get(MEMORY, id("large")));
             steps.put(MEMORY, id("b"));
