@@ -110,13 +110,13 @@ class FlowTest {
 
         run(3 * SECOND);
 
-        assertThat(committed).as("92 in 100 of the 2,370 that the links carry").isGreaterThan(2180);
-        assertThat(longestQueue).isLessThan(20);
+        assertThat(committed).as("after the pause, 92 in 100 of 2,370").isGreaterThan(2180);
+        assertThat(longestQueue).as("after the pause, the queue").isLessThan(20);
     }
 
     /** Over a third of all seeds fail, and any change to the messages changes which. It ends at the first. */
     @Test
-    @KnownBug(journal = "full-links-recover-slowly", failsWith = "of the 2,370 that the links carry")
+    @KnownBug(journal = "full-links-recover-slowly", failsWith = "after the pause")
     void fullLinksAreFullAgainAfterAPauseOnEverySeed() {
         for (seed = 4; seed < 40; seed++) {
             fullLinksAreFullAgainAfterAPauseAndTheirQueueIsShort();
