@@ -6,10 +6,11 @@
 
 **Cause.** RocksDB stops at the first bad record. The mark that says how far it must get was never synced, so the power cut had set it back too.
 
-**Fix.** The mark is synced before a write is confirmed. A mark can still be damaged, or be from 0.4.0, so `WriteAheadFiles` also looks for a whole record after the first bad one.
-A sector of zeros between them is what a power cut can leave, and counts as a torn tail.
+**Fix.** The mark is synced before a write is confirmed.
 With the damage seen, too few disks are left for `seats lost` to work. The command then went on asking for ten minutes, and now gives up after one.
 
-**Tests.** In `SyncMarkTest`: `theMarkIsFlushedBeforeAWriteIsConfirmed`, `aBadBitBeforeWholeRecordsIsDamageEvenIfTheMarkIsBehind`.
+**Tests.** `SyncMarkTest.theMarkIsFlushedBeforeAWriteIsConfirmed`.
+
+**What is left.** A mark that is damaged too, or that 0.4.0 wrote last, can still be behind. That has no test. Taking any whole record after a bad one for damage was built in aa703795, and removed: it also condemns a garbled tail that was never synced, which `DamageTest` forbids.
 
 **Cost.** Each flush of the disk log is followed by a second, of one sector. Memory transactions do not wait for it.

@@ -70,7 +70,6 @@ final class Database implements AutoCloseable {
         Database database = open(folder, kind, new RocksOptions(kind, memoryBytes), false);
         try {
             database.checkWhole();
-            WriteAheadFiles.check(folder);
             return database;
         } catch (IOException e) {
             database.close();

@@ -90,13 +90,6 @@ class SyncMarkTest {
     }
 
     @Test
-    void aBadBitBeforeWholeRecordsIsDamageEvenIfTheMarkIsBehind(@TempDir Path log) throws IOException {
-        changeLogBehindItsMark(log, (bytes, at) -> bytes[at] ^= 1);
-        assertThatThrownBy(() -> Database.open(log, StoreKind.LOG, MEMORY_BYTES).close())
-                .isInstanceOf(DamageException.class);
-    }
-
-    @Test
     void aSectorThatAPowerCutLeftUnwrittenIsNoDamage(@TempDir Path log) throws IOException {
         changeLogBehindItsMark(log, (bytes, at) -> Arrays.fill(bytes, (at | 511) + 1, (at | 511) + 513, (byte) 0));
         try (Database opened = Database.open(log, StoreKind.LOG, MEMORY_BYTES)) {

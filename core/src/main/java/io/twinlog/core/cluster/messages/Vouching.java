@@ -14,17 +14,28 @@ import java.util.List;
  * @param wallMillis the sender's clock while it knows no lock manager, and otherwise zero
  */
 public record Vouching(boolean confirmed, long wantedEntry, List<Position> eraEnds, long wallMillis) {
+    private static final int CONFIRMED = 1;
+    /** Most reports have no eras and no clock, and full links need every byte. */
+    private static final int HAS_MORE = 2;
+
     void write(ByteSink out) {
-        out.writeBoolean(confirmed)
-                .writeVarLong(wantedEntry)
-                .writeList(eraEnds, RaftCodec::write)
-                .writeLong(wallMillis);
+        boolean hasMore = !eraEnds.isEmpty() || wallMillis != 0;
+        out.writeByte((confirmed ? CONFIRMED : 0) | (hasMore ? HAS_MORE : 0)).writeVarLong(wantedEntry);
+        if (hasMore) {
+            out.writeList(eraEnds, RaftCodec::write).writeLong(wallMillis);
+        }
     }
 
     /** A node of 0.4.0 does not say. Its doubt is over once it has caught up with a leader. */
     static Vouching read(ByteSource in, Standing standing) {
-        return in.hasRemaining()
-                ? new Vouching(in.readBoolean(), in.readVarLong(), in.readList(RaftCodec::readPosition), in.readLong())
-                : new Vouching(standing.diskCaughtUp(), 0, List.of(), 0);
+        if (!in.hasRemaining()) {
+            return new Vouching(standing.diskCaughtUp(), 0, List.of(), 0);
+        }
+        int flags = in.readByte();
+        boolean confirmed = (flags & CONFIRMED) != 0;
+        long wantedEntry = in.readVarLong();
+        return (flags & HAS_MORE) != 0
+                ? new Vouching(confirmed, wantedEntry, in.readList(RaftCodec::readPosition), in.readLong())
+                : new Vouching(confirmed, wantedEntry, List.of(), 0);
     }
 }
