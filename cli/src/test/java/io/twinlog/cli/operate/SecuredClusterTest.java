@@ -154,7 +154,7 @@ class SecuredClusterTest {
 
     @Test
     void aRegistryOutlastsATokenThatComesLate() {
-        AtomicReference<String> token = new AtomicReference<>(credentials("add rotating admin:*"));
+        AtomicReference<String> token = new AtomicReference<>(credentials("add registry admin:*"));
         try (Twinlog db = Twinlog.options(cluster.seatAddresses())
                         .tls(tls)
                         .tokenFrom(token::get)
@@ -163,7 +163,7 @@ class SecuredClusterTest {
                 Registry registry = Registry.of(db, "east").open()) {
             Registration device =
                     registry.admit("device", Arguments.none(), _ -> {}).registration();
-            String next = credentials("rotate rotating --retire");
+            String next = credentials("rotate registry --retire");
             assertFails(ErrorCode.UNAUTHENTICATED, () -> registry.owner("device"));
             token.set(next);
 
