@@ -12,4 +12,3 @@ No fix was tried for any of these.
 | A saturated lock manager hands over for packet loss | The fault runner | `Checkup.loss` takes slow round trips for loss |
 | Most calls end in errors under heavy overload | An independent test of load | Not known |
 | `CrowdTest` now and then sees a hand-over for a stalled disk | Runs on other machines | Not known |
-| Pages of the manual disagree on some outcomes and limits | A review | |

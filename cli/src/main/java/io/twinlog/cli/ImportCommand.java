@@ -37,7 +37,9 @@ final class ImportCommand extends ClientCommand {
     @Option(names = "--insert", description = "Stop at a row that exists, instead of changing it.")
     boolean insert;
 
-    @Option(names = "--replace", description = "Replace whole rows: the columns that the file lacks become null.")
+    @Option(
+            names = "--replace",
+            description = "Replace whole rows: the columns that the file lacks get their defaults, or null.")
     boolean replace;
 
     @Option(

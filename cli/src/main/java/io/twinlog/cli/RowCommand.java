@@ -91,7 +91,9 @@ abstract class RowCommand extends ClientCommand {
         }
     }
 
-    @Command(description = "Write one whole row, and show the one that it replaced. Columns left out are null.")
+    @Command(
+            description =
+                    "Write one whole row, and show the one that it replaced. Columns left out get their defaults, or null.")
     static final class Put extends RowCommand {
         @Option(names = "--insert", description = "Fail if the row exists.")
         boolean insert;

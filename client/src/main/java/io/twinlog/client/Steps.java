@@ -47,7 +47,7 @@ public final class Steps {
         return row(RowOperation.GET_FOR_UPDATE, table, key);
     }
 
-    /** Replaces the whole row. Columns left out are null. */
+    /** Replaces the whole row. Columns left out get their defaults, or null. */
     public RowStep put(String table, Columns row) {
         return row(RowOperation.PUT, table, row);
     }

@@ -16,7 +16,7 @@ public sealed interface Step {
         GET,
         /** A get that takes the lock of a write, which saves an interactive transaction from upgrading it. */
         GET_FOR_UPDATE,
-        /** Replaces the whole row. Columns left out are null. */
+        /** Replaces the whole row. Columns left out get their defaults, or null. */
         PUT,
         /** A put that fails the transaction if the row exists. */
         INSERT,
