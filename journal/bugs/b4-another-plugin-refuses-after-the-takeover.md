@@ -1,9 +1,13 @@
-# A client that another plugin refuses has displaced the owner
+# A client that another plugin or a router refused had displaced the owner
 
-Open. A review found it, beside the other refusals that came too late.
+**Found by** a review, beside the other refusals that came too late.
 
-**Cause.** Other plugins and connection routers judge a client while Artemis makes its session. By then Artemis has closed any local connection with the ID, so the ID must have been taken before.
+**Cause.** Other plugins and connection routers judge a client while Artemis makes its session. By then Artemis has closed any local connection with the ID, so the ID had to be taken before.
 
-**Attempt.** Interceptors, login modules and the limit on sessions can be asked beforehand, and now are. A session cannot be tried out without its effects on other plugins. Taking the ID after the CONNACK would let a client that Twinlog then refuses wipe the owner's session. A fix needs the registry to reserve an ID first and displace later.
+**Fix.** `Vetting` asks the router first, and keeps Artemis from asking it again, since a router that takes turns would answer differently. If the broker has other session plugins, it then makes a trial session and closes it.
+Taking the ID after the CONNACK was rejected: a client that Twinlog then refuses would have wiped the owner's session.
 
-**Test.** `ClusteredBrokersTest.aClientThatAnotherPluginRefusesDisplacesNobody`, expected to fail.
+**Cost.** Other plugins see one more session for each CONNECT. A broker without them makes none.
+The trial is left out if the ID's owner on the same broker holds its user's last session. A plugin that refuses then, or that refuses only the second time, closes the owner as it would in Artemis alone.
+
+**Tests.** `ClusteredBrokersTest.aClientThatAnotherPluginRefusesDisplacesNobody` and `aClientThatARouterSendsAwayDisplacesNobody`. A redirect to another broker has no test.

@@ -7,7 +7,14 @@
     <acceptors>
       <acceptor name="all">tcp://127.0.0.1:${broker.port}?protocols=MQTT,CORE</acceptor>
       <acceptor name="first-wins">tcp://127.0.0.1:${broker.second.port}?protocols=MQTT;allowLinkStealing=false</acceptor>
+      <acceptor name="routed">tcp://127.0.0.1:${broker.third.port}?protocols=MQTT;router=by-id</acceptor>
     </acceptors>
+    <connection-routers>
+      <connection-router name="by-id">
+        <key-type>CLIENT_ID</key-type>
+        <local-target-filter>at-home</local-target-filter>
+      </connection-router>
+    </connection-routers>
     <connectors>
       <connector name="self">tcp://127.0.0.1:${broker.port}</connector>
       <connector name="peer">tcp://127.0.0.1:${peer.port}</connector>

@@ -1,7 +1,5 @@
 package io.twinlog.artemis;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandler;
 import io.netty.handler.codec.mqtt.MqttConnectMessage;
@@ -10,30 +8,33 @@ import io.netty.handler.codec.mqtt.MqttMessage;
 import io.netty.util.ReferenceCountUtil;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.apache.activemq.artemis.api.core.ActiveMQRemoteDisconnectException;
-import org.apache.activemq.artemis.api.core.ActiveMQSecurityException;
 import org.apache.activemq.artemis.core.protocol.mqtt.MQTTConnection;
 import org.apache.activemq.artemis.core.protocol.mqtt.MQTTProtocolHandler;
 import org.apache.activemq.artemis.core.protocol.mqtt.MQTTProtocolManager;
+import org.apache.activemq.artemis.core.protocol.mqtt.MQTTProtocolManagerFactory;
+import org.apache.activemq.artemis.core.protocol.mqtt.MQTTSession;
+import org.apache.activemq.artemis.core.remoting.impl.AbstractAcceptor;
 import org.apache.activemq.artemis.core.remoting.impl.netty.ActiveMQChannelHandler;
 import org.apache.activemq.artemis.core.remoting.server.impl.RemotingServiceImpl;
-import org.apache.activemq.artemis.core.security.impl.SecurityStoreImpl;
 import org.apache.activemq.artemis.core.server.ActiveMQServer;
-import org.apache.activemq.artemis.core.settings.impl.ResourceLimitSettings;
 import org.apache.activemq.artemis.spi.core.protocol.ConnectionEntry;
+import org.apache.activemq.artemis.spi.core.remoting.Acceptor;
 import org.apache.activemq.artemis.utils.actors.Actor;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Artemis's part of one MQTT connection. Its handlers are called directly, so that it can be given packets after the socket has
- * closed, and hear of the close only when it is done with them. That takes three of its private fields.
+ * closed, and hear of the close only when it is done with them. That takes four of its private fields.
  */
 final class ArtemisSide {
     private static final VarHandle QUEUE = field("mqttMessageActor", Actor.class);
     private static final VarHandle MANAGER = field("protocolManager", MQTTProtocolManager.class);
     private static final VarHandle CONTEXT = field("ctx", ChannelHandlerContext.class);
+    private static final VarHandle SESSION = field("session", MQTTSession.class);
     private static final long POLL_MILLIS = 5;
 
     private final ActiveMQServer server;
@@ -43,7 +44,7 @@ final class ArtemisSide {
     private final MQTTProtocolHandler handler;
     private final MQTTProtocolManager manager;
     private final Actor<MqttMessage> queue;
-    private volatile CompletableFuture<Boolean> validation = CompletableFuture.completedFuture(false);
+    private volatile CompletableFuture<?> validation = CompletableFuture.completedFuture(false);
 
     @SuppressWarnings("unchecked")
     ArtemisSide(ActiveMQServer server, MQTTConnection connection, ChannelHandlerContext context) {
@@ -55,9 +56,18 @@ final class ArtemisSide {
         manager = (MQTTProtocolManager) MANAGER.get(handler);
         queue = (Actor<MqttMessage>) QUEUE.get(handler);
         CONTEXT.set(handler, context);
-        // Or it closes a connection whenever another broker of its cluster takes the ID, even for one that came
-        // earlier.
-        server.getManagementService().removeNotificationListener(manager);
+        stopTakeoversByNotice();
+    }
+
+    /** Each acceptor would close any of the broker's connections once another broker makes a session with its ID. */
+    private void stopTakeoversByNotice() {
+        for (Acceptor acceptor : server.getRemotingService().getAcceptors().values()) {
+            if (acceptor instanceof AbstractAcceptor known
+                    && known.getProtocolMap().get(MQTTProtocolManagerFactory.MQTT_PROTOCOL_NAME)
+                            instanceof MQTTProtocolManager listener) {
+                server.getManagementService().removeNotificationListener(listener);
+            }
+        }
     }
 
     private static VarHandle field(String name, Class<?> type) {
@@ -78,52 +88,13 @@ final class ArtemisSide {
         return manager.invokeIncoming(connect, connection) != null;
     }
 
-    /** Whether the broker's own login modules and its limit on sessions let this client in. */
-    CompletableFuture<Boolean> accepts(MqttConnectPayload client) {
-        validation = CompletableFuture.supplyAsync(
-                () -> {
-                    connection.setClientID(client.clientIdentifier());
-                    try {
-                        return (logsIn(client) || (forgetDenials() && logsIn(client))) && hasRoomFor(client);
-                    } finally {
-                        // Or its close would discard the session of the ID's owner.
-                        connection.setClientID(null);
-                    }
-                },
-                server.getThreadPool());
-        return validation;
-    }
-
-    private boolean logsIn(MqttConnectPayload client) {
-        try {
-            String password = new String(client.passwordInBytes(), UTF_8);
-            server.validateUser(client.userName(), password, connection, manager.getSecurityDomain());
-            return true;
-        } catch (ActiveMQSecurityException denied) {
-            return false;
-        } catch (Exception e) {
-            throw new IllegalStateException(e);
-        }
-    }
-
-    /** A denial that Artemis remembers may be older than the user, or date from an outage. */
-    private boolean forgetDenials() {
-        return server.getSecurityStore() instanceof SecurityStoreImpl security
-                && security.getAuthenticationCache() != null
-                && security.getAuthenticationCache().asMap().values().removeIf(entry -> !entry.getA());
-    }
-
-    private boolean hasRoomFor(MqttConnectPayload client) {
-        ResourceLimitSettings limits =
-                server.getConfiguration().getResourceLimitSettings().get(client.userName());
-        return limits == null
-                || limits.getMaxSessions() < 0
-                || limits.getMaxSessions()
-                        > server.getSessions().stream()
-                                .filter(session -> client.userName().equals(session.getUsername()))
-                                .filter(session -> !client.clientIdentifier()
-                                        .equals(session.getRemotingConnection().getClientID()))
-                                .count();
+    /** The CONNACK with which the broker would turn this client away, if it would. */
+    CompletableFuture<Optional<MqttMessage>> objection(MqttConnectPayload client, boolean speaksMqtt5) {
+        Vetting vetting = new Vetting(server, manager, connection, (MQTTSession) SESSION.get(handler));
+        var objection =
+                CompletableFuture.supplyAsync(() -> vetting.objection(client, speaksMqtt5), server.getThreadPool());
+        validation = objection;
+        return objection;
     }
 
     /** @param idIsAssigned whether to tell the client its ID */

@@ -9,10 +9,13 @@ import static io.netty.handler.codec.mqtt.MqttConnectReturnCode.CONNECTION_REFUS
 import static io.netty.handler.codec.mqtt.MqttConnectReturnCode.CONNECTION_REFUSED_NOT_AUTHORIZED_5;
 import static io.netty.handler.codec.mqtt.MqttConnectReturnCode.CONNECTION_REFUSED_SERVER_UNAVAILABLE;
 import static io.netty.handler.codec.mqtt.MqttConnectReturnCode.CONNECTION_REFUSED_SERVER_UNAVAILABLE_5;
+import static io.netty.handler.codec.mqtt.MqttConnectReturnCode.CONNECTION_REFUSED_USE_ANOTHER_SERVER;
 
 import io.netty.handler.codec.mqtt.MqttConnectReturnCode;
 import io.netty.handler.codec.mqtt.MqttMessage;
 import io.netty.handler.codec.mqtt.MqttMessageBuilders;
+import io.netty.handler.codec.mqtt.MqttProperties;
+import io.netty.handler.codec.mqtt.MqttProperties.MqttPropertyType;
 import io.twinlog.client.TwinlogException;
 
 /** Why a CONNECT is refused, with its codes in MQTT 3 and 5. */
@@ -21,6 +24,7 @@ enum Refusal {
     BAD_ID(CONNECTION_REFUSED_IDENTIFIER_REJECTED, CONNECTION_REFUSED_CLIENT_IDENTIFIER_NOT_VALID),
     BAD_METHOD(CONNECTION_REFUSED_NOT_AUTHORIZED, CONNECTION_REFUSED_BAD_AUTHENTICATION_METHOD),
     BY_ARTEMIS(CONNECTION_REFUSED_NOT_AUTHORIZED, CONNECTION_REFUSED_NOT_AUTHORIZED_5),
+    ELSEWHERE(CONNECTION_REFUSED_SERVER_UNAVAILABLE, CONNECTION_REFUSED_USE_ANOTHER_SERVER),
     UNAVAILABLE(CONNECTION_REFUSED_SERVER_UNAVAILABLE, CONNECTION_REFUSED_SERVER_UNAVAILABLE_5);
 
     private final MqttConnectReturnCode inMqtt3;
@@ -43,8 +47,17 @@ enum Refusal {
     }
 
     MqttMessage answer(boolean speaksMqtt5) {
-        return MqttMessageBuilders.connAck()
-                .returnCode(speaksMqtt5 ? inMqtt5 : inMqtt3)
-                .build();
+        return connAck(speaksMqtt5).build();
+    }
+
+    /** Only MQTT 5 carries the address. */
+    static MqttMessage redirect(String address, boolean speaksMqtt5) {
+        MqttProperties properties = new MqttProperties();
+        properties.add(new MqttProperties.StringProperty(MqttPropertyType.SERVER_REFERENCE.value(), address));
+        return ELSEWHERE.connAck(speaksMqtt5).properties(properties).build();
+    }
+
+    private MqttMessageBuilders.ConnAckBuilder connAck(boolean speaksMqtt5) {
+        return MqttMessageBuilders.connAck().returnCode(speaksMqtt5 ? inMqtt5 : inMqtt3);
     }
 }

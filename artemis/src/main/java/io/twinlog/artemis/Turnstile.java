@@ -137,19 +137,18 @@ final class Turnstile extends ChannelDuplexHandler {
             if (found.isEmpty()) {
                 refuse(Refusal.BAD_USER);
             } else {
-                then(artemis.accepts(client), accepted -> {
-                    login = accepted ? found.get() : null;
-                    onJudged(arrival);
-                });
+                then(
+                        artemis.objection(client, speaksMqtt5),
+                        objection ->
+                                objection.ifPresentOrElse(this::closeWith, () -> onAccepted(found.get(), arrival)));
             }
         });
     }
 
-    private void onJudged(Arrival arrival) {
+    private void onAccepted(Login accepted, Arrival arrival) {
+        login = accepted;
         Optional<LocalIds.Place> owner = artemis.allowsTakeovers() ? Optional.empty() : ids.latest(clientId());
-        if (login == null) {
-            refuse(Refusal.BY_ARTEMIS);
-        } else if (closed) {
+        if (closed) {
             then(store.isFree(clientId()), this::deliverWithoutAdmission);
         } else if (owner.isEmpty()) {
             admit(arrival);

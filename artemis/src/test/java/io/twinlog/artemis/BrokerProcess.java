@@ -47,6 +47,7 @@ final class BrokerProcess implements AutoCloseable {
                         "-Dbroker.name=" + name,
                         "-Dbroker.port=" + port,
                         "-Dbroker.second.port=" + (port + 1),
+                        "-Dbroker.third.port=" + (port + 2),
                         "-Dpeer.port=" + peerPort,
                         "-Dtwinlog.connect=" + (connect.isEmpty() ? "127.0.0.1:1" : connect),
                         "-Djava.security.auth.login.config="

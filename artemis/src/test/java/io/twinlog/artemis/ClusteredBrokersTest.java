@@ -13,7 +13,6 @@ import io.netty.handler.codec.mqtt.MqttMessageType;
 import io.netty.handler.codec.mqtt.MqttProperties;
 import io.netty.handler.codec.mqtt.MqttProperties.MqttPropertyType;
 import io.netty.handler.codec.mqtt.MqttVersion;
-import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Twinlog;
 import io.twinlog.launcher.FreePorts;
 import io.twinlog.launcher.LocalCluster;
@@ -44,6 +43,7 @@ class ClusteredBrokersTest {
     private static final Duration PATIENCE = Duration.ofSeconds(60);
     private static final byte[] KEY = "key".getBytes(UTF_8);
     private static final int UNAVAILABLE = 3;
+    private static final int USE_ANOTHER_SERVER = 0x9C;
 
     private static Path folder;
     private static LocalCluster cluster;
@@ -58,10 +58,10 @@ class ClusteredBrokersTest {
         folder = given;
         cluster = BrokerProcess.startTwinlog(folder.resolve("cluster"), 1);
         db = Twinlog.options(cluster.seatAddresses()).timeout(PATIENCE).connect();
-        int ports = FreePorts.find(4);
+        int ports = FreePorts.find(6);
         String connect = String.join(",", cluster.seatAddresses());
-        east = BrokerProcess.clustered(folder, "east", connect, ports, ports + 2);
-        west = BrokerProcess.clustered(folder, "west", connect, ports + 2, ports);
+        east = BrokerProcess.clustered(folder, "east", connect, ports, ports + 3);
+        west = BrokerProcess.clustered(folder, "west", connect, ports + 3, ports);
         List.of(east, west).forEach(broker -> broker.awaitLog("Twinlog admits").awaitLog("AMQ221027"));
         for (String user : List.of("ada", "slow", "limited", "intercepted", "barred")) {
             putUser(user, KEY, true, "devices");
@@ -199,12 +199,21 @@ class ClusteredBrokersTest {
     }
 
     @Test
-    @KnownBug(journal = "b4-another-plugin-refuses-after-the-takeover", failsWith = "the owner of contested")
     void aClientThatAnotherPluginRefusesDisplacesNobody() throws Exception {
         BareClient owner = admitted(east.port, as("contested"));
         assertThat(connect(west.port, as("contested").username("barred")).answer())
                 .isNotZero();
         assertStays(owner, "contested", east);
+    }
+
+    @Test
+    void aClientThatARouterSendsAwayDisplacesNobody() throws Exception {
+        BareClient owner = admitted(east.port, as("foreign"));
+        assertThat(connect(west.port + 2, as("foreign").protocolVersion(MqttVersion.MQTT_5))
+                        .answer())
+                .isEqualTo(USE_ANOTHER_SERVER);
+        assertStays(owner, "foreign", east);
+        assertStays(admitted(west.port + 2, as("at-home")), "at-home", west);
     }
 
     @Test

@@ -1,0 +1,164 @@
+package io.twinlog.artemis;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.handler.codec.mqtt.MqttConnectPayload;
+import io.netty.handler.codec.mqtt.MqttMessage;
+import java.lang.reflect.Field;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import org.apache.activemq.artemis.api.core.ActiveMQSecurityException;
+import org.apache.activemq.artemis.api.core.client.ActiveMQClient;
+import org.apache.activemq.artemis.core.protocol.mqtt.MQTTConnection;
+import org.apache.activemq.artemis.core.protocol.mqtt.MQTTProtocolManager;
+import org.apache.activemq.artemis.core.protocol.mqtt.MQTTSession;
+import org.apache.activemq.artemis.core.protocol.mqtt.MQTTSessionCallback;
+import org.apache.activemq.artemis.core.remoting.impl.netty.NettyServerConnection;
+import org.apache.activemq.artemis.core.remoting.impl.netty.TransportConstants;
+import org.apache.activemq.artemis.core.security.impl.SecurityStoreImpl;
+import org.apache.activemq.artemis.core.server.ActiveMQServer;
+import org.apache.activemq.artemis.core.server.ServerSession;
+import org.apache.activemq.artemis.core.server.routing.ConnectionRouter;
+import org.apache.activemq.artemis.core.server.routing.targets.TargetResult;
+import org.apache.activemq.artemis.core.settings.impl.ResourceLimitSettings;
+import org.apache.activemq.artemis.spi.core.remoting.Connection;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Asks every part of a broker that may turn a client away: its login modules, limits, router and other plugins. Artemis itself
+ * asks most of them only after it has closed the connection that has the ID. This blocks.
+ */
+record Vetting(ActiveMQServer server, MQTTProtocolManager manager, MQTTConnection connection, MQTTSession session) {
+    private static final Logger LOG = LoggerFactory.getLogger(Vetting.class);
+
+    /** The CONNACK that turns the client away, if any of them would. */
+    Optional<MqttMessage> objection(MqttConnectPayload client, boolean speaksMqtt5) {
+        Optional<MqttMessage> refusal = Optional.of(Refusal.BY_ARTEMIS.answer(speaksMqtt5));
+        connection.setClientID(client.clientIdentifier());
+        try {
+            String user = logIn(client);
+            List<ServerSession> counted = countedSessions(client);
+            long others = counted.stream()
+                    .filter(open -> !client.clientIdentifier()
+                            .equals(open.getRemotingConnection().getClientID()))
+                    .count();
+            if (others >= mostSessions(client)) {
+                return refusal;
+            }
+            Optional<MqttMessage> routed = route(client, user, speaksMqtt5);
+            // The ID's local owner may hold the user's last session, and then leaves no room for a trial.
+            boolean mayTry = routed.isEmpty() && counted.size() < mostSessions(client);
+            return mayTry && pluginsRefuse(client, user) ? refusal : routed;
+        } catch (ActiveMQSecurityException denied) {
+            return refusal;
+        } catch (Exception e) {
+            throw new IllegalStateException(e);
+        } finally {
+            // Or its close would discard the session of the ID's owner.
+            connection.setClientID(null);
+        }
+    }
+
+    /** Gives the name that Artemis knows the user by, which it has only if its security is on. */
+    private @Nullable String logIn(MqttConnectPayload client) throws Exception {
+        try {
+            return validate(client);
+        } catch (ActiveMQSecurityException denied) {
+            if (!forgetDenials()) {
+                throw denied;
+            }
+            return validate(client);
+        }
+    }
+
+    private @Nullable String validate(MqttConnectPayload client) throws Exception {
+        return server.validateUser(client.userName(), password(client), connection, manager.getSecurityDomain());
+    }
+
+    private static String password(MqttConnectPayload client) {
+        return new String(client.passwordInBytes(), UTF_8);
+    }
+
+    /** A denial that Artemis remembers may be older than the user, or date from an outage. */
+    private boolean forgetDenials() {
+        return server.getSecurityStore() instanceof SecurityStoreImpl security
+                && security.getAuthenticationCache() != null
+                && security.getAuthenticationCache().asMap().values().removeIf(entry -> !entry.getA());
+    }
+
+    private int mostSessions(MqttConnectPayload client) {
+        ResourceLimitSettings limits =
+                server.getConfiguration().getResourceLimitSettings().get(client.userName());
+        return limits == null || limits.getMaxSessions() < 0 ? Integer.MAX_VALUE : limits.getMaxSessions();
+    }
+
+    private List<ServerSession> countedSessions(MqttConnectPayload client) {
+        return mostSessions(client) == Integer.MAX_VALUE
+                ? List.of()
+                : server.getSessions().stream()
+                        .filter(open -> client.userName().equals(open.getUsername()))
+                        .toList();
+    }
+
+    private Optional<MqttMessage> route(MqttConnectPayload client, @Nullable String user, boolean speaksMqtt5)
+            throws ReflectiveOperationException {
+        Connection transport = connection.getTransportConnection();
+        if (transport.getRouter() == null) {
+            return Optional.empty();
+        }
+        ConnectionRouter router = server.getConnectionRouterManager().getRouter(transport.getRouter());
+        TargetResult result = router == null
+                ? TargetResult.REFUSED_UNAVAILABLE_RESULT
+                : router.getTarget(transport, client.clientIdentifier(), user != null ? user : client.userName());
+        if (result.getStatus() != TargetResult.Status.OK) {
+            boolean isOthers = result.getStatus() == TargetResult.Status.REFUSED_USE_ANOTHER;
+            return Optional.of((isOthers ? Refusal.ELSEWHERE : Refusal.UNAVAILABLE).answer(speaksMqtt5));
+        } else if (!result.getTarget().isLocal()) {
+            Map<String, Object> target = result.getTarget().getConnector().getParams();
+            String address = target.getOrDefault(TransportConstants.HOST_PROP_NAME, TransportConstants.DEFAULT_HOST)
+                    + ":" + target.getOrDefault(TransportConstants.PORT_PROP_NAME, TransportConstants.DEFAULT_PORT);
+            return Optional.of(Refusal.redirect(address, speaksMqtt5));
+        }
+        // A router that takes turns would give another answer if Artemis asked again.
+        Field name = NettyServerConnection.class.getDeclaredField("router");
+        name.setAccessible(true);
+        name.set(transport, null);
+        return Optional.empty();
+    }
+
+    /** Plugins judge a client as its session is made, so they are shown one that is closed at once. */
+    private boolean pluginsRefuse(MqttConnectPayload client, @Nullable String user) {
+        if (server.getBrokerSessionPlugins().stream().allMatch(TwinlogPlugin.class::isInstance)) {
+            return false;
+        }
+        try {
+            server.createSession(
+                            UUID.randomUUID().toString(),
+                            client.userName(),
+                            password(client),
+                            ActiveMQClient.DEFAULT_MIN_LARGE_MESSAGE_SIZE,
+                            connection,
+                            false,
+                            false,
+                            false,
+                            false,
+                            null,
+                            new MQTTSessionCallback(session, connection, 0),
+                            false,
+                            server.newOperationContext(),
+                            manager.getPrefixes(),
+                            manager.getSecurityDomain(),
+                            user,
+                            false)
+                    .close(false);
+            return false;
+        } catch (Exception refusal) {
+            LOG.warn("Another plugin refused the client {}: {}", client.clientIdentifier(), refusal.toString());
+            return true;
+        }
+    }
+}
