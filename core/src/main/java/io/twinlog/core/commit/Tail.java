@@ -38,6 +38,8 @@ public final class Tail {
     /** How much more the workers may hand over. */
     private volatile long roomBytes;
 
+    private volatile int entryBytes = Integer.MAX_VALUE;
+
     /** Each worker's batches that wait for the groups of others. Only the loop uses them. */
     private final List<Deque<Batch>> incomplete;
 
@@ -78,6 +80,18 @@ public final class Tail {
     /** Whether so much waits for the followers that more would only queue. Calls then wait where they can be dropped. */
     public boolean isFull() {
         return handedBytes.get() > roomBytes;
+    }
+
+    /** The size at which the links want an entry to end. */
+    public int entryBytes() {
+        return entryBytes;
+    }
+
+    /** On the loop. */
+    public void setEntryBytes(int bytes) {
+        if (entryBytes != bytes) {
+            entryBytes = bytes;
+        }
     }
 
     /** For a worker that keeps meeting latches. While it has precedence, the others begin no group. */

@@ -138,6 +138,7 @@ final class Sequencer {
 
     private void noteUncommitted() {
         int openBytes = entry.size() - emptySize;
+        tail.setEntryBytes(flow.entryBytes());
         tail.noteUncommitted(
                 proposedBytes + openBytes + undo.size() + open.resultBytes(), flow.roomBytes() - openBytes);
     }

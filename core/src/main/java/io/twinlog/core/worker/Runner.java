@@ -138,7 +138,7 @@ final class Runner {
         }
         tries = 0;
         blockedSinceNanos = NOT_BLOCKED;
-        if (batchWork >= BATCH_WORK || (answers != null && answers.bytes() >= BATCH_BYTES)) {
+        if (isBatchFull(writing)) {
             putBackAll();
         }
         if (calls.isEmpty()) {
@@ -152,6 +152,16 @@ final class Runner {
             }
         }
         return 0;
+    }
+
+    /** An entry is cut between batches, so a batch must be no larger than the links want an entry to be. */
+    private boolean isBatchFull(@Nullable LockingRuns writing) {
+        if (answers == null || writing == null) {
+            return batchWork >= BATCH_WORK;
+        }
+        return batchWork >= BATCH_WORK
+                || answers.bytes() >= BATCH_BYTES
+                || answers.batch.records().size() >= writing.manager.tail().entryBytes();
     }
 
     private long enter() {

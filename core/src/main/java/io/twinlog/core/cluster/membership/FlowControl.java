@@ -16,6 +16,9 @@ public final class FlowControl implements LogFlow {
     /** A window that no commit confirms fades by this much in each period, so one pause does not close it. */
     private static final double FADING = 0.85;
 
+    /** The window holds this many times what is on its way with no queue, which lets the rate grow. */
+    private static final double GAIN = 4.0 / 3;
+
     /** Bytes that cross between racks count this many times. */
     private static final int RACK_WEIGHT = 8;
 
@@ -32,8 +35,11 @@ public final class FlowControl implements LogFlow {
 
     private static final long LONGEST_PAUSE_NANOS = 250_000;
 
-    /** @param aheadBytes what was uncommitted when it was proposed */
-    private record Proposed(long index, long at, int bytes, long aheadBytes) {}
+    /**
+     * @param aheadBytes what was uncommitted when it was proposed
+     * @param aheadNanos for how long the oldest of that had been on its way
+     */
+    private record Proposed(long index, long at, int bytes, long aheadBytes, long aheadNanos) {}
 
     private final Context context;
     private final Pace pace;
@@ -101,7 +107,9 @@ public final class FlowControl implements LogFlow {
     }
 
     void onProposed(long index, int bytes) {
-        uncommitted.add(new Proposed(index, context.now(), bytes, uncommittedBytes));
+        long now = context.now();
+        long aheadNanos = uncommitted.isEmpty() ? 0 : now - uncommitted.getFirst().at;
+        uncommitted.add(new Proposed(index, now, bytes, uncommittedBytes, aheadNanos));
         uncommittedBytes += bytes;
     }
 
@@ -133,12 +141,14 @@ public final class FlowControl implements LogFlow {
         periodBytes += entry.bytes;
         usualNanos += usualNanos == 0 ? nanos : (nanos - usualNanos) / 8;
         quickestNanos = Math.min(nanos, quickestNanos);
-        long tolerable = quickestNanos + pace.tolerableQueue();
-        if (nanos <= tolerable || carriedBytes < LEAST_WINDOW_BYTES / 2) {
+        if (nanos <= quickestNanos + pace.tolerableQueue() || carriedBytes < LEAST_WINDOW_BYTES / 2) {
             quickAt = now;
         }
+        // Entries that waited for one late relay commit in a burst, which says nothing of the links. So the rate counts
+        // as no higher than that at which they were proposed.
+        double bytesPerNano = carriedBytes / (double) Math.max(nanos, entry.aheadNanos);
         // Enough to keep the links busy at this rate. More would queue in the log, where no deadline can drop it.
-        windowBytes = Math.max(windowBytes, (long) (2.0 * tolerable * carriedBytes / nanos));
+        windowBytes = Math.max(windowBytes, (long) (bytesPerNano * (GAIN * quickestNanos + 2 * pace.tolerableQueue())));
         // With next to nothing ahead of it, a slow commit means that the path itself has become longer.
         if (entry.aheadBytes <= LEAST_WINDOW_BYTES) {
             quickestNanos += (nanos - quickestNanos) / 8;
