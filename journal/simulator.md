@@ -185,4 +185,4 @@ are declared lost, and one old disk at a time comes back unflagged, whatever els
 Seed 8181009498 on 082acf45 was the one failure in 105,000. Its budget for results was tiny, and a client had no connection for 2.6 s, so the lock manager dropped that client's record and answered `unknown_outcome`.
 The limits have said so since 0.3.0, but the guarantees named only the two minutes of silence, and the model of schema changes followed them. Keeping such records would let dead clients fill the room and stop every live writer.
 The guarantees now name both cases. For a while the model accepted the answer in any run where a node had dropped records for that reason, which excused every client.
-It is strict again, so a rare seed may fail on [this open bug](bugs/k11-records-are-dropped-early.md).
+It is strict again, and [records are no longer dropped early](bugs/k11-records-are-dropped-early.md).

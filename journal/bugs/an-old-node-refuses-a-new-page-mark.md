@@ -1,13 +1,13 @@
-# During an upgrade, a node of 0.4.0 refuses the `next` of a newer node (open)
+# During an upgrade, a node of 0.4.0 refused the `next` of a newer node
 
 **Found by** a review of [the fix for listings](s5-a-listing-skips-rows.md).
 
-**How it showed.** An HTTP listing that moves from an upgraded node to an old one gets `bad_request`. No row is skipped.
+**How it showed.** An HTTP listing that moved from an upgraded node to an old one got `bad_request`. No row was skipped.
 
-**Cause.** `$of` now carries the order of its pages, at any feature level.
+**Cause.** `$of` carried the order of its pages, at any feature level.
 
-**Fix.** None yet. `ResultWriter` could leave the order out below level 4, which would leave it unchecked until then.
+**Fix.** `PageMark` leaves the order out below level 4.
 
-**Test.** `HeldLevelTest`, which is expected to fail.
+**Test.** `HeldLevelTest`.
 
-**Cost.** Nothing yet.
+**Cost.** Until the level rises, the order of an HTTP listing is unchecked, as in 0.4.0.

@@ -1,7 +1,13 @@
-# `onlyWhile` gives "unknown" for a commit whose record is there (open)
+# `onlyWhile` gave "unknown" for a commit whose record was there
 
-- **Found by** a review of the promises against the source.
-- **How it showed.** A write commits, its answer is lost in a failover, and its condition turns false. The caller gets `unknown_outcome` long before the deadline. That is none of the three promised cases.
-- **Cause.** A client can learn an outcome only by sending the call again, which would run it if it had not run. So `Session.onAttached` abandons it.
-- **Fix.** None was tried. It needs a way to ask for an outcome without running the call.
-- **Test.** `ExactlyOnceTest.aCommitIsReportedAfterAFailoverThoughItsConditionHasTurnedFalse`, which is expected to fail.
+**Found by** a review of the promises against the source.
+
+**How it showed.** A write committed, its answer was lost in a failover, and its condition turned false. The caller got `unknown_outcome` long before the deadline.
+
+**Cause.** `Session.onAttached` abandoned the call, since sending it again might have run it.
+
+**Fix.** It is sent again with a timeout of zero, which only asks whether it has committed. Nodes of 0.4.0 understand that too.
+
+**Test.** `ExactlyOnceTest`: `aCommitIsReportedAfterAFailoverThoughItsConditionHasTurnedFalse` and `aCallThatNeverRanStaysUnrunOnceItsConditionHasTurnedFalse`.
+
+**Cost.** One round trip for such a call.

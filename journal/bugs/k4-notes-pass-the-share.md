@@ -6,8 +6,8 @@
 
 **Cause.** Only a new record was checked against the share.
 
-**Fix.** Any growth beyond that of a version is checked. If it is refused, the client notes the version alone.
+**Fix.** The definitions are now [part of the new record](s9-kept-answer-of-a-client-that-died.md), and a note adds only a version. Any other growth of a record is checked too.
 
-**Test.** `MemoryLimitTest.theDefinitionsThatAreNotedWithResultsKeepToTheShareToo`.
+**Test.** `MemoryLimitTest.theDefinitionsThatAreKeptWithResultsKeepToTheShareToo`, which fails with the check of the share taken out.
 
-**Cost.** The repeat of such a request has the newest column names.
+**Cost.** Such a burst gets `memory_full` once it fills the share.

@@ -10,4 +10,4 @@
 
 **Test.** `MemoryLimitTest.theRecordsOfKeysLeaveRoomForRowsAndForSmallRecords` and `aKeyedDeleteWorksWhenTheTablesAreFull`.
 
-**Cost.** Only half as many keys fit as before. One caller's small records can still use up the share for all.
+**Cost.** Only half as many keys fit as before. A part of the share is [kept for other callers](k4-one-caller-takes-the-whole-share.md).

@@ -10,4 +10,4 @@
 
 **Test.** `HttpFeaturesTest.aKeyInQuotesIsTheSameKey`.
 
-**Cost.** While nodes of 0.4.0 still serve HTTP, they and the new ones file a quoted key differently, so a repeat that goes from one to the other can run again.
+**Cost.** At first it made [a key run twice during an upgrade](k5-quoted-key-in-a-rolling-upgrade.md).

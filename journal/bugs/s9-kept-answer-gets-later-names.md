@@ -6,10 +6,8 @@
 
 **Cause.** Kept results hold no names, and were read by the newest schema.
 
-**Fix.** The transaction that notes the version also appends the definitions of the tables whose rows are in the results (`KeptResults`). They have the form of results of a step that no program has, which a client of 0.4.0 passes over.
+**Fix.** The results are kept with the definitions of their tables (`KeptResults`). Those have the form of results of a step that no program has, which a client of 0.4.0 passes over. At first the client added them afterwards, which [left a gap](s9-kept-answer-of-a-client-that-died.md).
 
 **Test.** `KeyedCallTest.aRepeatNamesTheColumnsAsTheFirstAnswerDid`.
 
 **Cost.** A record with rows is larger by those definitions.
-
-**What is left.** If the first client dies before that note, is of 0.4.0, or the definitions do not fit the row, the repeat has the newest names.

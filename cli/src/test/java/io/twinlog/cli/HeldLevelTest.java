@@ -3,7 +3,6 @@ package io.twinlog.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.twinlog.bugs.KnownBug;
 import io.twinlog.launcher.LocalCluster;
 import io.twinlog.launcher.NodeSpec;
 import java.nio.file.Path;
@@ -16,7 +15,6 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(120)
 class HeldLevelTest {
     @Test
-    @KnownBug(journal = "an-old-node-refuses-a-new-page-mark", failsWith = "the form that 0.4.0 reads")
     void aPageCanBeContinuedOnANodeOfTheLastRelease(@TempDir Path folder) {
         List<NodeSpec> nodes =
                 List.of(NodeSpec.onLoopback(1).getFirst().withFlags(List.of("--max-feature-level", "3")));

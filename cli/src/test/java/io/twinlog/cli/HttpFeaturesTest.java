@@ -4,14 +4,13 @@ import static io.twinlog.cli.Http.json;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Arguments;
 import io.twinlog.client.Columns;
-import io.twinlog.client.Result;
 import io.twinlog.client.Steps;
 import io.twinlog.client.Twinlog;
 import io.twinlog.launcher.LocalCluster;
 import io.twinlog.protocol.ByteSink;
+import io.twinlog.protocol.IndexDefinition;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -180,25 +179,91 @@ class HttpFeaturesTest {
         assertThat(keyed("n2", "\"a\\\\1\"").tx(put).ok()).isEqualTo(first);
     }
 
-    /** The first copy is filed as a node of release 0.4 files it, with its quotes. */
     @Test
-    @KnownBug(journal = "k5-quoted-key-in-a-rolling-upgrade", failsWith = "the version of the repeat")
     void aKeyInQuotesThatAnOlderNodeHasServedIsNotRunAgain() {
         String table = create("upgraded", "memory");
         String body = "{\"steps\": [" + step("put", table, "'row': {'id': 1}") + "]}";
+        String first = runAsAnOlderNode("\"older\"", body, table);
+        assertThat(keyed("n1", "\"older\"")
+                        .send("POST", "/v1/tx", body)
+                        .ok()
+                        .get("version")
+                        .asText())
+                .isEqualTo(first);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"memory", "disk"})
+    void aKeyIsFiledAsItCameWhereAnOlderNodeLooksForIt(String storage) {
+        String table = create("filed", storage);
+        String body = "{\"steps\": [" + step("put", table, "'row': {'id': 1}") + "]}";
+        JsonNode first =
+                keyed("n1", '"' + table + '"').send("POST", "/v1/tx", body).ok();
+        assertThat(keyed("n2", table).send("POST", "/v1/tx", body).ok()).isEqualTo(first);
+        assertThat(runAsAnOlderNode('"' + table + '"', body, table))
+                .isEqualTo(first.get("version").asText());
+    }
+
+    /** Returns the version. A node of release 0.4 takes a key as it came. */
+    private static String runAsAnOlderNode(String key, String body, String table) {
         byte[] request =
                 new ByteSink().writeString("POST /v1/tx").toByteArrayWith(body.getBytes(StandardCharsets.UTF_8));
         Steps put = new Steps();
         put.put(table, Columns.with("id", 1));
         try (Twinlog older = cluster.client().timeout(Duration.ofMinutes(1)).connect()) {
-            Result first = older.keyed("\"older\"", request).run(put.prepare(), Arguments.none());
-            assertThat(keyed("n1", "\"older\"")
-                            .send("POST", "/v1/tx", body)
-                            .ok()
-                            .get("version")
-                            .asText())
-                    .as("the version of the repeat")
-                    .isEqualTo(first.version().toString());
+            return older.keyed(key, request)
+                    .run(put.prepare(), Arguments.none())
+                    .version()
+                    .toString();
+        }
+    }
+
+    @Test
+    void aPagedCountIsRepeatedThoughItsIndexAndColumnHaveBeenDropped() {
+        String table = create("tallied", "memory");
+        String path = "/v1/tables/" + table;
+        try (Twinlog db = cluster.client().timeout(Duration.ofMinutes(1)).connect()) {
+            db.tables().createIndex(table, new IndexDefinition("by_old", List.of("old"), false));
+        }
+        String steps = String.join(
+                ",",
+                step("put", table, "'row': {'id': 1, 'old': 'x'}"),
+                step("put", table, "'row': {'id': 2, 'old': 'y'}"),
+                step("count", table, "'index': 'by_old', 'limit': 1"));
+        JsonNode first = keyed("n1", "tally").tx(steps).ok();
+        http.send("DELETE", path + "/indexes/by_old", "").ok();
+        assertThat(keyed("n1", "tally").tx(steps).ok()).isEqualTo(first);
+
+        http.send("PATCH", path, "{\"drop\": [\"old\"]}").ok();
+        JsonNode again = keyed("n1", "tally").tx(steps).ok();
+        assertThat(List.of("/version", "/results/2/count", "/results/2/more", "/results/2/next/id"))
+                .allSatisfy(field -> assertThat(again.at(field)).isEqualTo(first.at(field)));
+        assertThat(again.at("/results/2/next").has("old")).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"vanished", "remade", "rekeyed"})
+    void aWatchWithAPrefixResumesUnderTheKeyOfItsTime(String fate) {
+        String table = create(fate, "disk");
+        String path = "/v1/tables/" + table;
+        String before = http.tx(step("put", table, "'row': {'id': 1}"))
+                .ok()
+                .get("version")
+                .asText();
+        http.tx(step("put", table, "'row': {'id': 2}") + "," + step("put", table, "'row': {'id': 1, 'old': 'last'}"))
+                .ok();
+        if (fate.equals("rekeyed")) {
+            http.send("PATCH", path, "{\"rename\": {\"id\": \"number\"}}").ok();
+        }
+        http.send("DELETE", path, "").ok();
+        if (fate.equals("remade")) {
+            http.send("PUT", path, TABLE.formatted("disk").replace("int64", "string"))
+                    .ok();
+        }
+        try (Stream<JsonNode> events = http.watch("table=" + table + "&after=" + before + "&prefix=%7B%22id%22:1%7D")) {
+            assertThat(events.map(event ->
+                            event.get("type").asText() + event.at("/row/old").asText()))
+                    .containsExactly("putlast", "dropped");
         }
     }
 

@@ -1,14 +1,15 @@
 package io.twinlog.client;
 
 import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.Outcome;
 import java.time.Duration;
 import java.util.List;
 
 /** The time of one asking of a keyed request, which takes several calls. */
 final class Asking {
-    /** For a call whose outcome the record depends on, and which therefore goes on when its caller has given up. */
-    private static final Duration PATIENCE = Duration.ofMinutes(1);
+    /** A call whose outcome the record depends on goes on when its caller has given up, for as long as the record can last. */
+    private static final Duration PATIENCE = Duration.ofMillis(Limits.REQUEST_KEY_TTL_MS);
 
     private final Calls calls;
     private final long deadline;

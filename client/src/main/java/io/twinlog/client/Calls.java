@@ -113,6 +113,17 @@ record Calls(
         return future;
     }
 
+    /** Tells the callback, on the event thread, how work of several calls has ended. */
+    void passOn(CompletableFuture<Result> work, Callback callback) {
+        var unused = work.whenComplete((result, error) -> driver().execute(() -> {
+            try {
+                callback.onAnswer(result, error == null ? null : (TwinlogException) TwinlogException.unwrap(error));
+            } catch (Throwable mistake) {
+                report(mistake);
+            }
+        }));
+    }
+
     /** Sends a command that carries no program. */
     CompletableFuture<Result> call(Command command) {
         try {

@@ -3,7 +3,6 @@ package io.twinlog.client;
 import static io.twinlog.client.Columns.with;
 
 import io.twinlog.protocol.ErrorCode;
-import io.twinlog.protocol.KeptResults;
 import io.twinlog.protocol.KeyedRequests;
 import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Version;
@@ -26,6 +25,11 @@ public final class KeyedCall {
     KeyedCall(Calls calls, RequestRecord record) {
         this.calls = calls;
         this.record = record;
+    }
+
+    /** For a key that can be written in two ways. Its record is filed under one, and a record under either counts. */
+    public KeyedCall spelled(String filedAs, String other) {
+        return new KeyedCall(calls, record.spelled(List.of(filedAs, other)));
     }
 
     /** The program's results are kept by its own transaction, so whatever fails, they can be given again. */
@@ -83,7 +87,7 @@ public final class KeyedCall {
 
         CompletableFuture<Result> start() {
             return record.runKeeping(asking.onItsTerms(), program, arguments, table)
-                    .thenCompose(result -> noteVersion(asking, table, result, tablesOf(result)))
+                    .thenCompose(result -> noteVersion(asking, record, table, result))
                     .exceptionallyCompose(this::explain);
         }
 
@@ -139,29 +143,15 @@ public final class KeyedCall {
         };
     }
 
-    private static byte[] tablesOf(Result result) {
-        try {
-            return KeptResults.tablesOf(result.steps(), result::table);
-        } catch (IllegalStateException namesAreLost) {
-            return new byte[0];
-        }
-    }
-
     /**
      * A transaction cannot know its own version, so that is noted afterwards. On disk the nodes have written it already, but a reset
      * changes it until the commit is settled. A note in the same epoch comes after that, so the answer waits for the note.
      */
-    private CompletableFuture<Result> noteVersion(Asking asking, String table, Result result, byte[] tables) {
+    private CompletableFuture<Result> noteVersion(Asking asking, RequestRecord filed, String table, Result result) {
         boolean inMemory = table.equals(RequestRecord.IN_MEMORY);
         Twinlog db = (inMemory ? asking.patiently() : asking.onItsTerms().regardless()).inEpoch(result.epoch());
-        Columns version = with("answer", result.version().toString());
-        CompletableFuture<Result> note = tables.length == 0
-                ? record.note(db, table, version)
-                : record.note(db, table, version.and(RequestRecord.appending(tables)))
-                        .exceptionallyCompose(
-                                thrown -> is(thrown, ErrorCode.TOO_LARGE) || is(thrown, ErrorCode.MEMORY_FULL)
-                                        ? record.note(db, table, version)
-                                        : CompletableFuture.failedFuture(thrown));
+        CompletableFuture<Result> note =
+                filed.note(db, table, with("answer", result.version().toString()));
         if (inMemory) {
             noted = note.handle((written, error) -> error == null);
             return CompletableFuture.completedFuture(result);
@@ -183,11 +173,11 @@ public final class KeyedCall {
         if (!row.isNull("answer")) {
             return CompletableFuture.completedFuture(record.keptResult(row, null));
         } else if (table.equals(RequestRecord.ON_DISK)) {
-            return noteVersion(asking, table, record.keptResult(row, null), new byte[0]);
+            return noteVersion(asking, record.at(row), table, record.keptResult(row, null));
         }
         return versionOf(asking, row)
                 .thenCompose(version -> version.isPresent()
-                        ? noteVersion(asking, table, record.keptResult(row, version.get()), new byte[0])
+                        ? noteVersion(asking, record.at(row), table, record.keptResult(row, version.get()))
                         : awaitNote(asking));
     }
 

@@ -9,6 +9,7 @@ import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.StepResult;
 import io.twinlog.protocol.wire.Wire;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -25,20 +26,35 @@ final class LateNames {
                 .flatMap(LateNames::tableOfRows)
                 .distinct()
                 .toList();
-        long now = calls.timing().now();
-        long time = Math.min(deadline - now, PATIENCE_NANOS);
-        if (ids.isEmpty() || time <= 0 || calls.client().catalog.protocolVersion() < Wire.PAST_TABLES_VERSION) {
+        if (ids.isEmpty()) {
             then.accept(result);
             return;
         }
+        Catalog catalog = calls.client().catalog;
+        ask(
+                calls,
+                deadline,
+                new Command.ReadPastTables(result.version(), ids, List.of()),
+                tables -> then.accept(
+                        tables.map(known -> result.with(catalog.namesOf(known))).orElse(result)));
+    }
+
+    /** Yields nothing if no node can tell. */
+    static void ask(Calls calls, long deadline, Command.ReadPastTables read, Consumer<Optional<Schema>> then) {
+        long now = calls.timing().now();
+        long time = Math.min(deadline - now, PATIENCE_NANOS);
+        if (time <= 0 || calls.client().catalog.protocolVersion() < Wire.PAST_TABLES_VERSION) {
+            then.accept(Optional.empty());
+            return;
+        }
         Call.Terms terms = new Call.Terms(now + time, time, 0, null, Call.Terms.ALWAYS);
-        calls.submit(new Command.ReadPastTables(result.version(), ids), null, false, terms, (tables, error) -> {
-            Catalog catalog = calls.client().catalog;
-            then.accept(
-                    tables == null
-                            ? result
-                            : result.with(catalog.namesOf(Schema.read(new ByteSource(tables.encoded())))));
-        });
+        calls.submit(
+                read,
+                null,
+                false,
+                terms,
+                (tables, error) -> then.accept(
+                        Optional.ofNullable(tables).map(known -> Schema.read(new ByteSource(known.encoded())))));
     }
 
     private static Stream<Integer> tableOfRows(StepResult step) {

@@ -46,8 +46,8 @@ public final class Prepared {
     }
 
     /**
-     * The same program, which {@link Twinlog#run} runs only under a schema that the test accepts. That takes two more steps and
-     * one more argument.
+     * The same program, which is answered only under a schema that the test accepts. With {@link Twinlog#run} that takes two more
+     * steps and one more argument.
      *
      * @param table one that the program uses, and that the test requires to exist
      * @param test throws a {@link io.twinlog.protocol.Failure}, which becomes the call's error

@@ -24,11 +24,17 @@ public final class Reads {
     }
 
     public CompletableFuture<Result> runAsync(Prepared program, Arguments arguments) {
-        return calls.call(read(program, arguments), program.statement, false, calls.terms());
+        CompletableFuture<Result> read = calls.call(read(program, arguments), program.statement, false, calls.terms());
+        SchemaGuard guard = program.guard;
+        return guard == null ? read : read.thenApply(result -> guard.check(result, result.schemaAsServed()));
     }
 
     public void run(Prepared program, Arguments arguments, Callback callback) {
-        calls.submit(read(program, arguments), program.statement, false, calls.terms(), callback);
+        if (program.guard == null) {
+            calls.submit(read(program, arguments), program.statement, false, calls.terms(), callback);
+        } else {
+            calls.passOn(runAsync(program, arguments), callback);
+        }
     }
 
     private Command read(Prepared program, Arguments arguments) {

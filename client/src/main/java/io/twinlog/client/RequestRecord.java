@@ -15,17 +15,20 @@ import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.StepResult;
 import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Version;
+import io.twinlog.protocol.program.Condition;
 import io.twinlog.protocol.program.Expression;
 import io.twinlog.protocol.program.Program;
 import io.twinlog.protocol.wire.ProgramEncoder;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,13 +41,15 @@ final class RequestRecord {
 
     private static final String EXISTS = "the request's key has been used";
 
-    /** A reused program with the steps for its record. It takes the key and the digest after so many arguments of its own. */
-    record Keeping(String table, int arguments, Prepared program) {}
+    /** A reused program with the steps for its record. It takes the digest and the spellings after so many arguments of its own. */
+    record Keeping(String table, int arguments, int spellings, Prepared program) {}
 
     private final Catalog catalog;
     private final String key;
-    private final Columns id;
     private final byte[] digest;
+
+    /** It is written under the first, and looked for under all. */
+    private final List<String> spellings;
 
     RequestRecord(Calls calls, String key, byte[] request) {
         if (key.isEmpty() || key.length() > Limits.REQUEST_KEY_LENGTH) {
@@ -54,12 +59,32 @@ final class RequestRecord {
         }
         this.catalog = calls.client().catalog;
         this.key = key;
-        this.id = idOf(Terms.value(key));
+        this.spellings = List.of(key);
         try {
             this.digest = MessageDigest.getInstance("SHA-256").digest(request);
         } catch (NoSuchAlgorithmException impossible) {
             throw new IllegalStateException(impossible);
         }
+    }
+
+    private RequestRecord(RequestRecord same, List<String> spellings) {
+        this.catalog = same.catalog;
+        this.key = same.key;
+        this.digest = same.digest;
+        this.spellings = spellings;
+    }
+
+    RequestRecord spelled(List<String> others) {
+        return new RequestRecord(this, others);
+    }
+
+    /** The record under the spelling that it was found with. */
+    RequestRecord at(Row found) {
+        return spelled(List.of(found.getString("key")));
+    }
+
+    private Columns id() {
+        return idOf(Terms.value(spellings.get(0)));
     }
 
     /** Creates the tables if it must, and yields the one for a program's record. The node checks that choice. */
@@ -92,34 +117,46 @@ final class RequestRecord {
     CompletableFuture<Result> runKeeping(Twinlog through, Prepared program, Arguments arguments, String table) {
         int count = arguments.count();
         if (program.keeping == null && program.statement.reused() && canTakeMore(program.program(), count)) {
-            Steps steps = keeping(program.program(), table, Terms.arg(count), Terms.arg(count + 1));
-            program.keeping = new Keeping(table, count, steps.prepare());
+            List<Expression> keys = IntStream.rangeClosed(1, spellings.size())
+                    .mapToObj(spelling -> Terms.arg(count + spelling))
+                    .toList();
+            Steps steps = keeping(program.program(), table, keys, Terms.arg(count));
+            program.keeping = new Keeping(table, count, keys.size(), steps.prepare());
         }
         Keeping ready = program.keeping;
-        return ready != null && ready.table.equals(table) && ready.arguments == count
-                ? through.runAsync(
-                        ready.program.assumingAs(program),
-                        arguments.copy().add(key).add(digest))
-                : through.runAsync(
-                        Prepared.once(keeping(program.program(), table, Terms.value(key), Terms.value(Value.of(digest)))
-                                        .toProgram())
-                                .assumingAs(program),
-                        arguments);
+        if (ready != null
+                && ready.table.equals(table)
+                && ready.arguments == count
+                && ready.spellings == spellings.size()) {
+            Arguments all = arguments.copy().add(digest);
+            spellings.forEach(all::add);
+            return through.runAsync(ready.program.assumingAs(program), all);
+        }
+        List<Expression> keys = spellings.stream().map(Terms::value).toList();
+        Steps steps = keeping(program.program(), table, keys, Terms.value(Value.of(digest)));
+        return through.runAsync(Prepared.once(steps.toProgram()).assumingAs(program), arguments);
     }
 
     /** A program that lacks an argument must fail, and not get the key in its place. */
-    private static boolean canTakeMore(Program program, int given) {
+    private boolean canTakeMore(Program program, int given) {
         return ProgramEncoder.encodeShape(program.steps(), given, new ByteSink()) != null
-                && given + 2 <= Limits.ARGUMENTS;
+                && given + 1 + spellings.size() <= Limits.ARGUMENTS;
     }
 
-    private static Steps keeping(Program program, String table, Expression key, Expression digest) {
+    private static Steps keeping(Program program, String table, List<Expression> keys, Expression digest) {
         Steps steps = Steps.after(program);
-        Columns id = idOf(key);
-        RowStep other =
-                steps.get(table.equals(ON_DISK) ? IN_MEMORY : ON_DISK, id).quiet();
-        RowStep earlier = put(steps, table, id.and("digest", digest).and("results", Expression.Context.RESULTS));
-        steps.when(Terms.any(other.found(), earlier.found()), () -> steps.abort(EXISTS));
+        List<Condition> used = new ArrayList<>();
+        for (Expression key : keys) {
+            used.add(steps.get(table.equals(ON_DISK) ? IN_MEMORY : ON_DISK, idOf(key))
+                    .quiet()
+                    .found());
+        }
+        for (Expression key : keys.subList(1, keys.size())) {
+            used.add(steps.get(table, idOf(key)).quiet().found());
+        }
+        Columns row = idOf(keys.get(0)).and("digest", digest).and("results", Expression.Context.RESULTS);
+        used.add(put(steps, table, row).found());
+        steps.when(new Condition.Any(used), () -> steps.abort(EXISTS));
         return steps;
     }
 
@@ -143,16 +180,21 @@ final class RequestRecord {
     /** @param otherwise what to write into the table if there is no record, or null for nothing */
     CompletableFuture<Optional<Found>> find(Twinlog db, String table, @Nullable Columns otherwise) {
         Steps steps = new Steps();
-        RowStep inMemory = steps.get(IN_MEMORY, id);
-        RowStep onDisk = steps.get(ON_DISK, id);
+        List<RowStep> places = new ArrayList<>();
+        for (String spelling : spellings) {
+            places.add(steps.get(IN_MEMORY, idOf(Terms.value(spelling))));
+            places.add(steps.get(ON_DISK, idOf(Terms.value(spelling))));
+        }
         if (otherwise != null) {
             steps.when(
-                    Terms.all(inMemory.missing(), onDisk.missing()),
-                    () -> put(steps, table, id.and("digest", digest).and(otherwise)));
+                    new Condition.All(places.stream().map(RowStep::missing).toList()),
+                    () -> put(steps, table, id().and("digest", digest).and(otherwise)));
         }
         return db.runAsync(steps)
-                .thenApply(
-                        read -> read.row(inMemory).or(() -> read.row(onDisk)).map(row -> new Found(row, read.epoch())));
+                .thenApply(read -> places.stream()
+                        .flatMap(place -> read.row(place).stream())
+                        .findFirst()
+                        .map(row -> new Found(row, read.epoch())));
     }
 
     /** Throws if the key was used for another request, or the error that is remembered. */
@@ -180,7 +222,7 @@ final class RequestRecord {
             throw TwinlogException.of(
                     ErrorCode.UNKNOWN_OUTCOME,
                     "this request has committed before, at version " + version
-                            + ", but its results come from a table that has been dropped or that this credential may not read");
+                            + ", but its results come from a table that has been dropped or changed, or that this credential may not read");
         }
         ByteSink results = new ByteSink();
         steps.forEach(step -> Results.write(results, step));
@@ -193,21 +235,15 @@ final class RequestRecord {
         return with("error", error.code().name()).and("answer", error.detail());
     }
 
-    /** What a note sets, to keep these {@linkplain KeptResults#tablesOf tables} with the results. */
-    static Columns appending(byte[] tables) {
-        return with(
-                "results", new Expression.Concat(new Expression.ColumnOf(0, "results"), Terms.value(Value.of(tables))));
-    }
-
     CompletableFuture<Result> note(Twinlog db, String table, Columns content) {
         Steps steps = new Steps();
-        steps.update(table, id.and(content)).expect(with("digest", digest)).quiet();
+        steps.update(table, id().and(content)).expect(with("digest", digest)).quiet();
         return db.runAsync(steps);
     }
 
     CompletableFuture<Result> erase(Twinlog db, String table) {
         Steps steps = new Steps();
-        steps.delete(table, id).quiet();
+        steps.delete(table, id()).quiet();
         return db.runAsync(steps);
     }
 }

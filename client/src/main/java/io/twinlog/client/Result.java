@@ -6,6 +6,7 @@ import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.Fingerprint;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Results;
+import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.StepResult;
 import io.twinlog.protocol.StoredRow;
 import io.twinlog.protocol.Table;
@@ -124,6 +125,10 @@ public final class Result {
     /** The same as the node that answered had it, which is what gave a page its order. */
     public Table tableAsServed(int id) {
         return names.tableAsServed(id);
+    }
+
+    Schema schemaAsServed() {
+        return names.schemaAsServed();
     }
 
     /** Throws a {@link TwinlogException} if one of {@link #steps} is a page that does not belong with the earlier ones. */

@@ -49,7 +49,7 @@ final class SchemaGuard {
         return new SchemaGuard(other, tableName, epoch, test);
     }
 
-    /** For a program that has run under locks, and has yet to commit. */
+    /** For a program that has only read, or has run under locks and has yet to commit. */
     Result check(Result result, Schema newest) {
         if (epoch != 0 && result.epoch() != epoch) {
             throw TwinlogException.of(
@@ -60,18 +60,6 @@ final class SchemaGuard {
             test.accept(newest);
             return result;
         });
-    }
-
-    void run(Calls calls, Arguments arguments, Callback callback) {
-        var unused = run(calls, arguments)
-                .whenComplete((result, error) -> calls.driver().execute(() -> {
-                    try {
-                        callback.onAnswer(
-                                result, error == null ? null : (TwinlogException) TwinlogException.unwrap(error));
-                    } catch (Throwable mistake) {
-                        Calls.report(mistake);
-                    }
-                }));
     }
 
     CompletableFuture<Result> run(Calls calls, Arguments arguments) {

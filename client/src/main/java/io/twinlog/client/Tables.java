@@ -11,6 +11,7 @@ import io.twinlog.protocol.Table;
 import io.twinlog.protocol.TableChange;
 import io.twinlog.protocol.TableDefinition;
 import io.twinlog.protocol.Version;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -58,6 +59,19 @@ public final class Tables {
 
     public CompletableFuture<Version> changeAsync(String table, TableChange change) {
         return change(new Command.ChangeTable(table, change));
+    }
+
+    /** The table that had this name at a recent version, with its columns as they were. Empty if no node can tell. */
+    public CompletableFuture<Optional<Table>> asOfAsync(String table, Version version) {
+        CompletableFuture<Optional<Table>> found = calls.promise();
+        Command.ReadPastTables read = new Command.ReadPastTables(version, List.of(), List.of(table));
+        Calls.check(read);
+        LateNames.ask(
+                calls,
+                calls.terms().deadline(),
+                read,
+                tables -> found.complete(tables.flatMap(known -> known.find(table))));
+        return found;
     }
 
     public Version drop(String table) {

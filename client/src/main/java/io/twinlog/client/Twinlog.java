@@ -66,8 +66,8 @@ public final class Twinlog implements AutoCloseable {
     }
 
     /**
-     * A view whose writes are not sent, nor sent again after a failover, once the condition, or one of this view's, is false. It is asked on the
-     * event thread, and one that throws counts as false. A call that was never sent fails as not applied, and any other with an unknown outcome.
+     * A view whose writes are not sent, nor run after a failover, once the condition, or one of this view's, is false. It is asked on the
+     * event thread, and one that throws counts as false. A call that had committed gets its answer, and any other fails as not applied.
      */
     public Twinlog onlyWhile(BooleanSupplier wanted) {
         return new Twinlog(calls.onlyWhile(wanted));
@@ -120,7 +120,7 @@ public final class Twinlog implements AutoCloseable {
         if (program.guard == null) {
             calls.submit(command(program, arguments), program.statement, program.mayWrite(), calls.terms(), callback);
         } else {
-            program.guard.run(calls, arguments.copy(), callback);
+            calls.passOn(runAsync(program, arguments), callback);
         }
     }
 
@@ -252,6 +252,11 @@ public final class Twinlog implements AutoCloseable {
     /** The addresses of the cluster's seats, as last heard. */
     public List<String> seats() {
         return calls.core().seats();
+    }
+
+    /** The highest version of the protocol that every node speaks, as last heard. Zero until a node has answered. */
+    public int protocolVersion() {
+        return calls.client().catalog.protocolVersion();
     }
 
     /** An operator's request, such as {@code status}, to one node. The argument and the result are JSON. */

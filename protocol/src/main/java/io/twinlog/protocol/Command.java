@@ -81,10 +81,11 @@ public sealed interface Command {
     record Watch(String table, List<Value> prefix, @Nullable Version after) implements Local {}
 
     /**
-     * From version 4. The result is a {@link Schema} of these tables alone, with the names that their columns had at a recent
-     * version. {@link ErrorCode#UNAVAILABLE} means that this node does not know them, although another may.
+     * From version 4. The result is a {@link Schema} of the tables of these ids and names alone, with the names that their columns had at a recent
+     * version. {@link ErrorCode#UNAVAILABLE} means that this node does not know them, although another may. A name stands for
+     * the table that a watch after that version would get, and for that the node tells as much as it knows.
      */
-    record ReadPastTables(Version at, List<Integer> tableIds) implements Local {}
+    record ReadPastTables(Version at, List<Integer> tableIds, List<String> names) implements Local {}
 
     /** An operator's request to this node, such as {@code status}. The argument and the result are JSON. */
     record Admin(String action, String argument) implements Local {}

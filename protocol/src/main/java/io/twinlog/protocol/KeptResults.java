@@ -1,17 +1,19 @@
 package io.twinlog.protocol;
 
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
-import java.util.function.IntFunction;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
+import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The column {@code results} of a keyed request's record: a version, and then {@link Results}. The client that ran the request appends
- * the tables as they were then, each as a tally of a step that no program has.
+ * The column {@code results} of a keyed request's record: a version, and then {@link Results}. The tables of their rows follow as they
+ * were then, each as a tally of a step that no program has. One that does not fit has only a checksum of its names, as the tally's count.
  *
  * @param steps null if they are withheld
  */
@@ -30,28 +32,38 @@ public record KeptResults(Version version, @Nullable List<StepResult> steps, Lis
         List<StepResult> steps = new ArrayList<>();
         List<Table> tables = new ArrayList<>();
         for (StepResult step : Results.read(results)) {
-            if (step.step() == TABLE_STEP && step instanceof StepResult.Tally tally && tally.last() != null) {
-                tables.add(Table.read(new ByteSource(tally.last())));
-            } else {
+            if (step.step() != TABLE_STEP) {
                 steps.add(step);
+            } else if (step instanceof StepResult.Tally tally && tally.last() != null) {
+                tables.add(Table.read(new ByteSource(tally.last())));
             }
         }
         return new KeptResults(version, steps, tables);
     }
 
     /** What to append to these results, so that their columns keep the names of their time. */
-    public static byte[] tablesOf(List<StepResult> steps, IntFunction<Table> tables) {
-        ByteSink out = new ByteSink();
-        steps.stream()
-                .filter(step -> step instanceof StepResult.Rows || showsRows(step))
-                .mapToInt(KeptResults::tableIdOf)
+    public static byte[] tablesOf(byte[] results, Schema schema) {
+        List<Table> tables = Results.read(results).stream()
+                .filter(KeptResults::hasColumns)
+                .map(KeptResults::tableIdOf)
                 .distinct()
-                .forEach(id -> {
-                    ByteSink table = new ByteSink();
-                    tables.apply(id).write(table);
-                    Results.writeTally(out, TABLE_STEP, id, 0, table.toByteArray());
-                });
+                .flatMap(id -> Stream.ofNullable(schema.withId(id)))
+                .toList();
+        ByteSink out = new ByteSink();
+        for (Table table : Schema.ofOnly(tables).withoutRowData().tables()) {
+            if (results.length + out.size() + table.encodedBytes() <= Limits.KEPT_RESULT_BYTES) {
+                ByteSink definition = new ByteSink(table.encodedBytes());
+                table.write(definition);
+                Results.writeTally(out, TABLE_STEP, table.id(), 0, definition.toByteArray());
+            } else {
+                Results.writeTally(out, TABLE_STEP, table.id(), checksumOfNames(table), null);
+            }
+        }
         return out.toByteArray();
+    }
+
+    private static boolean hasColumns(StepResult step) {
+        return step instanceof StepResult.Rows || showsRows(step);
     }
 
     /**
@@ -68,6 +80,8 @@ public record KeptResults(Version version, @Nullable List<StepResult> steps, Lis
                 Table table = step.step() == TABLE_STEP ? null : schema.withId(tableIdOf(step));
                 if (table == null ? step.step() != TABLE_STEP && showsRows(step) : !mayRead.test(table.name())) {
                     return withheld(kept);
+                } else if (hasLostItsNames(step, schema)) {
+                    return withheld(kept);
                 }
                 Results.write(out, table == null ? step : withoutDropped(step, table));
             }
@@ -76,6 +90,22 @@ public record KeptResults(Version version, @Nullable List<StepResult> steps, Lis
             // They are withheld already, or their owner has written something else there.
             return withheld(kept);
         }
+    }
+
+    private static boolean hasLostItsNames(StepResult step, Schema schema) {
+        Table now = step.step() == TABLE_STEP ? schema.withId(tableIdOf(step)) : null;
+        return now != null
+                && step instanceof StepResult.Tally then
+                && then.last() == null
+                && then.count() != checksumOfNames(now);
+    }
+
+    private static long checksumOfNames(Table table) {
+        CRC32 sum = new CRC32();
+        for (int slot = 0; slot < table.slotCount(); slot++) {
+            sum.update((table.columnAt(slot).name() + ",").getBytes(StandardCharsets.UTF_8));
+        }
+        return sum.getValue();
     }
 
     private static byte[] withheld(byte[] kept) {
@@ -115,11 +145,10 @@ public record KeptResults(Version version, @Nullable List<StepResult> steps, Lis
 
     /** The schema by which to name the rows: each table as it was then, less the columns that have been dropped since. */
     public Schema namesUnder(Schema now) {
-        List<Table> named = tables.stream()
-                .map(table -> lessDropped(table, Objects.requireNonNullElse(now.withId(table.id()), table)))
-                .sorted(Comparator.comparingInt(Table::id))
-                .toList();
-        return named.isEmpty() ? now : new Schema(now.revision(), now.nextId(), named);
+        Map<Integer, Table> named = new TreeMap<>();
+        now.tables().forEach(table -> named.put(table.id(), table));
+        tables.forEach(table -> named.put(table.id(), lessDropped(table, named.getOrDefault(table.id(), table))));
+        return new Schema(now.revision(), now.nextId(), List.copyOf(named.values()));
     }
 
     /** A table as it was, without the columns that it has lost since, whose values are blank wherever they leave a node. */

@@ -171,13 +171,13 @@ public final class Table {
         return order;
     }
 
-    /** Gives names to the columns that a count's page ended at. */
+    /** Gives names to the columns that a count's page ended at. If its index is gone, only those of the key are left. */
     public Map<String, Value> positionOf(@Nullable String index, byte[] last) {
-        List<String> order = orderOf(index);
-        List<Value> values = Keys.decode(last);
-        if (order.size() != values.size()) {
-            throw ErrorCode.NO_SUCH_INDEX.failure("the index " + index + " was replaced while it was being counted");
-        }
+        List<Value> all = Keys.decode(last);
+        boolean hasIndex =
+                index != null && index(index).isPresent() && orderOf(index).size() == all.size();
+        List<String> order = orderOf(hasIndex ? index : null);
+        List<Value> values = all.subList(all.size() - order.size(), all.size());
         Map<String, Value> position = new LinkedHashMap<>();
         for (int column = 0; column < order.size(); column++) {
             position.put(order.get(column), values.get(column));

@@ -55,6 +55,9 @@ public abstract class Call extends Flight {
     /** Whether it has been sent again, so that its answer may be that of an earlier lock manager. */
     boolean resent;
 
+    /** Whether it was last sent only to learn its outcome, since its caller no longer wants it to run. */
+    boolean isOnlyAskedAbout;
+
     Reply.@Nullable Failed lastRefusal;
     /**
      * Its place in the queue for the lock manager, where the lowest goes first. It is zero until the call has joined.

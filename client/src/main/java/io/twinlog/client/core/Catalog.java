@@ -96,6 +96,10 @@ public final class Catalog {
             return last;
         }
 
+        public Schema schemaAsServed() {
+            return served;
+        }
+
         /** Whether the schema changed while the answer was lost. */
         public boolean isInDoubt() {
             return first.revision() != last.revision();

@@ -116,6 +116,7 @@ final class Session {
         call.sequence = sequences.getAsLong();
         call.sendOn(manager, call.runBy());
         call.firstSent = known;
+        call.isOnlyAskedAbout = false;
         call.sentUnder = catalog.newest();
         // A renewal overtakes the queue, so it has no place in the window.
         if (!call.isRenewal()) {
@@ -132,11 +133,14 @@ final class Session {
             window.restart(timing.recent());
         }
         known = new Request.FirstSent(attached.session(), attached.diskPosition());
-        takeInFlight(call -> !call.wanted.getAsBoolean()).forEach(call -> call.abandon(true, UNWANTED));
+        takeInFlight(call -> !call.hasEffect && !call.wanted.getAsBoolean())
+                .forEach(call -> call.abandon(true, UNWANTED));
         List<Call> harmless = takeInFlight(call -> !call.hasEffect);
         inFlight.matching(call -> true).forEach(call -> {
             call.resent = true;
-            call.sendOn(manager, call.runBy());
+            call.isOnlyAskedAbout = !call.wanted.getAsBoolean();
+            // A call with no time left cannot run, but is still answered from its record.
+            call.sendOn(manager, call.isOnlyAskedAbout ? timing.recent() : call.runBy());
         });
         for (Call call : harmless) {
             call.firstSent = null;
@@ -194,6 +198,8 @@ final class Session {
             call.firstSent = null;
             if (failed.code() == ErrorCode.ERASED && call.commitsOnlyOnDisk(catalog.newest())) {
                 unsent.add(call);
+            } else if (failed.code() == ErrorCode.TIMED_OUT && call.isOnlyAskedAbout) {
+                call.abandon(false, UNWANTED);
             } else {
                 onRefused.accept(call, failed);
             }

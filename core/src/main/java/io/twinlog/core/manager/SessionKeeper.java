@@ -13,9 +13,7 @@ import io.twinlog.protocol.Request;
 import io.twinlog.protocol.Version;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 
@@ -26,10 +24,6 @@ public final class SessionKeeper {
     private static final int CONFIRM_EXCEPTIONS = 4_096;
     private static final int EXCEPTIONS_WHEN_SHORT = 16;
     private static final long SWEEP_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
-    /** When room is short, a client with no connection keeps its record only this long. It is enough to reconnect. */
-    private static final long HURRIED_NANOS = TimeUnit.SECONDS.toNanos(2);
-
-    private static final int HURRIED_AT_ONCE = 1_000;
 
     private final EngineContext context;
     private final long registration;
@@ -38,9 +32,6 @@ public final class SessionKeeper {
     private final Map<Long, Client> clients = new LinkedHashMap<>();
     private final DiskCommits diskCommits;
     private final Room room;
-
-    /** The clients with no connection and since when, the longest gone first. */
-    private final SequencedMap<Client, Long> unboundSince = new LinkedHashMap<>();
 
     /** The latest confirmation of each client that came while the log was full. */
     private final Map<Long, Request.Confirm> unlogged = new LinkedHashMap<>();
@@ -60,7 +51,6 @@ public final class SessionKeeper {
         context.memory().outcomes().clientIds().forEach(id -> clients.put(id, new Client(id)));
         this.silences = new Silences(new Notes(context, sequencer, Notes.Topic.SESSION_SILENCE), clients.keySet());
         this.startNanos = context.clock().nowNanos();
-        clients.values().forEach(client -> unboundSince.put(client, startNanos));
     }
 
     /**
@@ -94,7 +84,6 @@ public final class SessionKeeper {
         client.heard = true;
         client.link = link;
         link.client = client;
-        unboundSince.remove(client);
         silences.heard(client.id);
         MemoryEntry.openSession(sequencer.entry(), client.id, principal);
         sequencer.takePosition(shut);
@@ -127,9 +116,7 @@ public final class SessionKeeper {
     public void unbind(Link link) {
         Client client = link.client;
         if (client != null) {
-
             separate(client, link);
-            unboundSince.put(client, context.clock().nowNanos());
         }
     }
 
@@ -154,7 +141,6 @@ public final class SessionKeeper {
         }
         clients.remove(client.id);
         unlogged.remove(client.id);
-        unboundSince.remove(client);
         diskCommits.forget(client.id);
         silences.ended(client.id);
         MemoryEntry.closeSession(sequencer.entry(), client.id);
@@ -206,34 +192,9 @@ public final class SessionKeeper {
                     .filter(client -> isSilent(client, nowNanos))
                     .toList()
                     .forEach(this::close);
-            dropTheLongGone(nowNanos);
         }
         silences.poll(nowNanos - startNanos);
         return silences.hasWork() ? 0 : nextSweepNanos - nowNanos;
-    }
-
-    /** Clients that have died must not keep the room that live ones need. One that does come back is told "unknown". */
-    private void dropTheLongGone(long nowNanos) {
-        boolean crowded = clients.size() > MAX_SESSIONS / 2;
-        if (!crowded && !room.isShortOfOutcomes()) {
-            return;
-        }
-        List<Client> gone = unboundSince.entrySet().stream()
-                .takeWhile(since -> nowNanos - since.getValue() >= HURRIED_NANOS)
-                .map(Map.Entry::getKey)
-                .filter(client -> crowded || holdsOutcomes(client))
-                .limit(HURRIED_AT_ONCE)
-                .toList();
-        if (!gone.isEmpty()) {
-            LOG.debug("Dropping the sessions of clients that are gone, for lack of room");
-            gone.forEach(this::close);
-        }
-        nextSweepNanos = gone.size() == HURRIED_AT_ONCE ? nowNanos + SWEEP_PERIOD_NANOS / 50 : nextSweepNanos;
-    }
-
-    private boolean holdsOutcomes(Client client) {
-        ClientRecord record = context.memory().outcomes().session(client.id);
-        return record != null && record.unconfirmedBytes() > 0;
     }
 
     /** Returns true if the session is over. */

@@ -6,12 +6,9 @@ import io.twinlog.protocol.program.Program;
 /** What one session may do. Each check throws a {@link io.twinlog.protocol.Failure} for what is not allowed. */
 public interface Access {
     /** Allows everything, for a node that asks for no credentials. */
-    Access OPEN = new Access() {
-        @Override
-        public String principal() {
-            return "";
-        }
+    Access OPEN = new Unchecked("");
 
+    record Unchecked(String principal) implements Access {
         @Override
         public boolean isAdmin() {
             return true;
@@ -30,7 +27,7 @@ public interface Access {
 
         @Override
         public void close() {}
-    };
+    }
 
     /** Who authenticated, or empty when no credentials are needed. Clients' records and leases belong to it. */
     String principal();

@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The definitions that tables had until a column was renamed or dropped, or the table was. Rows hold no names, so a change or an
+ * The definitions that tables had until a column was renamed or dropped, or an index or the table was dropped. Rows hold no names, so a change or an
  * answer from before then needs its definition to be read. The oldest are forgotten first. Only the loop may use it.
  */
 public final class PastTables {
@@ -57,8 +57,10 @@ public final class PastTables {
 
     private static boolean keepsNames(Table table, Table later) {
         return table.equals(later)
-                || IntStream.range(0, table.slotCount())
-                        .allMatch(slot -> table.columnAt(slot).equals(later.columnAt(slot)));
+                || (IntStream.range(0, table.slotCount())
+                                .allMatch(slot -> table.columnAt(slot).equals(later.columnAt(slot)))
+                        && table.indexes().stream()
+                                .allMatch(index -> later.indexes().stream().anyMatch(kept -> kept.id() == index.id())));
     }
 
     /** Forgets the changes after this position, which were never committed. */

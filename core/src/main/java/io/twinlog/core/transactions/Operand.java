@@ -3,11 +3,13 @@ package io.twinlog.core.transactions;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
+import io.twinlog.protocol.KeptResults;
 import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Values;
 import io.twinlog.protocol.Version;
 import io.twinlog.protocol.program.Expression;
+import java.util.Arrays;
 
 /** A compiled {@link io.twinlog.protocol.program.Expression}. */
 sealed interface Operand {
@@ -88,8 +90,16 @@ sealed interface Operand {
                 Failure.checkLimit(results.size(), Limits.KEPT_RESULT_BYTES, "bytes of results to keep for a retry");
                 Version earlier =
                         new Version(frame.state().epoch(), frame.state().position());
-                frame.memory.writeByte(Values.BYTES).writeVarLong((long) Version.BYTES + results.size());
-                frame.memory.writeRaw(earlier.toBytes()).writeRaw(results.array(), 0, results.size());
+                byte[] tables = KeptResults.tablesOf(
+                        Arrays.copyOf(results.array(), results.size()),
+                        frame.state().schema());
+                frame.memory
+                        .writeByte(Values.BYTES)
+                        .writeVarLong((long) Version.BYTES + results.size() + tables.length);
+                frame.memory
+                        .writeRaw(earlier.toBytes())
+                        .writeRaw(results.array(), 0, results.size())
+                        .writeRaw(tables);
             }
             return frame.checked(offset);
         }

@@ -14,6 +14,8 @@ public final class Room {
     /** What a client's record keeps for an outcome beside its result. */
     private static final int OUTCOME_BYTES = 20;
 
+    private static final int SPARE_OUTCOME_PARTS = 32;
+
     // Rows may pass their limit by a little, since a refused transaction can leave a part of an index split.
     private static final int OVERSHOOT_DIVISOR = 128;
     private static final long LEAST_OVERSHOOT_BYTES = 32 << 10;
@@ -35,6 +37,7 @@ public final class Room {
     private volatile long tableBytes;
     private final long outcomeBytes;
     private final AtomicLong reservedBytes = new AtomicLong();
+    private final RecordReserve recordReserve = new RecordReserve();
 
     public Room(MemoryState memory, long tableBytes, long outcomeBytes) {
         this.memory = memory;
@@ -54,7 +57,7 @@ public final class Room {
         reservedBytes.addAndGet(bytes);
     }
 
-    /** Whether the records of clients that are gone should be dropped before their time. */
+    /** Whether unconfirmed results take over half of their room. */
     public boolean isShortOfOutcomes() {
         return memory.outcomes().unconfirmedBytes() > outcomeBytes / 2;
     }
@@ -69,7 +72,8 @@ public final class Room {
             throw ErrorCode.MEMORY_FULL.failure(
                     "the memory tables are at their limit of " + tableBytes + " bytes; deletes still work");
         }
-        if (workspace.keyRecords.growthBytes() > 0 && lacksRoomForRecord(workspace)) {
+        if (workspace.keyRecords.growthBytes() > 0
+                && lacksRoomForRecord(workspace, client == null ? "" : client.principal())) {
             throw TOO_MANY_RECORDS;
         }
         if (client != null && workspace.hasWritten() && !hasRoomForOutcome(client, resultBytes)) {
@@ -100,7 +104,7 @@ public final class Room {
      * Records take at most half of the room that other rows leave, and large ones a third, so that neither shuts the rest out. They may
      * pass the limit by a little, so a keyed delete works when the tables are full.
      */
-    private boolean lacksRoomForRecord(WritingWorkspace workspace) {
+    private boolean lacksRoomForRecord(WritingWorkspace workspace, String caller) {
         SharedStore store = memory.tables().store();
         KeyRecords records = workspace.keyRecords;
         long growth = workspace.growthBytes();
@@ -109,17 +113,29 @@ public final class Room {
         // Otherwise a queue whose jobs are taken by keyed deletes would turn all the room into records.
         boolean makesRoom = free < beyond && growth < records.growthBytes() && growth <= SMALL_RECORD_BYTES;
         long share = Math.max(beyond, free) / (records.growthBytes() <= SMALL_RECORD_BYTES ? 1 : 2);
-        return (growth > 0 && (free < -beyond || isOvershot(store, tableBytes)))
-                || (records.growthBytes() > VERSION_NOTE_BYTES
-                        && !makesRoom
-                        && records.usedBytes() + records.growthBytes() > share);
+        if (growth > 0 && (free < -beyond || isOvershot(store, tableBytes))) {
+            return true;
+        }
+        long left = share - records.usedBytes() - records.growthBytes();
+        return records.growthBytes() > VERSION_NOTE_BYTES
+                && !makesRoom
+                && !recordReserve.take(
+                        caller,
+                        records.growthBytes(),
+                        left,
+                        share,
+                        memory.expiryClock().nowMillis());
     }
 
-    /** The client's own figure is read only when it can matter, since the loop keeps changing it. */
+    /**
+     * A dead client's results stay for minutes, so there is as much room again, which is handed out in small parts. The client's own
+     * figure is read only when it can matter, since the loop keeps changing it.
+     */
     private boolean hasRoomForOutcome(ClientRecord client, int resultBytes) {
         long total = memory.outcomes().unconfirmedBytes();
         long bytes = (long) OUTCOME_BYTES + resultBytes;
         return total + bytes <= outcomeBytes / 2
+                || client.unconfirmedBytes() + bytes <= (2 * outcomeBytes - total) / SPARE_OUTCOME_PARTS
                 || (total <= 2 * outcomeBytes && Pool.admits(client.unconfirmedBytes(), bytes, total, outcomeBytes));
     }
 }

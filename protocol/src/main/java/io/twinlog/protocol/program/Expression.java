@@ -42,7 +42,7 @@ public sealed interface Expression {
     enum Context implements Expression {
         /** The name of the caller's credential, as a string. */
         CALLER,
-        /** As bytes: a version that is earlier than this transaction's, and then the results of the steps so far. */
+        /** As bytes: a version that is earlier than this transaction's, and then the results so far: see {@link io.twinlog.protocol.KeptResults}. */
         RESULTS,
         /** As an int64: a position before this transaction's, and no lower than any that was answered before it ran. */
         POSITION

@@ -102,7 +102,8 @@ public final class RequestDecoder {
                         in.readList(ProgramDecoder::literal),
                         in.readBoolean() ? Version.read(in) : null);
             case Tags.READ_PAST_TABLES ->
-                new Command.ReadPastTables(Version.read(in), in.readList(ByteSource::readVarInt));
+                new Command.ReadPastTables(
+                        Version.read(in), in.readList(ByteSource::readVarInt), in.readList(ByteSource::readString));
             case Tags.ADMIN -> new Command.Admin(in.readString(), in.readString());
             default -> throw new MalformedException("no command has the tag " + tag);
         };

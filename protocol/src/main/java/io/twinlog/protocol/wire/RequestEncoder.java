@@ -120,6 +120,7 @@ public final class RequestEncoder {
         } else if (command instanceof Command.ReadPastTables past) {
             past.at().write(out);
             out.writeList(past.tableIds(), (id, to) -> to.writeVarLong(id));
+            out.writeList(past.names(), (name, to) -> to.writeString(name));
             return Tags.READ_PAST_TABLES;
         } else if (command instanceof Command.Admin admin) {
             out.writeString(admin.action()).writeString(admin.argument());

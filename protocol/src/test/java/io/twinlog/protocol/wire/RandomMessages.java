@@ -75,7 +75,7 @@ final class RandomMessages {
             case 11 ->
                 random.nextBoolean()
                         ? new Command.Admin(text(), text())
-                        : new Command.ReadPastTables(version(), some(this::count));
+                        : new Command.ReadPastTables(version(), some(this::count), some(this::text));
             default -> new Command.Run(reference(), values());
         };
     }

@@ -44,8 +44,18 @@ record HttpCall(List<String> variables, Map<String, List<String>> query, Content
                 .writeString(head.method() + " " + head.uri())
                 .writeRaw(content.body)
                 .toByteArray();
-        String key = unquoted(keys.getFirst());
-        return client -> client.keyed(key, request);
+        // A node of 0.4.0 knows a key only as it came, so it is filed that way.
+        String given = keys.getFirst();
+        String key = unquoted(given);
+        String other = key.equals(given) ? quoted(key) : key;
+        // Without its outer quotes, a key that has quotes of its own would be another key.
+        return QUOTED.matcher(key).matches()
+                ? client -> client.keyed(key, request).spelled(given, given)
+                : client -> client.keyed(key, request).spelled(given, other);
+    }
+
+    private static String quoted(String key) {
+        return '"' + key.replace("\\", "\\\\").replace("\"", "\\\"") + '"';
     }
 
     /** The header may be a string of RFC 8941, in which a backslash escapes a quote or another backslash. */

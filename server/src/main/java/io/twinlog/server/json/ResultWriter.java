@@ -25,6 +25,7 @@ public final class ResultWriter {
     private final List<StepResult> results;
     private final IntFunction<Table> tablesById;
     private final IntFunction<Table> servedTables;
+    private final int protocolVersion;
     private int nextStep;
     private int nextResult;
 
@@ -33,7 +34,9 @@ public final class ResultWriter {
             Version version,
             List<StepResult> results,
             IntFunction<Table> tablesById,
-            IntFunction<Table> servedTables) {
+            IntFunction<Table> servedTables,
+            int protocolVersion) {
+        this.protocolVersion = protocolVersion;
         this.servedTables = servedTables;
         this.out = out;
         this.version = version;
@@ -47,10 +50,11 @@ public final class ResultWriter {
             Version version,
             List<StepResult> results,
             IntFunction<Table> tablesById,
-            IntFunction<Table> servedTables) {
+            IntFunction<Table> servedTables,
+            int protocolVersion) {
         return answer(
                 version,
-                out -> new ResultWriter(out, version, results, tablesById, servedTables)
+                out -> new ResultWriter(out, version, results, tablesById, servedTables, protocolVersion)
                         .writeSteps("results", program.steps()));
     }
 
@@ -140,7 +144,7 @@ public final class ResultWriter {
                 out.writeFieldName(column.getKey());
                 ValueJson.write(column.getValue(), out);
             }
-            out.writeStringField(PageMark.FIELD, PageMark.write(Scan.Origin.of(table, scan.index(), version.epoch())));
+            writeMark(table, scan);
             out.writeEndObject();
         }
     }
@@ -163,8 +167,13 @@ public final class ResultWriter {
             order.addAll(served.definition().key());
             out.writeObjectFieldStart("next");
             ValueJson.writeFields(served, order, page.rows().getLast().columns(), out);
-            out.writeStringField(PageMark.FIELD, PageMark.write(Scan.Origin.of(served, scan.index(), version.epoch())));
+            writeMark(served, scan);
             out.writeEndObject();
         }
+    }
+
+    private void writeMark(Table served, Step.Scan scan) throws IOException {
+        Scan.Origin origin = Scan.Origin.of(served, scan.index(), version.epoch());
+        out.writeStringField(PageMark.FIELD, PageMark.write(origin, protocolVersion));
     }
 }

@@ -30,12 +30,17 @@ public final class Transactions {
     private static final int ROW_BYTES = 64;
 
     /** A transaction that has committed. It writes itself as the answer of {@code POST /v1/tx}. */
-    public record Answered(Prepared prepared, Result result) {
+    public record Answered(Prepared prepared, Result result, int protocolVersion) {
         /** It keeps nothing of the request but its outline, since a slow reader may hold it for long. */
         public Json.Output json() {
             Result bare = result.withoutProgram();
             return ResultWriter.transaction(
-                    Outline.of(prepared.program()), result.version(), result.steps(), bare::table, bare::tableAsServed);
+                    Outline.of(prepared.program()),
+                    result.version(),
+                    result.steps(),
+                    bare::table,
+                    bare::tableAsServed,
+                    protocolVersion);
         }
 
         /** About what it takes to keep its JSON until that has been written: the outline, and the results as they came and decoded. */
@@ -154,7 +159,8 @@ public final class Transactions {
             }
             return keyed.apply(timed(terms))
                     .recallAsync(failure)
-                    .thenApply(first -> new Answered(Prepared.once(Outline.of(request.field("steps"))), first));
+                    .thenApply(first -> new Answered(
+                            Prepared.once(Outline.of(request.field("steps"))), first, client.protocolVersion()));
         }
 
         private CompletableFuture<Answered> again() {
@@ -173,7 +179,7 @@ public final class Transactions {
                 case LOCAL -> view.reads().runAsync(program, request.arguments());
                 case STALE -> view.staleReads().runAsync(program, request.arguments());
             };
-            return result.thenApply(done -> new Answered(program, checkPages(request, done)))
+            return result.thenApply(done -> new Answered(program, checkPages(request, done), client.protocolVersion()))
                     .exceptionallyCompose(error -> retryIfMistyped(error, terms, typedByRevision));
         }
 

@@ -8,12 +8,15 @@ import io.twinlog.client.Watch;
 import io.twinlog.client.WatchEvent;
 import io.twinlog.protocol.DeleteCause;
 import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Failure;
+import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.Table;
 import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Version;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -67,9 +70,21 @@ public final class WatchLines implements AutoCloseable {
                 ? CompletableFuture.completedFuture(List.of())
                 : client.tables()
                         .schemaAsync()
-                        .thenApply(schema -> ValueJson.readKeyPrefix(prefix, schema.table(table)));
+                        .thenCompose(now -> (after == null
+                                        ? CompletableFuture.completedFuture(Optional.<Table>empty())
+                                        : client.tables().asOfAsync(table, after))
+                                .thenApply(then -> readPrefix(prefix, table, then, now)));
         return key.thenCompose(values -> client.watchAsync(table, values, after, handOver::accept))
                 .thenApply(watch -> new WatchLines(watch, handOver, after == null));
+    }
+
+    /** A reader that resumes names the key as it was. One that has only now begun may know no other names than today's. */
+    private static List<Value> readPrefix(Input prefix, String table, Optional<Table> then, Schema now) {
+        try {
+            return ValueJson.readKeyPrefix(prefix, then.orElseGet(() -> now.table(table)));
+        } catch (Failure misfit) {
+            return ValueJson.readKeyPrefix(prefix, now.find(table).orElseThrow(() -> misfit));
+        }
     }
 
     /** For a reader that has no other node to turn to. While the cluster is out of reach there are no lines at all. */

@@ -10,6 +10,7 @@ import io.twinlog.protocol.StoredRow;
 import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Values;
 import io.twinlog.protocol.Version;
+import io.twinlog.protocol.wire.Wire;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -32,7 +33,8 @@ class ResultWriterTest {
                 new Version(3, 9),
                 results,
                 _ -> Samples.TABLE,
-                _ -> Samples.TABLE));
+                _ -> Samples.TABLE,
+                Wire.HIGHEST_VERSION));
 
         assertThat(Json.parse(written).node())
                 .isEqualTo(Json.parse("""

@@ -1,6 +1,6 @@
 package io.twinlog.simulation;
 
-import io.twinlog.core.port.Authenticator;
+import io.twinlog.core.port.Access;
 import io.twinlog.core.port.Outlet;
 import io.twinlog.core.worker.Session;
 import io.twinlog.core.worker.Worker;
@@ -26,6 +26,9 @@ import org.slf4j.LoggerFactory;
 
 /** The node's end of a client's connection. */
 final class AcceptedClient implements Outlet, Socket.Reader {
+    /** A token that begins like this is its caller's name. */
+    private static final String NAMED = "caller ";
+
     private static final Logger LOG = LoggerFactory.getLogger(AcceptedClient.class);
 
     /** Far less than a real socket holds, so that a short stall is enough to congest it. */
@@ -50,7 +53,8 @@ final class AcceptedClient implements Outlet, Socket.Reader {
         this.observers = List.copyOf(observers);
         this.task = task;
         this.socket = socket;
-        this.session = worker.open(this, Authenticator.OPEN);
+        this.session =
+                worker.open(this, (token, _) -> token.startsWith(NAMED) ? new Access.Unchecked(token) : Access.OPEN);
         socket.read(this);
     }
 

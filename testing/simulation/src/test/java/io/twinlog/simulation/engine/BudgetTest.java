@@ -8,7 +8,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twinlog.client.Arguments;
 import io.twinlog.client.Result;
 import io.twinlog.client.Steps;
+import io.twinlog.client.Twinlog;
 import io.twinlog.protocol.Command;
+import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Request;
 import io.twinlog.simulation.SimulatedNode;
@@ -219,7 +221,7 @@ class BudgetTest extends EngineScenario {
     }
 
     @Test
-    void theRecordsOfDeadClientsMakeWayForALiveOneWithinSeconds() {
+    void theRecordsOfDeadClientsHoldUpOnlyLargeResultsAndOnlyUntilTheirSessionsEnd() {
         run(steps -> steps.put(MEMORY, id("large").and("data", MEBIBYTE)));
         Steps swap = steps(steps -> steps.put(MEMORY, id("large").and("data", MEBIBYTE)));
         Reply last = null;
@@ -229,8 +231,28 @@ class BudgetTest extends EngineScenario {
             doomed.hangUp();
         }
 
-        await(increment(connectWithoutRetries(), "a", MEMORY));
+        Twinlog live = connectWithoutRetries();
+        await(increment(live, "a", MEMORY));
+        assertFails(live.runAsync(swap), ErrorCode.OVERLOADED, "confirm");
+        cluster.runFor(settings().sessionTimeout().toNanos());
         await(db.withTimeout(Duration.ofSeconds(4)).runAsync(swap));
+    }
+
+    @Test
+    void smallWritesKeepTheirPaceThoughDeadClientsHaveOverdrawnTheRoomForResults() {
+        run(steps -> steps.put(MEMORY, id("large").and("data", MEBIBYTE)));
+        for (int mebibytes : List.of(7, 15)) {
+            RawSession doomed = new RawSession(cluster, manager()).attach(100 + mebibytes);
+            Steps large = steps(steps -> {
+                many(mebibytes, _ -> steps.get(MEMORY, id("large")));
+                steps.put(MEMORY, id("b"));
+            });
+            assertThat(doomed.ask(doomed.call(LONG_MS, large))).isInstanceOf(Reply.Done.class);
+            doomed.hangUp();
+        }
+
+        Twinlog live = connectWithoutRetries();
+        await(allOf(many(1000, _ -> increment(live, "a", MEMORY))));
     }
 
     @ParameterizedTest

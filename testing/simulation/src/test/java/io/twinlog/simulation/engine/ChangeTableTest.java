@@ -218,6 +218,33 @@ class ChangeTableTest extends EngineScenario {
     }
 
     @Test
+    void aReadIsAnsweredOnlyUnderASchemaThatItAssumes() {
+        putOneAndAHundredCents();
+        Prepared get = steps(steps -> steps.get(MEMORY, id("a")))
+                .prepare()
+                .assuming(MEMORY, schema -> schema.table(MEMORY).slotOf("cents"));
+        await(db.reads().runAsync(get, Arguments.none()));
+        giveCentsTheNameOfCount(cluster.connect());
+
+        assertFails(db.reads().runAsync(get, Arguments.none()), ErrorCode.NO_SUCH_COLUMN, "cents");
+        CompletableFuture<ErrorCode> told = new CompletableFuture<>();
+        db.staleReads().run(get, Arguments.none(), (_, error) -> told.complete(error == null ? null : error.code()));
+        assertThat(await(told)).isEqualTo(ErrorCode.NO_SUCH_COLUMN);
+    }
+
+    @Test
+    void aPageThatWasLostWhileItsIndexWasReplacedHasTheOrderOfItsTime() {
+        putOneAndAHundredCents();
+        await(db.tables().createIndexAsync(MEMORY, new IndexDefinition("by", List.of("cents"), false)));
+        Row row = lostAnswer(MEMORY, () -> {
+            Twinlog other = cluster.connect();
+            await(other.tables().dropIndexAsync(MEMORY, "by"));
+            await(other.tables().createIndexAsync(MEMORY, new IndexDefinition("by", List.of("count"), false)));
+        });
+        assertFails(db.reads().scanAsync(Scan.of(MEMORY).index("by").after(row)), ErrorCode.BAD_REQUEST, "cents");
+    }
+
+    @Test
     void anAnswerThatWasLostWhileANameMovedHasTheNamesOfItsTime() {
         putOneAndAHundredCents();
         Row row = lostAnswer(MEMORY, () -> giveCentsTheNameOfCount(cluster.connect()));

@@ -7,7 +7,6 @@ import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Columns;
 import io.twinlog.client.Committed;
 import io.twinlog.client.Result;
@@ -311,7 +310,6 @@ class ExactlyOnceTest extends EngineScenario {
     }
 
     @Test
-    @KnownBug(journal = "k11-records-are-dropped-early", failsWith = "its records were dropped")
     void aCommitIsReportedAfterAShortAbsenceThoughOthersFillTheRoomForRecords() {
         run(steps -> steps.put(MEMORY, id("large").and("data", new byte[1 << 20])));
         CompletableFuture<Result> call = incrementUnanswered(MEMORY);
@@ -336,7 +334,6 @@ class ExactlyOnceTest extends EngineScenario {
     }
 
     @Test
-    @KnownBug(journal = "k11-only-while-gives-unknown", failsWith = "may have taken effect, but its caller no longer")
     void aCommitIsReportedAfterAFailoverThoughItsConditionHasTurnedFalse() {
         AtomicBoolean wanted = new AtomicBoolean(true);
         CompletableFuture<Result> call = unanswered(() -> increment(db.onlyWhile(wanted::get), "a", MEMORY));
@@ -347,6 +344,22 @@ class ExactlyOnceTest extends EngineScenario {
 
         await(call);
         assertCounts(MEMORY, 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {MEMORY, DISK})
+    void aCallThatNeverRanStaysUnrunOnceItsConditionHasTurnedFalse(String table) {
+        await(increment(db, "a", table));
+        AtomicBoolean wanted = new AtomicBoolean(true);
+        process().openSockets().forEach(socket -> socket.stall(FOR_EVER));
+        CompletableFuture<Result> call = unanswered(() -> increment(db.onlyWhile(wanted::get), "a", table));
+
+        wanted.set(false);
+        manager().kill();
+        thaw();
+
+        assertFails(call, ErrorCode.UNAVAILABLE, "no longer wants");
+        assertCounts(table, 1);
     }
 
     @Override

@@ -9,13 +9,13 @@ import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Arguments;
 import io.twinlog.client.KeyedCall;
 import io.twinlog.client.Prepared;
 import io.twinlog.client.Result;
 import io.twinlog.client.Scan;
 import io.twinlog.client.Steps;
+import io.twinlog.client.TableBuilder;
 import io.twinlog.client.Twinlog;
 import io.twinlog.client.WatchEvent;
 import io.twinlog.protocol.ErrorCode;
@@ -245,7 +245,6 @@ class KeyedCallTest extends EngineScenario {
     }
 
     @Test
-    @KnownBug(journal = "s9-kept-answer-of-a-client-that-died", failsWith = "the name of the first answer")
     void aRepeatNamesTheColumnsAsTheyWereThoughTheFirstClientDiedAtTheCommit() {
         await(claim(db, DISK, 1));
         claimAndDieAtTheCommit(DISK, 2);
@@ -255,6 +254,21 @@ class KeyedCallTest extends EngineScenario {
         assertThat(again.table(displaced.tableId()).columnAt(1).name())
                 .as("the name of the first answer")
                 .isEqualTo("count");
+    }
+
+    @Test
+    void resultsThatLeaveNoRoomForTheirNamesAreNeverGivenWithOthers() {
+        TableBuilder wide = counters(memoryTable("wide"));
+        many(250, column -> wide.column("c".repeat(125) + column, STRING));
+        create(wide);
+        run(steps -> steps.put("wide", row("id", 1).and("data", new byte[(1 << 20) + (8 << 10)])));
+        Result first = await(claim(db, "wide", 2));
+        assertSame(await(claim(db, "wide", 2)), first);
+
+        await(db.tables()
+                .changeAsync("wide", TableChange.NONE.rename("count", "data").rename("data", "count")));
+        assertFails(
+                claim(db, "wide", 2), ErrorCode.UNKNOWN_OUTCOME, "has committed before, at version " + first.version());
     }
 
     @Test
@@ -317,15 +331,16 @@ class KeyedCallTest extends EngineScenario {
         assertFails(call, ErrorCode.UNKNOWN_OUTCOME, "has committed");
     }
 
-    @Test
-    void otherWorkThatNeverBeganForAStallOfTheDisksRunsWhenItIsAskedAgain() {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 70})
+    void otherWorkThatNeverBeganForAStallOfTheDisksRunsWhenItIsAskedAgain(int seconds) {
         await(claim(db, DISK, 1));
         Supplier<CompletableFuture<String>> ask = () -> db.withTimeout(Duration.ofMillis(300))
                 .keyed("work", REQUEST)
                 .callAsync(_ -> CompletableFuture.completedFuture("done"));
-        hangFlushes(SECOND);
+        hangFlushes(seconds * SECOND);
         CompletableFuture<String> stalled = ask.get();
-        cluster.runFor(5 * SECOND);
+        cluster.runFor((seconds + 4) * SECOND);
         assertThat(stalled).isCompletedExceptionally();
         assertThat(await(ask.get())).isEqualTo("done");
     }

@@ -6,15 +6,18 @@ import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.client.Arguments;
+import io.twinlog.client.Prepared;
 import io.twinlog.client.Result;
 import io.twinlog.client.Scan;
 import io.twinlog.client.Steps;
 import io.twinlog.client.TableBuilder;
+import io.twinlog.client.Twinlog;
 import io.twinlog.core.manager.EngineSettings;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.IndexDefinition;
 import io.twinlog.protocol.KeyedRequests;
 import io.twinlog.protocol.LeaseId;
+import io.twinlog.protocol.Limits;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -108,6 +111,22 @@ class MemoryLimitTest extends EngineScenario {
     }
 
     @Test
+    void oneCallersKeysLeaveRoomForAnothers() {
+        Prepared put = steps(steps -> steps.put(MEMORY, id("a")).quiet()).prepare();
+        CompletableFuture<Result> greedy;
+        int keys = 0;
+        do {
+            greedy = db.keyed("key " + keys++, new byte[0]).runAsync(put, Arguments.none());
+        } while (await(greedy.handle((_, error) -> error == null)));
+        assertFails(greedy, ErrorCode.MEMORY_FULL, "records of keyed requests");
+
+        Twinlog other = cluster.connect(options -> options.token("caller two"));
+        await(allOf(many(50, number -> other.keyed("key " + number, new byte[0]).runAsync(put, Arguments.none()))));
+        cluster.runFor(Limits.REQUEST_KEY_TTL_MS * MILLISECOND);
+        await(db.keyed("later", new byte[0]).runAsync(put, Arguments.none()));
+    }
+
+    @Test
     void keyedDeletesThatReturnTheirRowsKeepToTheShareToo() {
         CompletableFuture<Result> take = CompletableFuture.completedFuture(null);
         for (int job = 0; job < 200 && await(take.handle((_, error) -> error == null)); job++) {
@@ -118,12 +137,15 @@ class MemoryLimitTest extends EngineScenario {
     }
 
     @Test
-    void theDefinitionsThatAreNotedWithResultsKeepToTheShareToo() {
+    void theDefinitionsThatAreKeptWithResultsKeepToTheShareToo() {
         TableBuilder wide = memoryTable("wide").key("id", STRING);
         many(100, column -> wide.column("c".repeat(100) + column, STRING));
         create(wide);
         await(keyed("first", steps -> steps.put("wide", id("a"))));
-        await(allOf(many(200, number -> keyed("burst " + number, steps -> steps.put("wide", id("a"))))));
+        assertFails(
+                allOf(many(200, number -> keyed("burst " + number, steps -> steps.put("wide", id("a"))))),
+                ErrorCode.MEMORY_FULL,
+                "records of keyed requests");
         cluster.runFor(1000 * MILLISECOND);
         await(allOf(many(40, number -> put(MEMORY, numbered(number)))));
         assertThat(list(Scan.of(KeyedRequests.IN_MEMORY.name()))).noneMatch(record -> record.isNull("answer"));
