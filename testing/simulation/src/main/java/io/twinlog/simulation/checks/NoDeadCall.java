@@ -9,8 +9,10 @@ import io.twinlog.core.worker.Worker;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.Request;
 import io.twinlog.simulation.SimulatedClient;
+import io.twinlog.simulation.SimulatedCluster;
 import io.twinlog.simulation.SimulatedNode;
 import io.twinlog.simulation.SimulatedNode.Life;
+import io.twinlog.simulation.world.Network;
 import io.twinlog.simulation.world.Time;
 import io.twinlog.simulation.world.World;
 import java.util.HashMap;
@@ -22,7 +24,7 @@ import java.util.TreeMap;
 /**
  * No call takes effect that began to run after its deadline. Times here are the world's, so nothing rests on what clients
  * and nodes tell each other of their clocks. A call of any kind that succeeds must have reached a node in time, and a
- * commit in the memory log must come from a batch that began in time.
+ * commit in the memory log must come from a batch that began in time. Only the drift of steady clocks excuses lateness.
  */
 public final class NoDeadCall implements SimulatedNode.Observer, SimulatedClient.Observer {
     /** Timeouts travel in whole milliseconds, and count from a stamp that may be that old. */
@@ -31,6 +33,7 @@ public final class NoDeadCall implements SimulatedNode.Observer, SimulatedClient
     private static final long NEVER = Long.MAX_VALUE;
 
     private final World world;
+    private final Network network;
     private final Map<CallId, Long> deadlines = new HashMap<>();
     private final Map<CallId, Long> arrivals = new HashMap<>();
     private final Map<Life, Reign> reigns = new HashMap<>();
@@ -52,8 +55,9 @@ public final class NoDeadCall implements SimulatedNode.Observer, SimulatedClient
         }
     }
 
-    public NoDeadCall(World world) {
-        this.world = world;
+    public NoDeadCall(SimulatedCluster cluster) {
+        this.network = cluster.network();
+        this.world = cluster.world();
     }
 
     /** A renewal is left out. It changes no row, and is safe at any time. */
@@ -128,7 +132,7 @@ public final class NoDeadCall implements SimulatedNode.Observer, SimulatedClient
 
     private void expectInTime(CallId call, long time, String what) {
         long deadline = deadlines.getOrDefault(call, NEVER);
-        if (time > deadline) {
+        if (time > deadline && time - network.greatestDrift() > deadline) {
             throw new AssertionError(
                     "dead call: " + call + " " + what + " " + (time - deadline) + " ns after its deadline");
         }

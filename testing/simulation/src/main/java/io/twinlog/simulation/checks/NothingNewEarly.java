@@ -1,6 +1,9 @@
 package io.twinlog.simulation.checks;
 
 import io.twinlog.core.cluster.Seat;
+import io.twinlog.core.cluster.messages.PeerCodec;
+import io.twinlog.core.cluster.messages.PeerMessage.Pulled;
+import io.twinlog.core.cluster.messages.RaftCodec;
 import io.twinlog.core.cluster.roles.Cluster;
 import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.core.port.LifelineEnd;
@@ -17,23 +20,35 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Nothing that release 0.3 cannot read reaches a node that stands for it, or is applied at feature level 2; and the level
- * does not rise past a seat. What that release reads is written out here, apart from the code that is checked.
+ * Nothing that an earlier release cannot read is sent, logged or stored at its feature level; and the level does not rise
+ * past a seat. What each release reads is written out here, apart from the code that is checked.
  */
 public final class NothingNewEarly implements SimulatedNode.Observer {
-    private static final int LAST_MESSAGE_KIND = 14;
+    private record Release(int lastMessageKind, int lastQuestion) {}
+
+    private static final Map<Integer, Release> RELEASES =
+            Map.of(FeatureLevel.RELEASE_0_3, new Release(14, 2), FeatureLevel.RELEASE_0_4, new Release(18, 3));
+
+    // What both releases read.
     private static final int CONSENSUS = 0;
     private static final int LAST_CONSENSUS_KIND = 13;
     private static final int ENGINE_NOTE = 2;
-    private static final int LAST_QUESTION = 2;
     private static final int CHECKSUM_NOTE = 0xFF;
+    private static final int LAST_COPY_FLAG = 1;
     private static final int LAST_RECORD_KIND = 6;
     private static final int LAST_HIDDEN_TABLE = 2;
+    private static final int ENGINE_COMMAND = 0;
+    private static final int LAST_DISK_ENTRY_KIND = 1;
+    private static final int LAST_COMMAND_KIND = 2;
     private static final String ENGINE_KEYS = "hstboc";
+    private static final byte[] ENTRIES_START = {1};
+    private static final byte[] ENTRIES_END = {2};
 
     private final SimulatedCluster cluster;
     private final Map<Life, Long> checkedUpTo = new HashMap<>();
-    private boolean risen;
+    private final Map<Life, byte[]> lastCheckedOnDisk = new HashMap<>();
+    /** The highest that any node has reached. */
+    private int level = FeatureLevel.LOWEST;
 
     public NothingNewEarly(SimulatedCluster cluster) {
         this.cluster = cluster;
@@ -41,32 +56,44 @@ public final class NothingNewEarly implements SimulatedNode.Observer {
 
     @Override
     public void started(Life life) {
-        if (life.node().cluster().features().highest() == FeatureLevel.RELEASE_0_3) {
-            life.peers().listen(new Tap(life.node().peers()));
-        }
+        life.peers().listen(new Tap(life.node().peers()));
     }
 
     @Override
     public void passEnded(Life life) {
         Cluster node = life.node().cluster();
-        if (node.featureLevel() == FeatureLevel.RELEASE_0_3) {
-            checkEntries(life);
-        } else if (!risen) {
-            risen = true;
+        if (node.featureLevel() > level) {
+            level = node.featureLevel();
             for (Seat seat : node.seats()) {
-                expect(
-                        cluster.node(seat.name()).settings().cluster().highestLevel() >= node.featureLevel(),
-                        "the level rose past " + seat.name());
+                expect(highestLevel(cluster.node(seat.name())) >= level, "the level rose past " + seat.name());
             }
+        }
+        if (RELEASES.containsKey(node.featureLevel())) {
+            checkMemoryLog(life);
+        }
+        // A node that has just started has yet to read the level from its disk.
+        if (RELEASES.containsKey(Math.min(level, highestLevel(life.machine())))) {
+            checkDiskLog(life);
+            life.machine()
+                    .tableDisk()
+                    .rows()
+                    .subMap(new byte[] {StoreKeys.ENGINE}, new byte[] {StoreKeys.ROWS})
+                    .keySet()
+                    .forEach(key -> expect(ENGINE_KEYS.indexOf(key[1]) >= 0, "a new kind of key was stored"));
         }
     }
 
     @Override
     public void died(Life life) {
         checkedUpTo.remove(life);
+        lastCheckedOnDisk.remove(life);
     }
 
-    private void checkEntries(Life life) {
+    private static int highestLevel(SimulatedNode machine) {
+        return machine.settings().cluster().highestLevel();
+    }
+
+    private void checkMemoryLog(Life life) {
         Cluster node = life.node().cluster();
         long checked = checkedUpTo.getOrDefault(life, 0L);
         long from = node.lastMemoryIndex() < checked ? 0 : checked;
@@ -76,14 +103,6 @@ public final class NothingNewEarly implements SimulatedNode.Observer {
                 checkEntry(new MemoryEntry(entry));
                 checkedUpTo.put(life, index);
             }
-        }
-        if (life.machine().settings().cluster().highestLevel() == FeatureLevel.RELEASE_0_3) {
-            life.machine()
-                    .tableDisk()
-                    .rows()
-                    .subMap(new byte[] {StoreKeys.ENGINE}, new byte[] {StoreKeys.ROWS})
-                    .keySet()
-                    .forEach(key -> expect(ENGINE_KEYS.indexOf(key[1]) >= 0, "a new kind of key was stored"));
         }
     }
 
@@ -98,15 +117,41 @@ public final class NothingNewEarly implements SimulatedNode.Observer {
         }
     }
 
-    /** A message of a higher level is turned away whole, whatever it holds. */
-    private static void checkMessage(ByteSource message) {
-        if (message.readByte() != FeatureLevel.RELEASE_0_3) {
+    private void checkDiskLog(Life life) {
+        byte[] checked = lastCheckedOnDisk.getOrDefault(life, ENTRIES_START);
+        life.machine()
+                .logDisk()
+                .rows()
+                .subMap(checked, false, ENTRIES_END, false)
+                .forEach((key, value) -> {
+                    lastCheckedOnDisk.put(life, key);
+                    byte[] payload = RaftCodec.readEntry(new ByteSource(value)).payload();
+                    if (payload != null) {
+                        checkDiskEntry(new ByteSource(payload));
+                    }
+                });
+    }
+
+    private static void checkDiskEntry(ByteSource entry) {
+        int kind = entry.readByte();
+        expect(kind <= LAST_DISK_ENTRY_KIND, "a disk entry of kind " + kind + " was logged");
+        if (kind == ENGINE_COMMAND && entry.readByte() != CHECKSUM_NOTE) {
+            entry.readVarLong();
+            expect(entry.readByte() <= LAST_COMMAND_KIND, "a new kind of disk command was logged");
+        }
+    }
+
+    /** A node turns a message of a level above its own away whole, whatever it holds. */
+    private static void checkMessage(byte[] bytes) {
+        ByteSource message = new ByteSource(bytes);
+        Release release = RELEASES.get(message.readByte());
+        if (release == null) {
             return;
         }
         message.readLong();
         message.readString();
         int kind = message.readByte();
-        expect(kind <= LAST_MESSAGE_KIND, "a message of kind " + kind + " was sent");
+        expect(kind <= release.lastMessageKind(), "a message of kind " + kind + " was sent");
         if (kind == CONSENSUS) {
             message.readVarLong();
             message.skip(2 * Long.BYTES);
@@ -117,7 +162,10 @@ public final class NothingNewEarly implements SimulatedNode.Observer {
             message.readVarLong();
             message.readVarLong();
             int question = message.readByte();
-            expect(question <= LAST_QUESTION || question == CHECKSUM_NOTE, "a new kind of question was asked");
+            expect(question <= release.lastQuestion() || question == CHECKSUM_NOTE, "a new kind of question was asked");
+        } else if (PeerCodec.decode(new ByteSource(bytes), FeatureLevel.HIGHEST).message() instanceof Pulled pulled
+                && pulled.part() != null) {
+            expect(pulled.part().content()[0] <= LAST_COPY_FLAG, "a new form of a copy's part was sent");
         }
     }
 
@@ -130,7 +178,7 @@ public final class NothingNewEarly implements SimulatedNode.Observer {
     private record Tap(PeerNetwork.Listener node) implements PeerNetwork.Listener {
         @Override
         public void onMessage(byte[] message) {
-            checkMessage(new ByteSource(message));
+            checkMessage(message);
             node.onMessage(message);
         }
 

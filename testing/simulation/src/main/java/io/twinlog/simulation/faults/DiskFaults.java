@@ -81,11 +81,13 @@ final class DiskFaults {
         }
     }
 
-    /** Puts back a copy that an earlier call took, if there is one, and takes new ones. */
-    void useOldDisk(SimulatedNode node) {
-        Runnable copy = oldCopies.get(node);
-        if (copy != null && putBack(node, copy)) {
-            episodes.endLater(() -> operator.start(node));
+    /** Puts back the copies that earlier calls took, if there are any, and takes new ones. */
+    void useOldDisks(List<SimulatedNode> nodes) {
+        for (SimulatedNode node : nodes) {
+            Runnable copy = oldCopies.get(node);
+            if (copy != null && putBack(node, copy)) {
+                episodes.endLater(() -> operator.start(node));
+            }
         }
         operator.inService().stream()
                 .filter(other -> !oldCopies.containsKey(other) || dice.chance(0.2))

@@ -10,6 +10,8 @@ public enum FaultKind {
     FREEZE,
     BUSY_HOST,
     CLOCK_JUMP,
+    /** Both clocks of some machines run slow, by less than the tenth that leases allow for. */
+    CLOCK_DRIFT,
     PARTITION,
     REJECTING_FIREWALL,
     /** A proxy or service router is put in front of some nodes, and later dies. */
@@ -30,8 +32,13 @@ public enum FaultKind {
     /** An old disk comes back among nodes that missed what it has lost, and all the others are cut off. */
     HIDDEN_WITNESSES,
     CLIENT_TROUBLE,
+    FULL_TABLES,
     SEAT_CHANGE,
+    /** A seat goes to another address, with its disk or without. */
+    SEAT_MOVE,
     DECLARED_LOST,
+    /** Every machine loses power. A majority goes on by the operator's word, and the others return later. */
+    LOST_SEATS_RETURN,
     /** Each node is killed at the very moment that the one before is up again. */
     ROLLING_RESTART,
     /** The leader works on while some of its appends are lost, and then fails. */

@@ -7,6 +7,7 @@ import io.twinlog.core.port.Lane;
 import io.twinlog.simulation.SimulatedCluster;
 import io.twinlog.simulation.SimulatedNode;
 import io.twinlog.simulation.world.Dice;
+import io.twinlog.simulation.world.Host;
 import io.twinlog.simulation.world.Uplink;
 import io.twinlog.simulation.world.World;
 import java.util.ArrayList;
@@ -14,10 +15,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Chooses faults and their victims. Some come at set times; others ambush a node that has just logged something. */
 public final class Nemesis {
     private static final int MOST_AMBUSHES = 8;
+    private static final double MOST_DRIFT = 0.09;
     private static final long YEAR_MILLIS = 365L * 24 * 3600 * 1000;
 
     private final SimulatedCluster cluster;
@@ -30,6 +33,7 @@ public final class Nemesis {
     private final Episodes episodes;
     private final NetworkFaults network;
     private final DiskFaults disks;
+    private final FullTables tables;
     private final Map<String, Boolean> triggers = new HashMap<>();
     private int ambushes;
     private boolean rolling;
@@ -52,6 +56,7 @@ public final class Nemesis {
         this.episodes = new Episodes(world, dice, silence);
         this.network = new NetworkFaults(cluster, dice, episodes);
         this.disks = new DiskFaults(cluster, dice, episodes, operator);
+        this.tables = new FullTables(cluster, episodes);
     }
 
     public void strikeAfter(long delay) {
@@ -96,6 +101,11 @@ public final class Nemesis {
         episodes.endAll();
     }
 
+    /** Whether the rows that filled the memory tables are gone again. */
+    public boolean hasTidiedUp() {
+        return !tables.inUse();
+    }
+
     private void strike(SimulatedNode first) {
         strike(first, dice.pick(kinds));
         if (!stopped && dice.chance(0.25)) {
@@ -120,7 +130,8 @@ public final class Nemesis {
             case HAND_OVER -> ifRunning(first, this::restartGracefully);
             case FREEZE -> victims.forEach(node -> ifRunning(node, this::freeze));
             case BUSY_HOST -> victims.forEach(this::makeBusy);
-            case CLOCK_JUMP -> jumpClocks(first);
+            case CLOCK_JUMP -> jumpClocks(victims);
+            case CLOCK_DRIFT -> driftClocks(victims);
             case PARTITION -> network.partition(victims);
             case REJECTING_FIREWALL -> {
                 network.reject(victims);
@@ -137,14 +148,17 @@ public final class Nemesis {
             case FULL_DISK -> victims.forEach(disks::fill);
             case EMPTY_DISK -> victims.forEach(disks::empty);
             case CORRUPT_DISK -> victims.forEach(disks::corrupt);
-            case OLD_DISK -> disks.useOldDisk(first);
+            case OLD_DISK -> disks.useOldDisks(victims);
             case HIDDEN_WITNESSES -> disks.hideWitnesses(first);
             case CLIENT_TROUBLE -> network.troubleClient(victims);
+            case FULL_TABLES -> tables.fill();
             case SEAT_CHANGE -> operator.changeSeats();
+            case SEAT_MOVE -> operator.moveSeat(first);
+            case LOST_SEATS_RETURN -> goOnWithoutSome();
             case DECLARED_LOST -> {
                 crash(victims.subList(0, Math.max(1, victims.size() - 1)), SimulatedNode::cutPower);
                 crash(List.of(victims.getLast()), SimulatedNode::kill);
-                world.after(episodes.anyDuration(), () -> operator.declareLost(true));
+                world.after(episodes.anyDuration(), () -> operator.declareLost(Runnable::run));
             }
         }
     }
@@ -166,6 +180,19 @@ public final class Nemesis {
             how.accept(node);
             episodes.endAfter(together != 0 ? together : episodes.anyDuration(), () -> operator.start(node));
         }
+    }
+
+    private void goOnWithoutSome() {
+        List<SimulatedNode> seated = operator.seated();
+        List<SimulatedNode> lost = dice.some(seated, Math.min(dice.pick(1, 4), (seated.size() - 1) / 2));
+        seated.forEach(SimulatedNode::cutPower);
+        seated.stream().filter(node -> !lost.contains(node)).forEach(operator::start);
+        episodes.endAfter(dice.between(silence, 4 * silence), () -> {
+            if (!stopped) {
+                operator.declareLost(episodes::endLater);
+            }
+            lost.forEach(operator::start);
+        });
     }
 
     private void reboot(SimulatedNode node) {
@@ -302,10 +329,27 @@ public final class Nemesis {
         });
     }
 
-    private void jumpClocks(SimulatedNode node) {
-        world.trace().note("* the wall clocks of {} and a client jump", node);
-        node.host().jumpWallClock(dice.spread(1, YEAR_MILLIS) * dice.pick(-1, 1));
-        dice.pick(cluster.clients()).task().host().jumpWallClock(dice.spread(1, YEAR_MILLIS) * dice.pick(-1, 1));
+    private void jumpClocks(List<SimulatedNode> nodes) {
+        world.trace().note("* the wall clocks of {} and a client jump", nodes);
+        long shared = dice.chance(0.3) ? anyJump() : 0;
+        withAClient(nodes).forEach(host -> host.jumpWallClock(shared != 0 ? shared : anyJump()));
+    }
+
+    private long anyJump() {
+        return dice.spread(1, YEAR_MILLIS) * dice.pick(-1, 1);
+    }
+
+    /** Nothing mends these clocks. */
+    private void driftClocks(List<SimulatedNode> nodes) {
+        world.trace().note("* the clocks of {} and a client drift", nodes);
+        withAClient(nodes).forEach(host -> host.setClockRate(1 - dice.nextDouble(MOST_DRIFT)));
+    }
+
+    private List<Host> withAClient(List<SimulatedNode> nodes) {
+        return Stream.concat(
+                        nodes.stream().map(SimulatedNode::host),
+                        Stream.of(dice.pick(cluster.clients()).task().host()))
+                .toList();
     }
 
     private static void ifRunning(SimulatedNode node, Consumer<SimulatedNode> fault) {

@@ -14,8 +14,10 @@ import io.twinlog.simulation.world.Disk;
 import io.twinlog.simulation.world.World;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** An honest operator: keeps the list of seats and of damaged disks, changes seats, and declares the dead lost. */
 public final class Operator {
@@ -38,6 +40,7 @@ public final class Operator {
 
     private List<SimulatedNode> seated;
     private List<SimulatedNode> outgoing = List.of();
+    private @Nullable SimulatedNode moving;
     private boolean founded;
 
     public Operator(SimulatedCluster cluster, Dice dice) {
@@ -116,6 +119,9 @@ public final class Operator {
         boolean allowed = !hasOpenDeclaration() && tryToDamage(node);
         if (allowed && !old.contains(node)) {
             old.add(node);
+            if (old.size() > 1) {
+                world.trace().note("* several disks are old copies");
+            }
         }
         return allowed;
     }
@@ -135,9 +141,13 @@ public final class Operator {
         return allowed;
     }
 
-    /** Tells a node that those without power are lost, and starts them once it has answered. */
-    public void declareLost(boolean thenStartThem) {
-        declareLost(node -> inService().contains(node) && !node.host().powered(), thenStartThem);
+    /**
+     * Tells a node that those without power are lost.
+     *
+     * @param whenAnswered is given what starts them again
+     */
+    void declareLost(Consumer<Runnable> whenAnswered) {
+        declareLost(node -> inService().contains(node) && !node.host().powered(), whenAnswered);
     }
 
     /** Does what a node's status asks for, about the seats that really are stopped. */
@@ -145,10 +155,10 @@ public final class Operator {
         List<String> awaited = awakeSeats().stream()
                 .flatMap(node -> node.node().cluster().status().awaitedSeats().stream())
                 .toList();
-        declareLost(node -> !node.running() && awaited.contains(node.name()), false);
+        declareLost(node -> !node.running() && awaited.contains(node.name()), null);
     }
 
-    private void declareLost(Predicate<SimulatedNode> lost, boolean thenStartThem) {
+    private void declareLost(Predicate<SimulatedNode> lost, @Nullable Consumer<Runnable> restarter) {
         List<SimulatedNode> dead = cluster.nodes().stream()
                 .filter(node -> !node.isReplica())
                 .filter(lost)
@@ -157,7 +167,7 @@ public final class Operator {
         if (dead.isEmpty()
                 || awake.isEmpty()
                 || hasOpenDeclaration()
-                || old.stream().anyMatch(node -> !dead.contains(node) && (thenStartThem || node.running()))) {
+                || old.stream().anyMatch(node -> !dead.contains(node) && (restarter != null || node.running()))) {
             return;
         }
         heldDown.addAll(dead);
@@ -170,8 +180,8 @@ public final class Operator {
                                             : "* the declaration did nothing: {}",
                                     result.message());
                     heldDown.clear();
-                    if (thenStartThem) {
-                        dead.forEach(SimulatedNode::start);
+                    if (restarter != null) {
+                        restarter.accept(() -> dead.forEach(this::start));
                     }
                 }));
     }
@@ -192,16 +202,62 @@ public final class Operator {
             next.getLast().start();
         }
         if (next.size() != seated.size() || !next.containsAll(seated)) {
-            outgoing = seated;
-            seated = List.copyOf(next);
-            beginSeating();
-            repeatOrder();
+            order(next);
         }
+    }
+
+    /** Each seat moves at most once. Its disk counts as lost until the others have found it. */
+    void moveSeat(SimulatedNode node) {
+        String address = node.name() + ":7200";
+        if (node == anchor
+                || node.host().address().equals(address)
+                || changingSeats()
+                || !founded()
+                || !damaged().isEmpty()
+                || !tryToDamage(node)) {
+            return;
+        }
+        node.cutPower();
+        boolean withDisk = dice.nextBoolean();
+        world.trace().note("* {} moves to another address, {} its disk", node, withDisk ? "with" : "without");
+        if (!withDisk) {
+            node.disks().forEach(Disk::wipe);
+        }
+        cluster.network().move(node.host(), address);
+        listSeatsInSettings(List.of(node));
+        moving = node;
+        start(node);
+        order(seated);
+        world.after(RETRY, () -> restartAllIfAwaited(node));
+    }
+
+    /** Seats that cannot go on without the one that moves cannot commit its address. Only their settings can tell them. */
+    private void restartAllIfAwaited(SimulatedNode node) {
+        if (moving != node) {
+            return;
+        }
+        if (awakeSeats().stream()
+                .anyMatch(seat -> seat.node().cluster().status().awaitedSeats().contains(node.name()))) {
+            listSeatsInSettings(inService());
+            List<SimulatedNode> running =
+                    inService().stream().filter(SimulatedNode::running).toList();
+            running.forEach(SimulatedNode::kill);
+            running.forEach(this::start);
+        } else {
+            world.after(RETRY, () -> restartAllIfAwaited(node));
+        }
+    }
+
+    private void order(List<SimulatedNode> next) {
+        outgoing = seated;
+        seated = List.copyOf(next);
+        beginSeating();
+        repeatOrder();
     }
 
     private void repeatOrder() {
         List<SimulatedNode> awake = awakeSeats().stream()
-                .filter(node -> outgoing.contains(node) && seated.contains(node))
+                .filter(node -> outgoing.contains(node) && seated.contains(node) && node != moving)
                 .toList();
         if (awake.isEmpty()) {
             world.after(RETRY, this::repeatOrder);
@@ -223,11 +279,24 @@ public final class Operator {
         outgoing = List.of();
         damaged.retainAll(seated);
         old.retainAll(seated);
-        for (SimulatedNode node : inService()) {
+        moving = null;
+        listSeatsInSettings(inService());
+    }
+
+    private void listSeatsInSettings(List<SimulatedNode> nodes) {
+        for (SimulatedNode node : nodes) {
             ClusterSettings was = node.settings().cluster();
-            node.setSettings(new NodeSettings(
-                    was.withSeats(SimulatedCluster.seats(seated)),
-                    node.settings().engine()));
+            ClusterSettings next = new ClusterSettings(
+                    node.seat(),
+                    SimulatedCluster.seats(seated),
+                    was.replica(),
+                    was.diskRestored(),
+                    was.timing(),
+                    was.loss(),
+                    was.sizes(),
+                    was.links(),
+                    was.highestLevel());
+            node.setSettings(new NodeSettings(next, node.settings().engine()));
         }
     }
 

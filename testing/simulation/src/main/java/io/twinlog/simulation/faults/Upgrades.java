@@ -7,7 +7,7 @@ import io.twinlog.simulation.SimulatedNode;
 import io.twinlog.simulation.world.Dice;
 import java.util.List;
 
-/** In some runs, nodes begin as the last release and are upgraded among the faults. */
+/** In some runs, nodes begin as one of the last two releases, and are upgraded among the faults. */
 public final class Upgrades {
     private final SimulatedCluster cluster;
     private final Dice dice;
@@ -20,7 +20,8 @@ public final class Upgrades {
         this.dice = dice;
         this.operator = operator;
         this.old = List.copyOf(dice.some(cluster.nodes(), dice.pick(0, 0, 0, 0, 0, 0, 0, 1, 2, 99)));
-        old.forEach(node -> install(FeatureLevel.LOWEST, node));
+        int level = dice.pick(FeatureLevel.RELEASE_0_3, FeatureLevel.RELEASE_0_4, FeatureLevel.RELEASE_0_4);
+        old.forEach(node -> install(level, node));
     }
 
     /** Upgrades most of the old nodes within this time. */
@@ -47,7 +48,13 @@ public final class Upgrades {
 
     private void upgrade(SimulatedNode node) {
         if (node.settings().cluster().highestLevel() < FeatureLevel.HIGHEST) {
-            cluster.world().trace().note("* {} is upgraded", node);
+            cluster.world()
+                    .trace()
+                    .note(
+                            node.settings().cluster().highestLevel() == FeatureLevel.RELEASE_0_3
+                                    ? "* {} is upgraded from 0.3"
+                                    : "* {} is upgraded from 0.4",
+                            node);
             install(FeatureLevel.HIGHEST, node);
             if (node.running()) {
                 node.kill();

@@ -83,7 +83,7 @@ public final class SeededRun {
         cluster.observe(new Agreement());
         cluster.observe(new NothingNewEarly(cluster));
         cluster.observe(new NoFalseAlarm());
-        NoDeadCall noDeadCall = new NoDeadCall(world);
+        NoDeadCall noDeadCall = new NoDeadCall(cluster);
         cluster.observe(noDeadCall);
         cluster.observeClients(noDeadCall);
         operator = new Operator(cluster, dice.fork());
@@ -95,7 +95,8 @@ public final class SeededRun {
         WorkloadSettings load = new WorkloadSettings(
                 "t_", dice.pick(2, 4, 4, 8, 8, 16), Duration.ofNanos(commit / 4), Set.copyOf(setup.features()));
         workload = new Workload(connectClients(), bursts, history, load, dice.nextLong());
-        churn = new SchemaChurn(world, cluster.connect(), bursts, setup.dropsSessions(), this::isUpgraded);
+        churn = new SchemaChurn(
+                world, cluster.connect(), bursts, setup.dropsSessions(), setup.fillsTables(), this::isUpgraded);
         brokers = hasBrokers(seed) ? new Brokers(cluster, dice.fork(), bursts) : null;
         boolean clocksJump = setup.faults().contains(FaultKind.CLOCK_JUMP);
         expiringRows = hasExpiry(seed) ? new ExpiringRows(cluster, bursts, dice.fork(), clocksJump) : null;
@@ -132,7 +133,7 @@ public final class SeededRun {
 
     private boolean isUpgraded() {
         return cluster.findLeader()
-                .filter(leader -> leader.node().cluster().featureLevel() == FeatureLevel.HIGHEST)
+                .filter(leader -> leader.node().cluster().featureLevel() >= FeatureLevel.RELEASE_0_4)
                 .isPresent();
     }
 
@@ -162,20 +163,21 @@ public final class SeededRun {
         if (!faultsWhileFounding) {
             cluster.await(loaded);
         }
-        injectFaults();
+        Nemesis nemesis = new Nemesis(cluster, dice.fork(), operator, bursts, setup.faults(), setup.silence());
+        injectFaults(nemesis);
         bursts.thinOutEvery(5 * SECOND);
         if (dice.chance(0.3)) {
             carryOnWithAMajority();
         }
         heal();
+        cluster.await("the memory tables have room", nemesis::hasTidiedUp);
         cluster.await(loaded);
         upgrades.finish();
         awaitCommits();
         finish();
     }
 
-    private void injectFaults() {
-        Nemesis nemesis = new Nemesis(cluster, dice.fork(), operator, bursts, setup.faults(), setup.silence());
+    private void injectFaults(Nemesis nemesis) {
         long duration = setup.silence() * dice.pick(5, 10, 15, 25);
         for (int strikes = dice.pick(2, 3, 4, 6, 10, 16); strikes > 0; strikes--) {
             nemesis.strikeAfter(dice.nextLong(duration));

@@ -10,6 +10,7 @@ import io.twinlog.core.cluster.ClusterSettings.Timing;
 import io.twinlog.core.manager.EngineSettings;
 import io.twinlog.core.node.NodeSettings;
 import io.twinlog.simulation.faults.FaultKind;
+import io.twinlog.simulation.faults.FullTables;
 import io.twinlog.simulation.world.Dice;
 import io.twinlog.simulation.world.Network.Weather;
 import io.twinlog.workload.WorkloadSettings.Feature;
@@ -34,10 +35,12 @@ record Setup(
 
     static Setup choose(Dice dice) {
         Duration silence = dice.nextBoolean() ? Timing.DEFAULT.silence() : Duration.ofMillis(200);
+        List<FaultKind> faults =
+                List.copyOf(dice.some(List.of(FaultKind.values()), dice.pick(1, 2, 3, 4, 5, 7, 10, 99)));
         return new Setup(
                 dice.pick(1, 3, 3, 3, 3, 3, 3, 5, 5, 5, 5, 9),
                 dice.pick(0, 0, 0, 0, 0, 1, 1, 3),
-                List.copyOf(dice.some(List.of(FaultKind.values()), dice.pick(1, 2, 3, 4, 5, 7, 10, 99))),
+                faults,
                 Arrays.stream(Feature.values()).filter(_ -> dice.chance(0.7)).toList(),
                 new Weather(dice.spread(100 * MICROSECOND, 5 * MILLISECOND), 0, 0, 0),
                 dice.spread(200 * MICROSECOND, 20 * MILLISECOND),
@@ -46,7 +49,7 @@ record Setup(
                 chooseSizes(dice),
                 chooseLinks(dice),
                 dice.pick(0, 0, 0, 2, 3, 4),
-                chooseEngine(dice));
+                chooseEngine(dice, faults.contains(FaultKind.FULL_TABLES)));
     }
 
     private static Sizes chooseSizes(Dice dice) {
@@ -67,11 +70,11 @@ record Setup(
                 : Links.DEFAULT.withDelivery(dice.pick(List.of("auto", "direct", "rotating", "rotating")));
     }
 
-    private static EngineSettings chooseEngine(Dice dice) {
+    private static EngineSettings chooseEngine(Dice dice, boolean tablesFill) {
         EngineSettings usual = EngineSettings.DEFAULT;
         return new EngineSettings(
                 usual.sharedBytes(),
-                usual.tableBytes(),
+                tablesFill ? FullTables.TABLE_BYTES : usual.tableBytes(),
                 size(dice, 100, usual.cacheBytes()),
                 size(dice, 1000, usual.historyBytes()),
                 size(dice, 4000, usual.recentBytes()),
@@ -93,6 +96,10 @@ record Setup(
 
     boolean dropsSessions() {
         return !engine.sessionTimeout().equals(EngineSettings.DEFAULT.sessionTimeout());
+    }
+
+    boolean fillsTables() {
+        return faults.contains(FaultKind.FULL_TABLES);
     }
 
     long silence() {

@@ -19,6 +19,7 @@ final class Model {
     /** By key, the rows that have another value than its default in the column that comes and goes. */
     private final Map<Long, Long> extras = new HashMap<>();
 
+    private final boolean tablesMayFill;
     private @Nullable Long extraDefault;
     private long epoch;
     private boolean exists;
@@ -29,6 +30,10 @@ final class Model {
     private boolean ready;
 
     private boolean hadDuplicates;
+
+    Model(boolean tablesMayFill) {
+        this.tablesMayFill = tablesMayFill;
+    }
 
     static void expect(@Nullable Object found, @Nullable Object expected, String what) {
         if (!Objects.equals(found, expected)) {
@@ -49,7 +54,7 @@ final class Model {
     }
 
     boolean mayHaveFailed() {
-        return hadDuplicates;
+        return hadDuplicates || (tablesMayFill && !onDisk);
     }
 
     void enter(long newEpoch) {
@@ -105,7 +110,7 @@ final class Model {
         expect(state != null, indexed, "whether the index exists");
         expect(ready && state != Index.State.READY, false, "whether a ready index went back");
         if (state == Index.State.FAILED) {
-            expect(hadDuplicates, true, "whether the failed build had a cause");
+            expect(mayHaveFailed(), true, "whether the failed build had a cause");
         }
         ready = state == Index.State.READY;
         noteDuplicates();

@@ -34,25 +34,33 @@ public final class SchemaChurn {
     private final Scheduler scheduler;
     private final Dice dice;
     private final boolean recordsMayBeDropped;
+    private final boolean tablesMayFill;
     private final BooleanSupplier upgraded;
     private final boolean dawdles;
     private final boolean loadsInBulk;
     private final CompletableFuture<Boolean> finished = new CompletableFuture<>();
     private Moves moves;
-    private Model model = new Model();
+    private Model model;
     private Version latest = Version.ZERO;
     private int tables;
     private boolean running;
 
     /** @param recordsMayBeDropped whether sessions end so soon that an unknown outcome is a fair answer */
     public SchemaChurn(
-            World world, Twinlog db, Scheduler scheduler, boolean recordsMayBeDropped, BooleanSupplier upgraded) {
+            World world,
+            Twinlog db,
+            Scheduler scheduler,
+            boolean recordsMayBeDropped,
+            boolean tablesMayFill,
+            BooleanSupplier upgraded) {
         this.upgraded = upgraded;
         this.world = world;
         this.db = db.withTimeout(TIMEOUT);
         this.scheduler = scheduler;
         this.dice = world.dice().fork();
         this.recordsMayBeDropped = recordsMayBeDropped;
+        this.tablesMayFill = tablesMayFill;
+        this.model = new Model(tablesMayFill);
         this.dawdles = dice.chance(0.2);
         this.loadsInBulk = dice.chance(0.05);
         this.moves = new Moves(this.db, dice, "churn");
@@ -156,7 +164,7 @@ public final class SchemaChurn {
             replay(round);
         } else {
             moves = new Moves(db, dice, "churn" + ++tables);
-            model = new Model();
+            model = new Model(tablesMayFill);
         }
         rest();
     }

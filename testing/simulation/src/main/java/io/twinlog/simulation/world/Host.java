@@ -15,7 +15,11 @@ public final class Host {
     final int number;
     private final Uplink uplink;
     private final Uplink downlink;
+    private String address;
     private boolean powered = true;
+    private double clockRate = 1;
+    private long rateSetAt;
+    private long lostBefore;
     private long wallOffsetMillis = START_OF_RUN_MILLIS;
     private @Nullable Task task;
     private final Map<String, byte[]> tallies = new TreeMap<>();
@@ -25,6 +29,7 @@ public final class Host {
         this.world = world;
         this.name = name;
         this.number = number;
+        this.address = name + ":7100";
         this.uplink = new Uplink(world);
         this.downlink = new Uplink(world);
     }
@@ -34,7 +39,11 @@ public final class Host {
     }
 
     public String address() {
-        return name + ":7100";
+        return address;
+    }
+
+    void setAddress(String changed) {
+        address = changed;
     }
 
     public Uplink uplink() {
@@ -114,7 +123,28 @@ public final class Host {
     }
 
     long wallMillis() {
-        return wallOffsetMillis + world.now() / Time.MILLISECOND;
+        return wallOffsetMillis + steadyNanos() / Time.MILLISECOND;
+    }
+
+    /** For both of its clocks. At most 1, so that the world's time is that of the fastest clock. */
+    public void setClockRate(double rate) {
+        lostBefore = lostNanos();
+        rateSetAt = world.now();
+        clockRate = rate;
+    }
+
+    /** How far its clocks have drifted behind the world's time. */
+    long lostNanos() {
+        return lostBefore + (long) ((world.now() - rateSetAt) * (1 - clockRate));
+    }
+
+    long steadyNanos() {
+        return world.now() - lostNanos();
+    }
+
+    /** How long its clocks take to count this much. */
+    long timeToCount(long nanos) {
+        return (long) (nanos / clockRate);
     }
 
     @Override

@@ -47,6 +47,18 @@ public final class Network {
         hostsByAddress.put(address, host);
     }
 
+    /** Nothing answers at the host's old address from now on. */
+    public void move(Host host, String address) {
+        hostsByAddress.remove(host.address());
+        host.setAddress(address);
+        point(address, host);
+    }
+
+    /** The most by which two steady clocks can have disagreed about any span of time so far. */
+    public long greatestDrift() {
+        return hostsByAddress.values().stream().mapToLong(Host::lostNanos).max().orElse(0);
+    }
+
     public void setWeather(Weather newWeather) {
         weather = newWeather;
     }

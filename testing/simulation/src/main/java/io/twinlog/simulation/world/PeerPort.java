@@ -197,7 +197,7 @@ public final class PeerPort implements PeerNetwork {
         private void arrive(byte[] message) {
             // A process that dies may have sent only some of its last messages.
             boolean neverLeft = !task.alive() && world.dice().nextBoolean();
-            if (neverLeft || !target.powered() || network.isCut(task.host(), target)) {
+            if (neverLeft || network.host(address) == null || !target.powered() || network.isCut(task.host(), target)) {
                 return;
             }
             PeerPort receiver = target.peerPort();

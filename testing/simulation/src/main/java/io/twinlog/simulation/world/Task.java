@@ -121,7 +121,7 @@ public final class Task implements Clock {
         for (int i = 0; i < arrivals && alive; i++) {
             arrived.remove().run();
         }
-        long sleep = Math.clamp(poll.getAsLong(), 0, LONGEST_SLEEP);
+        long sleep = host.timeToCount(Math.clamp(poll.getAsLong(), 0, LONGEST_SLEEP));
         alarmWanted = world.now() + sleep + world.dice().between(Time.MICROSECOND, longestWakeUp);
         setAlarm();
     }
@@ -148,7 +148,7 @@ public final class Task implements Clock {
 
     @Override
     public long nowNanos() {
-        return clockOrigin + world.now();
+        return clockOrigin + host.steadyNanos();
     }
 
     @Override

@@ -39,7 +39,7 @@ class StormTest extends EngineScenario {
 
     /** Among those of the clients that connect from now on. */
     private void lookForDeadCalls() {
-        NoDeadCall noDeadCall = new NoDeadCall(cluster.world());
+        NoDeadCall noDeadCall = new NoDeadCall(cluster);
         cluster.observe(noDeadCall);
         cluster.observeClients(noDeadCall);
     }

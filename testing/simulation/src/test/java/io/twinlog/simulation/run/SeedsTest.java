@@ -27,7 +27,12 @@ class SeedsTest {
             "A write to the disk failed",
             "{} hands the lead to",
             "The seats are now",
-            "* {} is upgraded",
+            "* {} is upgraded from 0.3",
+            "* {} is upgraded from 0.4",
+            "* several disks are old copies",
+            "* the memory tables are full",
+            "* {} moves to another address",
+            "* the clocks of {} and a client drift",
             "* the declaration took effect");
 
     @Test
