@@ -23,10 +23,12 @@ public final class DiskMember {
     private final Context context;
     private final DiskLog log;
     private final Retention retention;
+    private final long firstEpoch;
     private long gatheringUntil = Long.MIN_VALUE;
 
     DiskMember(Context context, DiskMachine machine, Member self, Charter charter, DiskImage image, Tally tally) {
         this.context = context;
+        this.firstEpoch = charter.firstEpoch();
         this.retention = new Retention(context);
         this.tables = new DiskTables(context, machine, image, image.headerFor(charter));
         RaftLog entries = image.log(charter);
@@ -82,7 +84,7 @@ public final class DiskMember {
     /** Whether its term belongs to an era whose first epoch has yet to be applied. Nothing may be served until then. */
     public boolean awaitsEra() {
         long epoch = tables.header().roster().epoch().number();
-        return epoch != 0 && Era.outranks(group.raft.term(), epoch);
+        return Era.outranks(group.raft.term(), Math.max(epoch, firstEpoch));
     }
 
     /** Returns when it next has work. */

@@ -98,6 +98,22 @@ class VouchingTest {
     }
 
     @Test
+    void anEraThatBeginsBeforeTheFirstEpochResetsNothing() {
+        ToyCluster all = new ToyCluster(1, 3);
+        all.nodes.forEach(ToyNode::start);
+        all.world.runUntil(() -> all.logged("Proposing epoch") > 0, 5 * SECOND);
+        all.nodes.forEach(ToyNode::cutPower);
+        List<ToyNode> left = all.nodes.subList(0, 2);
+        left.forEach(ToyNode::start);
+        all.world.runFor(5 * SECOND);
+        all.order(done -> left.getFirst().cluster.declareLost(List.of("n3"), done), left.getFirst());
+        all.expectAgreement(left);
+
+        assertThat(left.getFirst().epoch()).isGreaterThan(1_000_000);
+        assertThat(all.logged("Proposing epoch")).isEqualTo(2);
+    }
+
+    @Test
     void foldersThatWereLeftBehindByAMoveAreOld() {
         ToyCluster all = ToyCluster.running(1, 3);
         all.nodes.forEach(ToyNode::kill);
