@@ -40,6 +40,8 @@ final class Database implements AutoCloseable {
     /** The log has none: its files are deleted whole as it is cut. */
     private final @Nullable Reclaimer reclaimer;
 
+    private boolean allSynced;
+
     private Database(StoreKind kind, RocksOptions options, SyncMark mark, RocksDB rocks, boolean writable) {
         this.kind = kind;
         this.options = options;
@@ -69,7 +71,7 @@ final class Database implements AutoCloseable {
         RocksLibrary.load();
         Database database = open(folder, kind, new RocksOptions(kind, memoryBytes), false);
         try {
-            database.checkWhole();
+            database.checkWhole(folder);
             return database;
         } catch (IOException e) {
             database.close();
@@ -106,10 +108,11 @@ final class Database implements AutoCloseable {
         }
     }
 
-    private void checkWhole() throws IOException {
+    private void checkWhole(Path folder) throws IOException {
         try {
             int notes = kind == StoreKind.TABLES ? Reclaimer.notes(rocks).size() : 0;
             mark.checkReached(rocks.getLatestSequenceNumber(), notes);
+            WriteAheadFile.checkAll(folder, mark.isReliable());
         } catch (RocksDBException e) {
             throw DamageException.from(e);
         }
@@ -118,6 +121,10 @@ final class Database implements AutoCloseable {
     void write(List<WriteBatch> batches, boolean sync) throws IOException {
         try (org.rocksdb.WriteBatch joined = new org.rocksdb.WriteBatch(encodedBytes(batches));
                 WriteOptions how = new WriteOptions()) {
+            if (allSynced && kind == StoreKind.LOG) {
+                WriteAheadFile.noteAllSynced(joined);
+            }
+            allSynced = false;
             for (WriteBatch batch : batches) {
                 for (WriteBatch.Change change : batch.changes()) {
                     add(change, joined);
@@ -134,6 +141,7 @@ final class Database implements AutoCloseable {
             }
             if (sync) {
                 mark.advance(written);
+                allSynced = true;
             }
         } catch (RocksDBException e) {
             throw DamageException.from(e);

@@ -6,6 +6,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.stream.IntStream;
 
 /**
  * How far a database is known to have been synced. RocksDB cannot always tell a torn tail from damage further back,
@@ -16,6 +17,8 @@ final class SyncMark implements AutoCloseable {
     private static final String FILE = "SYNCED";
     /** A mark of 0.3.0 or earlier ends here. A later one has one more byte. */
     private static final int OLD_BYTES = 2 * Long.BYTES;
+    /** That byte. Release 0.4 wrote 1, and did not sync its mark. */
+    private static final byte IS_SYNCED = 2;
 
     private final FileChannel file;
     private final ByteBuffer content = ByteBuffer.allocateDirect(OLD_BYTES + 1);
@@ -30,7 +33,7 @@ final class SyncMark implements AutoCloseable {
                 content.clear()
                         .putLong(sequence)
                         .putLong(~sequence)
-                        .put((byte) 1)
+                        .put(IS_SYNCED)
                         .flip(),
                 0);
         file.force(false);
@@ -45,10 +48,20 @@ final class SyncMark implements AutoCloseable {
     void checkReached(long recovered, int notes) throws IOException {
         int bytes = read();
         boolean whole = bytes >= OLD_BYTES && content.getLong(0) == ~content.getLong(Long.BYTES);
+        // A power cut during the first write can leave zeros.
+        if (!whole && IntStream.range(0, bytes).anyMatch(index -> content.get(index) != 0)) {
+            throw new DamageException(
+                    "the file " + FILE + " is damaged, so it is unknown whether all writes can be read");
+        }
         if (whole && recovered + (bytes == OLD_BYTES ? notes : 0) < content.getLong(0)) {
             throw new DamageException("writes up to number " + content.getLong(0) + " were synced, but only "
                     + recovered + " can be read");
         }
+    }
+
+    /** False if a power cut may have left it behind what was confirmed, or if there is none. */
+    boolean isReliable() throws IOException {
+        return read() > OLD_BYTES && content.get(OLD_BYTES) == IS_SYNCED;
     }
 
     private int read() throws SuspectFilesException {

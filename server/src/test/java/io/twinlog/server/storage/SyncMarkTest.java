@@ -4,6 +4,7 @@ import static io.twinlog.server.storage.DrivenStore.bytes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.twinlog.bugs.KnownBug;
 import io.twinlog.core.port.WriteBatch;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -21,6 +22,9 @@ import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The mark never claims more than was synced, although the reclaimer writes from a thread of its own. */
 class SyncMarkTest {
@@ -97,18 +101,91 @@ class SyncMarkTest {
         }
     }
 
+    @Test
+    void aMarkWithABadBitIsDamage() throws IOException {
+        try (Database tables = open()) {
+            dropTables(tables);
+        }
+        byte[] mark = Files.readAllBytes(folder.resolve("SYNCED"));
+        mark[3] ^= 1;
+        Files.write(folder.resolve("SYNCED"), mark);
+        assertThatThrownBy(this::open).isInstanceOf(DamageException.class);
+    }
+
+    @Test
+    void aRecordThatFollowsAFlushShowsDamageThoughTheMarkWentBack(@TempDir Path log) throws IOException {
+        Database.create(log, StoreKind.LOG, MEMORY_BYTES);
+        try (Database database = Database.open(log, StoreKind.LOG, MEMORY_BYTES)) {
+            database.write(List.of(new WriteBatch().put(bytes("first"), bytes("v"))), true);
+            byte[] early = Files.readAllBytes(log.resolve("SYNCED"));
+            database.write(List.of(new WriteBatch().put(bytes("second"), new byte[100_000])), true);
+            database.write(List.of(new WriteBatch().put(bytes("third"), bytes("v"))), false);
+            Files.write(log.resolve("SYNCED"), early);
+        }
+        changeLog(log, (bytes, second) -> bytes[second] ^= 1);
+        assertThatThrownBy(() -> Database.open(log, StoreKind.LOG, MEMORY_BYTES))
+                .isInstanceOf(DamageException.class);
+    }
+
+    /** The harms are in the key and the length of the last record but one, and in the value of the last. */
+    @ParameterizedTest
+    @CsvSource({"true, 0", "true, -16", "true, 3000", "false, 0", "false, -16", "false, 3000"})
+    void withoutAMarkThatWasFlushedABadBitIsDamage(boolean markOfRelease04, int offset, @TempDir Path log)
+            throws IOException {
+        changeLogBehindItsMark(log, (bytes, second) -> bytes[second + offset] ^= 0x40);
+        makeMarkUnreliable(log, markOfRelease04);
+        assertThatThrownBy(() -> Database.open(log, StoreKind.LOG, MEMORY_BYTES))
+                .isInstanceOf(DamageException.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void withoutAMarkThatWasFlushedWhatAPowerCutLeavesIsStillNoDamage(boolean cutShort, @TempDir Path log)
+            throws IOException {
+        changeLogBehindItsMark(log, (bytes, _) -> Arrays.fill(bytes, 1024, cutShort ? 1024 : 1536, (byte) 0));
+        if (cutShort) {
+            Files.write(newestFile(log), Arrays.copyOf(Files.readAllBytes(newestFile(log)), 3000));
+        }
+        makeMarkUnreliable(log, true);
+        Database.open(log, StoreKind.LOG, MEMORY_BYTES).close();
+    }
+
+    @Test
+    @KnownBug(journal = "h8-bad-bit-passes-for-a-torn-tail", failsWith = "Expecting code to raise a throwable")
+    void behindAMarkOfRelease04ALogThatLostItsEndIsDamaged(@TempDir Path log) throws IOException {
+        changeLogBehindItsMark(log, (bytes, second) -> Arrays.fill(bytes, second, bytes.length, (byte) 0));
+        makeMarkUnreliable(log, true);
+        assertThatThrownBy(() -> Database.open(log, StoreKind.LOG, MEMORY_BYTES).close())
+                .isInstanceOf(DamageException.class);
+    }
+
+    private static void makeMarkUnreliable(Path log, boolean asOfRelease04) throws IOException {
+        byte[] mark = Files.readAllBytes(log.resolve("SYNCED"));
+        mark[2 * Long.BYTES] = 1;
+        Files.write(log.resolve("SYNCED"), asOfRelease04 ? mark : new byte[0]);
+    }
+
     private static void changeLogBehindItsMark(Path log, ObjIntConsumer<byte[]> change) throws IOException {
         Database.create(log, StoreKind.LOG, MEMORY_BYTES);
         try (Database database = Database.open(log, StoreKind.LOG, MEMORY_BYTES)) {
             database.write(List.of(new WriteBatch().put(bytes("first"), bytes("v"))), true);
+            database.write(List.of(new WriteBatch().put(bytes("between"), bytes("v"))), false);
             for (String key : List.of("second", "third")) {
                 database.write(List.of(new WriteBatch().put(bytes(key), bytes("v".repeat(2000)))), false);
             }
         }
-        Path file = Folders.list(log).stream()
+        changeLog(log, change);
+    }
+
+    private static Path newestFile(Path log) throws IOException {
+        return Folders.list(log).stream()
                 .filter(path -> path.toString().endsWith(".log"))
                 .max(Comparator.naturalOrder())
                 .orElseThrow();
+    }
+
+    private static void changeLog(Path log, ObjIntConsumer<byte[]> change) throws IOException {
+        Path file = newestFile(log);
         byte[] content = Files.readAllBytes(file);
         change.accept(content, new String(content, StandardCharsets.ISO_8859_1).indexOf("second"));
         Files.write(file, content);

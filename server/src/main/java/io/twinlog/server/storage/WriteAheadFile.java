@@ -1,0 +1,115 @@
+package io.twinlog.server.storage;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.WriteBatch;
+
+/**
+ * Looks behind the first bad record of a file of RocksDB's write-ahead log, where recovery stops, for signs that it is no
+ * torn tail. A later record that was written after a sync proves that. Without a reliable {@link SyncMark}, so does any
+ * harm but the two that a power cut leaves: a file that is short, and sectors of zeros.
+ */
+final class WriteAheadFile {
+    private static final int BLOCK = 32 << 10;
+    private static final int SECTOR = 512;
+
+    // A record is a checksum of four bytes, a length of two, a type of one, and the content. It lies in one block.
+    private static final int LENGTH_AT = 4;
+    private static final int TYPE_AT = 6;
+    private static final int HEADER = 7;
+    private static final int CHECKSUM_MASK = 0xa282ead8;
+
+    // Records of these types begin a batch: a sequence number of eight bytes, a count of four, and the first item's
+    // kind.
+    private static final int WHOLE_BATCH = 1;
+    private static final int START_OF_BATCH = 2;
+    private static final int FIRST_ITEM_AT = HEADER + 12;
+    private static final int LOG_DATA = 3;
+
+    private enum Harm {
+        NONE,
+        ZEROS,
+        /** A record runs past the end of its block, as it also does if its length is damaged. */
+        CUT,
+        GARBLED
+    }
+
+    private final boolean markIsReliable;
+    private Harm first = Harm.NONE;
+
+    private WriteAheadFile(boolean markIsReliable) {
+        this.markIsReliable = markIsReliable;
+    }
+
+    /** Says in an empty batch that every record before it has been synced. RocksDB only logs this. */
+    static void noteAllSynced(WriteBatch batch) throws RocksDBException {
+        batch.putLogData(new byte[0]);
+    }
+
+    static void checkAll(Path database, boolean markIsReliable) throws IOException {
+        for (Path file : Folders.list(database)) {
+            if (file.toString().endsWith(".log") && new WriteAheadFile(markIsReliable).isDamaged(file)) {
+                throw new DamageException(file + " has a bad record that no power cut explains");
+            }
+        }
+    }
+
+    private boolean isDamaged(Path file) throws SuspectFilesException {
+        try (InputStream in = Files.newInputStream(file)) {
+            for (byte[] block = in.readNBytes(BLOCK); block.length > 0; block = in.readNBytes(BLOCK)) {
+                if (showsDamage(ByteBuffer.wrap(block).order(ByteOrder.LITTLE_ENDIAN))) {
+                    return true;
+                }
+            }
+            return !markIsReliable && first == Harm.GARBLED;
+        } catch (IOException e) {
+            throw new SuspectFilesException(e);
+        }
+    }
+
+    private boolean showsDamage(ByteBuffer block) {
+        for (int at = 0; at + HEADER <= block.limit(); ) {
+            int end = at + HEADER + block.getChar(at + LENGTH_AT);
+            if (end > block.limit() || !passesChecksum(block, at, end)) {
+                first = first == Harm.NONE ? harmOf(block, at, end) : first;
+                at++;
+            } else if (first != Harm.NONE && (followsSync(block, at, end) || (!markIsReliable && first == Harm.CUT))) {
+                return true;
+            } else {
+                at = end;
+            }
+        }
+        return false;
+    }
+
+    private static boolean passesChecksum(ByteBuffer block, int at, int end) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(block.slice(at + TYPE_AT, end - at - TYPE_AT));
+        return block.getInt(at) == Integer.rotateRight((int) checksum.getValue(), 15) + CHECKSUM_MASK;
+    }
+
+    private static boolean followsSync(ByteBuffer block, int at, int end) {
+        int type = block.get(at + TYPE_AT);
+        return (type == WHOLE_BATCH || type == START_OF_BATCH)
+                && at + FIRST_ITEM_AT < end
+                && block.get(at + FIRST_ITEM_AT) == LOG_DATA;
+    }
+
+    private static Harm harmOf(ByteBuffer block, int at, int end) {
+        for (int from = at; from < Math.min(end, block.limit()); ) {
+            int to = Math.min(block.limit(), from - from % SECTOR + SECTOR);
+            if (IntStream.range(from, to).allMatch(index -> block.get(index) == 0)) {
+                return Harm.ZEROS;
+            }
+            from = to;
+        }
+        return end > block.limit() ? Harm.CUT : Harm.GARBLED;
+    }
+}
