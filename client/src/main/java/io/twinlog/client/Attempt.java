@@ -69,6 +69,12 @@ final class Attempt {
     /** For its transaction's first hot row. It takes no second, so it never waits for one while it holds locks. */
     private RowTurns.@Nullable Turn turn;
 
+    /** Whether its transaction has so many steps that it must wait for one of the {@link LongTurns} before it takes locks. */
+    private boolean isLong;
+
+    private TurnLine.@Nullable Turn longTurn;
+    private int lockedSteps;
+
     Attempt(Calls calls, Call.Terms terms, OpenTransactions.Ticket ticket, long age, Mode mode) {
         this.ticket = ticket;
         this.calls = calls;
@@ -89,13 +95,22 @@ final class Attempt {
     Attempt next() {
         Attempt following = new Attempt(calls, asked, ticket, age, next);
         following.turn = turn;
+        following.isLong = isLong;
         return following;
     }
 
     /** For the last attempt. */
     void endTurn() {
+        endLongTurn(false);
         if (turn != null) {
             client.rowTurns.end(turn);
+        }
+    }
+
+    private void endLongTurn(boolean foundNoRoom) {
+        if (longTurn != null) {
+            client.longTurns.end(longTurn, foundNoRoom);
+            longTurn = null;
         }
     }
 
@@ -108,10 +123,12 @@ final class Attempt {
     }
 
     /** For an attempt that has failed, perhaps in a trip that the lock manager knows nothing of. */
-    void abandon() {
+    void abandon(boolean foundNoRoom) {
         if (locked != null) {
             locked.releaseIfResting();
         }
+        isLong |= foundNoRoom && lockedSteps > FEW_PIECES;
+        endLongTurn(foundNoRoom);
     }
 
     boolean resetProvesNotApplied() {
@@ -229,11 +246,15 @@ final class Attempt {
     }
 
     private boolean isFree(Piece piece) {
-        boolean free = !wantsLocks && steps + piece.steps().size() <= MOST_STEPS && bytes + piece.bytes() <= MOST_BYTES;
+        boolean free = !wantsLocks && staysShortWith(piece);
         for (Step step : piece.steps()) {
             free &= !(step instanceof Step.LockTable || step instanceof Step.Check);
         }
         return free;
+    }
+
+    private boolean staysShortWith(Piece piece) {
+        return steps + piece.steps().size() <= MOST_STEPS && bytes + piece.bytes() <= MOST_BYTES;
     }
 
     /** Whether none of the steps has a condition, whose failure a function expects to hear of at its next read. */
@@ -308,6 +329,20 @@ final class Attempt {
     private CompletableFuture<Result> underLocks(Ending ending, Piece piece) {
         wantsLocks = true;
         next = locked == null || ending == Ending.CONTINUE ? Mode.LOCKED : next;
+        lockedSteps += piece.steps().size();
+        isLong |= !staysShortWith(piece);
+        if (!isLong || locked != null || ending != Ending.CONTINUE) {
+            return sendUnderLocks(ending, piece);
+        }
+        // The wait counts as a trip, so that fewer transactions begin while many wait here.
+        client.transactions.onTripBegun(ticket);
+        longTurn = client.longTurns.ask(terms);
+        return longTurn.begun
+                .whenComplete((begun, tooLate) -> client.transactions.onTripEnded(ticket))
+                .thenCompose(begun -> sendUnderLocks(ending, piece));
+    }
+
+    private CompletableFuture<Result> sendUnderLocks(Ending ending, Piece piece) {
         LockedTrips trips = trips(age);
         if (unchecked.isEmpty() || (piece.steps().size() <= MOST_STEPS && piece.bytes() <= MOST_BYTES)) {
             return afterChecks(piece, chain -> trips.send(ending, chain));

@@ -168,7 +168,7 @@ final class Attempts<T extends @Nullable Object> {
     }
 
     private CompletableFuture<Optional<Committed<T>>> retryOrFail(Throwable error) {
-        attempt.abandon();
+        attempt.abandon(error instanceof TwinlogException refusal && refusal.code() == ErrorCode.OVERLOADED);
         if (error instanceof TwinlogException failure && worthRetrying(failure.code())) {
             // There is no pause after a failed check, because that does not show that the cluster is busy.
             long pause =

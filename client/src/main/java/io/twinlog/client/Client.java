@@ -23,6 +23,7 @@ final class Client {
     final Pieces pieces = new Pieces();
     final HotRows hotRows = new HotRows();
     final RowTurns rowTurns;
+    final LongTurns longTurns;
 
     private final long startWallMicros;
     private final long startNanos;
@@ -34,6 +35,7 @@ final class Client {
         this.catalog = core.catalog();
         this.transactions = core.transactions();
         this.rowTurns = new RowTurns(this, driver);
+        this.longTurns = new LongTurns(this);
         this.retryRefusals = settings.retryRefusals();
         this.startWallMicros = driver.wallMicros();
         this.startNanos = driver.nanoTime();

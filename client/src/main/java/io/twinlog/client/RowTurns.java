@@ -1,16 +1,10 @@
 package io.twinlog.client;
 
 import io.twinlog.client.core.Call;
-import io.twinlog.client.core.Timing;
 import io.twinlog.client.port.Driver;
-import io.twinlog.protocol.Limits;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.PriorityQueue;
-import java.util.Queue;
-import java.util.concurrent.CompletableFuture;
 
 /**
  * Lets only a few of a client's transactions at a time queue at the lock manager for one hot row. The rest wait here at no
@@ -20,38 +14,21 @@ final class RowTurns {
     /** Enough that the next is always at the lock manager when the row is released. */
     private static final int AT_ONCE = 4;
 
-    private static final long TICK_NANOS = 25 * Timing.MS;
-
-    /** Those whose turn it is have lost their locks by then, however long their functions take to end. */
-    private static final long STUCK_NANOS = Limits.TRANSACTION_IDLE_MS * Timing.MS;
-
     /** One transaction's turn at one row, which lasts through all its attempts. */
-    final class Turn {
-        /** Completes on the event thread, or fails if the turn would come too late. */
-        final CompletableFuture<Boolean> begun = new Promise<>(driver);
-
+    static final class Turn extends TurnLine.Turn {
         private final int row;
-        private final Call.Terms terms;
-        private long beganAt = -1;
 
-        private Turn(int row, Call.Terms terms) {
+        private Turn(Client client, int row, Call.Terms terms) {
+            super(client, terms);
             this.row = row;
-            this.terms = terms;
         }
-    }
-
-    private static final class Line {
-        final Queue<Turn> waiting = new PriorityQueue<>(Comparator.comparingLong(turn -> turn.terms.deadline()));
-        int open;
-        long movedAt;
-        long lastTurnNanos;
     }
 
     private final Client client;
     private final Driver driver;
 
     // Only the event thread uses these.
-    private final Map<Integer, Line> lines = new LinkedHashMap<>();
+    private final Map<Integer, TurnLine> lines = new LinkedHashMap<>();
     private boolean willTick;
 
     RowTurns(Client client, Driver driver) {
@@ -61,10 +38,10 @@ final class RowTurns {
 
     /** @param row its hash in {@link HotRows} */
     Turn ask(int row, Call.Terms terms) {
-        Turn turn = new Turn(row, terms);
+        Turn turn = new Turn(client, row, terms);
         driver.executeSoon(() -> {
-            Line line = lines.computeIfAbsent(row, unused -> new Line());
-            line.waiting.add(turn);
+            TurnLine line = lines.computeIfAbsent(row, unused -> new TurnLine(client));
+            line.add(turn);
             advance(row, line);
         });
         return turn;
@@ -73,33 +50,19 @@ final class RowTurns {
     /** Once its transaction has ended. */
     void end(Turn turn) {
         driver.executeSoon(() -> {
-            Line line = lines.get(turn.row);
-            if (line != null && turn.beganAt >= 0) {
-                line.open--;
-                line.movedAt = client.timing.now();
-                line.lastTurnNanos = line.movedAt - turn.beganAt;
+            TurnLine line = lines.get(turn.row);
+            if (line != null && line.end(turn)) {
                 advance(turn.row, line);
             }
         });
     }
 
-    private void advance(int row, Line line) {
-        long now = client.timing.now();
-        for (Turn first = line.waiting.peek(); first != null; first = line.waiting.peek()) {
-            if (first.terms.deadline() - now <= Math.min(2 * line.lastTurnNanos, first.terms.timeout() / 2)) {
-                line.waiting.remove().begun.completeExceptionally(Promise.wrap(TwinlogException.of(Call.tooLate(0))));
-            } else if (line.open < AT_ONCE || now - line.movedAt >= STUCK_NANOS || client.core.isClosed()) {
-                line.open++;
-                line.movedAt = now;
-                first.beganAt = now;
-                line.waiting.remove().begun.complete(true);
-            } else {
-                client.hotRows.add(row, client.timing);
-                tickSoon();
-                break;
-            }
+    private void advance(int row, TurnLine line) {
+        if (line.advance(AT_ONCE)) {
+            client.hotRows.add(row, client.timing);
+            tickSoon();
         }
-        if (line.open == 0) {
+        if (line.open() == 0) {
             lines.remove(row);
         }
     }
@@ -107,7 +70,7 @@ final class RowTurns {
     private void tickSoon() {
         if (!willTick) {
             willTick = true;
-            driver.scheduleBeyondClose(TICK_NANOS, () -> {
+            driver.scheduleBeyondClose(TurnLine.TICK_NANOS, () -> {
                 willTick = false;
                 List.copyOf(lines.entrySet()).forEach(line -> advance(line.getKey(), line.getValue()));
             });
