@@ -39,14 +39,17 @@ public final class KeyedRequests {
 
     /** Throws a {@link Failure} if the program's client chose the table for its record by a schema that is no longer true. */
     public static void checkPlaceOfRecord(Program program, Schema schema) {
+        String rightPlace = null;
         for (Step step : program.steps()) {
             if (step instanceof Step.Row row
                     && isTable(row.table())
-                    && row.values().get("results") == Expression.Context.RESULTS
-                    && !row.table().equals(tableFor(program, schema))) {
-                writtenBy(program).forEach(schema::table);
-                throw ErrorCode.WRONG_TYPE.failure(
-                        "a table of this keyed request has been made again with another kind of storage; send it again");
+                    && row.values().get("results") == Expression.Context.RESULTS) {
+                rightPlace = rightPlace != null ? rightPlace : tableFor(program, schema);
+                if (!row.table().equals(rightPlace)) {
+                    writtenBy(program).forEach(schema::table);
+                    throw ErrorCode.WRONG_TYPE.failure(
+                            "a table of this keyed request has been made again with another kind of storage; send it again");
+                }
             }
         }
     }

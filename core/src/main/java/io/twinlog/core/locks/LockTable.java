@@ -124,7 +124,7 @@ public final class LockTable {
             if (amongOwn && holds(owner, owner.held, tableId, span, exclusive)) {
                 return null;
             }
-            owner.searched += node.findAround(span, !amongOwn, overlapping);
+            owner.searched += node.findAround(span, !amongOwn, owner, overlapping);
             boolean held = !amongOwn && holds(owner, overlapping, tableId, span, exclusive);
             return held ? null : add(owner, tableId, span, exclusive, node, patienceNanos);
         } finally {
@@ -251,7 +251,7 @@ public final class LockTable {
             }
             synchronized (LockTable.this) {
                 LockTree root = tables.get(tableId);
-                looked = root == null ? 0 : root.findOnRow(key, keyLength, found);
+                looked = root == null ? 0 : root.findOnRow(key, keyLength, own, found);
             }
             LockOwner holder = null;
             for (int i = 0; holder == null && i < found.size(); i++) {
@@ -291,7 +291,7 @@ public final class LockTable {
     /** Locks held and waited for, up to a limit. */
     public synchronized List<Lock> list(int limit) {
         List<Lock> all = new ArrayList<>();
-        tables.values().forEach(root -> root.findAround(Span.TABLE, true, all));
+        tables.values().forEach(root -> root.findAround(Span.TABLE, true, null, all));
         return all.subList(0, Math.min(limit, all.size()));
     }
 

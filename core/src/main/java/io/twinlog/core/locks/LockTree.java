@@ -21,6 +21,9 @@ final class LockTree {
     private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final long SPREAD = 0x9E3779B97F4A7C15L;
 
+    /** Comparing this much of two keys takes about as long as looking at one more lock. */
+    private static final int BYTES_PER_LOOK = 128;
+
     /** One column of a key. It is comparable, so that keys chosen to collide cost a logarithm at worst. */
     private record Column(byte[] key, int start, int end, int hash) implements Comparable<Column> {
         static Column at(byte[] key, int start) {
@@ -187,16 +190,16 @@ final class LockTree {
     }
 
     /** Adds the locks that overlap the span, whose own node this is. Returns how many locks and nodes it looked at. */
-    int findAround(Span span, boolean sharedToo, List<Lock> found) {
+    int findAround(Span span, boolean sharedToo, @Nullable LockOwner asker, List<Lock> found) {
         int looked = 0;
         for (LockTree above = parent; above != null; above = above.parent) {
-            looked += above.findHere(span, sharedToo, found);
+            looked += above.findHere(span, sharedToo, asker, found);
         }
-        return looked + findHereAndBelow(span, sharedToo, found);
+        return looked + findHereAndBelow(span, sharedToo, asker, found);
     }
 
     /** Adds the locks on a row, starting from the root, since a row has no node unless it is locked. */
-    int findOnRow(byte[] rowKey, int keyLength, List<Lock> found) {
+    int findOnRow(byte[] rowKey, int keyLength, @Nullable LockOwner asker, List<Lock> found) {
         LockTree node = this;
         boolean anyLocks = hasLocks();
         while (node.end < keyLength && node.children != null) {
@@ -214,30 +217,36 @@ final class LockTree {
         Span row = Span.prefix(Arrays.copyOf(rowKey, keyLength));
         int looked = 0;
         for (; node != null; node = node.parent) {
-            looked += node.findHere(row, true, found);
+            looked += node.findHere(row, true, asker, found);
         }
         return looked;
     }
 
-    private int findHereAndBelow(Span span, boolean sharedToo, List<Lock> found) {
-        int looked = findHere(span, sharedToo, found);
+    private int findHereAndBelow(Span span, boolean sharedToo, @Nullable LockOwner asker, List<Lock> found) {
+        int looked = findHere(span, sharedToo, asker, found);
         if (children != null) {
             for (LockTree child : children.values()) {
-                looked += 1 + child.findHereAndBelow(span, sharedToo, found);
+                looked += 1 + child.findHereAndBelow(span, sharedToo, asker, found);
             }
         }
         return looked;
     }
 
-    private int findHere(Span span, boolean sharedToo, List<Lock> found) {
-        return findAmong(firstExclusive, span, found) + (sharedToo ? findAmong(firstShared, span, found) : 0);
+    private int findHere(Span span, boolean sharedToo, @Nullable LockOwner asker, List<Lock> found) {
+        return findAmong(firstExclusive, span, asker, found)
+                + (sharedToo ? findAmong(firstShared, span, asker, found) : 0);
     }
 
-    private static int findAmong(@Nullable Lock first, Span span, List<Lock> found) {
+    private static int findAmong(@Nullable Lock first, Span span, @Nullable LockOwner asker, List<Lock> found) {
         int looked = 0;
         for (Lock lock = first; lock != null; lock = lock.next) {
-            looked++;
-            if ((span.isPrefix() && lock.span().isPrefix()) || lock.span().overlaps(span)) {
+            boolean nested = span.isPrefix() && lock.span().isPrefix();
+            // The asker's own locks are bounded by its limits, and must never get it refused.
+            int compared = nested || lock.owner().equals(asker)
+                    ? 0
+                    : Math.min(span.longestBound(), lock.span().longestBound());
+            looked += 1 + compared / BYTES_PER_LOOK;
+            if (nested || lock.span().overlaps(span)) {
                 found.add(lock);
             }
         }

@@ -33,6 +33,10 @@ public record Span(byte[] from, byte @Nullable [] end, boolean isPrefix) {
         return (long) from.length + (end == null ? 0 : end.length);
     }
 
+    int longestBound() {
+        return Math.max(from.length, end == null ? 0 : end.length);
+    }
+
     /** The length of the leading whole columns that all its keys have in common. */
     int sharedPrefixLength() {
         if (isPrefix) {

@@ -48,7 +48,9 @@ final class Rosters {
 
     private final TableSet set;
     private final Allocator allocator;
-    private final Long2LongHashMap blocks = new Long2LongHashMap(NONE);
+
+    /** Each thread has one, on the heap. At this load the most leases take 2 MiB, and at the usual one twice that. */
+    private final Long2LongHashMap blocks = new Long2LongHashMap(8, 0.8f, NONE);
 
     // Rows that were enrolled and are in no roster yet, and what their leases have under their names.
     private final long[] waitingLeases = new long[MOST_WAITING];

@@ -1,6 +1,7 @@
 package io.twinlog.core.locks;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twinlog.protocol.Keys;
 import io.twinlog.protocol.Value;
@@ -10,6 +11,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -42,6 +45,23 @@ class LockTableTest {
 
         assertThat(acquire(locks, owner(3), TABLE, prefix(1, 1), false)).isSameAs(old);
         assertThat(wounded).containsExactly(2L);
+    }
+
+    /** Each check here compares 16 KB. The holder makes half a million of them, and a writer of 1,000 rows twice that. */
+    @Test
+    void checksAgainstTheLongRangesOfOthersCountByTheirBytes() {
+        IntFunction<byte[]> longKey = number -> Keys.encode(List.of(Value.of("k".repeat(8000) + (10_000 + number))));
+        List<LockTable.Need> ranges = IntStream.range(0, 1000)
+                .mapToObj(i ->
+                        new LockTable.Need(TABLE, Span.range(longKey.apply(2 * i), longKey.apply(2 * i + 1)), false))
+                .toList();
+        List<LockTable.Need> rows = IntStream.range(2000, 3000)
+                .mapToObj(i -> new LockTable.Need(TABLE, Span.prefix(longKey.apply(i)), true))
+                .toList();
+        assertThat(locks.acquire(owner(1), ranges, 0, Long.MAX_VALUE)).isNull();
+
+        assertThatThrownBy(() -> locks.acquire(owner(2), rows, 0, Long.MAX_VALUE))
+                .hasMessageContaining("too many locks are held");
     }
 
     @Test

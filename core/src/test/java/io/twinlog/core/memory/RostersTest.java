@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
+import io.twinlog.protocol.Limits;
+import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryMXBean;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
@@ -55,6 +58,25 @@ class RostersTest {
         for (long lease = 1000; lease < 1050; lease++) {
             assertEmptiedExactly(lease);
         }
+    }
+
+    /** A lock manager has such a map for each worker, and none is paid for from a pool. */
+    @Test
+    void theMostLeasesTakeTwoMegabytesOfTheHeapForEachThread() {
+        MemoryMXBean heap = ManagementFactory.getMemoryMXBean();
+        heap.gc();
+        long before = heap.getHeapMemoryUsage().getUsed();
+        for (int thread = 0; thread < 8; thread++) {
+            TableAccess access = store.newAccess(TableAccess.Mode.LATCHING);
+            for (int lease = 1; lease <= Limits.LEASES; lease++) {
+                byte[] value = new ByteSink().writeVarLong(lease).toByteArray();
+                access.put(table, keyOf(thread * Limits.LEASES + lease), value, 0, value.length, new ByteSink());
+                access.releaseLatches();
+            }
+        }
+
+        heap.gc();
+        assertThat(heap.getHeapMemoryUsage().getUsed() - before).isLessThan(8 * (3 << 20));
     }
 
     @Test

@@ -57,12 +57,16 @@ sealed interface Answer {
     }
 
     static Whole bytes(String contentType, byte[] content) {
-        return new Whole(200, Map.of("content-type", contentType), out -> {
+        return new Whole(200, Map.of("content-type", contentType), bodyOf(content));
+    }
+
+    static Consumer<OutputStream> bodyOf(byte[] content) {
+        return out -> {
             try {
                 out.write(content);
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
-        });
+        };
     }
 }

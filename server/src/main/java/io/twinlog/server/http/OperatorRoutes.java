@@ -8,15 +8,19 @@ import io.twinlog.protocol.Failure;
 import io.twinlog.server.admin.Metrics;
 import io.twinlog.server.admin.NodeStatus;
 import io.twinlog.server.admin.Operator;
+import io.twinlog.server.json.Json;
 import io.twinlog.server.json.Problem;
 import io.twinlog.server.json.Records;
 import io.twinlog.server.json.ResultWriter;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -25,19 +29,29 @@ import java.util.function.Supplier;
 final class OperatorRoutes {
     private static final int LIVE_SECONDS = 10;
     private static final List<String> PUBLIC_METRICS = List.of("twinlog_ready", "twinlog_awaited_seat");
+    private static final Map<String, String> METRICS_HEADERS =
+            Map.of("content-type", PrometheusTextFormatWriter.CONTENT_TYPE);
 
     private final NodeHandle node;
     private final Supplier<List<MetricSnapshot>> httpMetrics;
+    private final SharedReport<NodeStatus> status;
+    private final SharedReport<Answer> statusAnswer;
+    private final SharedReport<Answer> allMetrics;
+    private final SharedReport<Answer> publicMetrics;
 
     OperatorRoutes(NodeHandle node, Supplier<List<MetricSnapshot>> httpMetrics) {
         this.node = node;
         this.httpMetrics = httpMetrics;
+        status = new SharedReport<>(() -> node.status().orTimeout(Gateways.TIMEOUT.toMillis(), TimeUnit.MILLISECONDS));
+        statusAnswer = written(Answer.JSON_HEADERS, (own, out) -> Json.writeLine(Records.json(own), out));
+        allMetrics = written(METRICS_HEADERS, (own, out) -> writeMetrics(own, _ -> true, out));
+        publicMetrics = written(METRICS_HEADERS, (own, out) -> writeMetrics(own, PUBLIC_METRICS::contains, out));
     }
 
     void addTo(Router router) {
         router.add("GET", "/v1/live", _ -> live());
-        router.add("GET", "/v1/ready", _ -> ownStatus().thenApplyAsync(OperatorRoutes::ready));
-        router.add("GET", "/v1/status", call -> json(status(call)));
+        router.add("GET", "/v1/ready", _ -> status.get().thenApplyAsync(OperatorRoutes::ready));
+        router.add("GET", "/v1/status", call -> authenticated(call, statusAnswer));
         router.add("GET", "/metrics", this::metrics);
         router.add(
                 "GET",
@@ -57,13 +71,19 @@ final class OperatorRoutes {
         return new Operator(call.caller().client());
     }
 
-    private CompletableFuture<NodeStatus> status(HttpCall call) {
+    private static CompletableFuture<Answer> authenticated(HttpCall call, SharedReport<Answer> report) {
         call.caller().authenticate();
-        return ownStatus();
+        return report.get();
     }
 
-    private CompletableFuture<NodeStatus> ownStatus() {
-        return node.status().orTimeout(Gateways.TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+    /** With a thousand tables, writing the status out costs more than making it. */
+    private SharedReport<Answer> written(Map<String, String> headers, BiConsumer<NodeStatus, OutputStream> writer) {
+        return new SharedReport<>(() -> status.get().thenApplyAsync(own -> {
+            ByteArrayOutputStream out = new ByteArrayOutputStream();
+            writer.accept(own, out);
+            byte[] content = out.toByteArray();
+            return new Answer.Whole(200, headers, Answer.bodyOf(content), content.length, null);
+        }));
     }
 
     /** It goes through the loop, since a node whose loop is stuck does no work. It asks nothing of disks or other nodes. */
@@ -85,26 +105,24 @@ final class OperatorRoutes {
     /** A node that cannot judge a token yet gives only what {@code /v1/ready} tells anyone, so that an alert can name whom it awaits. */
     private CompletableFuture<Answer> metrics(HttpCall call) {
         try {
-            return status(call).thenApplyAsync(status -> metrics(status, _ -> true));
+            return authenticated(call, allMetrics);
         } catch (Failure failure) {
             if (failure.code() != ErrorCode.UNAVAILABLE) {
                 throw failure;
             }
-            return ownStatus().thenApplyAsync(status -> metrics(status, PUBLIC_METRICS::contains));
+            return publicMetrics.get();
         }
     }
 
-    private Answer metrics(NodeStatus status, Predicate<String> shown) {
-        return new Answer.Whole(200, Map.of("content-type", PrometheusTextFormatWriter.CONTENT_TYPE), out -> {
-            List<MetricSnapshot> metrics = Metrics.of(status, httpMetrics.get()).stream()
-                    .filter(metric -> shown.test(metric.getMetadata().getName()))
-                    .toList();
-            try {
-                PrometheusTextFormatWriter.create().write(out, new MetricSnapshots(metrics));
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
-        });
+    private void writeMetrics(NodeStatus own, Predicate<String> shown, OutputStream out) {
+        List<MetricSnapshot> metrics = Metrics.of(own, httpMetrics.get()).stream()
+                .filter(metric -> shown.test(metric.getMetadata().getName()))
+                .toList();
+        try {
+            PrometheusTextFormatWriter.create().write(out, new MetricSnapshots(metrics));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private static <T> CompletableFuture<Answer> json(CompletableFuture<T> coming) {
