@@ -90,7 +90,7 @@ final class Cursor {
     /** Latches the whole bucket of a hash, whatever is in it, and returns it. Returns 0 if that is refused. */
     long openBucket(HashIndex index, int hash, boolean exclusive) {
         for (int turns = 0; ; turns++) {
-            int outcome = readBucket(index, hash) ? latches.take(latch, seen, exclusive) : STALE;
+            int outcome = readBucket(index, hash, index.entryOf(hash)) ? latches.take(latch, seen, exclusive) : STALE;
             if (outcome != STALE) {
                 return outcome == TAKEN ? latch : 0;
             }
@@ -176,8 +176,8 @@ final class Cursor {
                 : tryBucket(index, hash, key, offset, length, use);
     }
 
-    private boolean readBucket(HashIndex index, int hash) {
-        long entry = index.entryOf(hash);
+    /** @param entry what the directory has just said. Its segment may have been freed since, and be another table's by now. */
+    boolean readBucket(HashIndex index, int hash, long entry) {
         latch = HashIndex.bucketIn(entry, hash);
         if (latches.mine == 0) {
             // Nobody else writes, so what is read stays true.
@@ -188,7 +188,7 @@ final class Cursor {
     }
 
     private int tryBucket(HashIndex index, int hash, byte[] key, int offset, int length, int use) {
-        if (!readBucket(index, hash)) {
+        if (!readBucket(index, hash, index.entryOf(hash))) {
             return STALE;
         }
         cell = Bucket.find(latch, hash);

@@ -25,6 +25,9 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -32,6 +35,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Publishes, settles, trims and fetches in random order, and compares every read with a plain map. */
 class DiskRowsTest {
     private static final TableRef TABLE = new TableRef(9, true);
+    private static final long SECOND = 1_000_000_000;
 
     private final NavigableMap<Long, Integer> published = new TreeMap<>();
     private final NavigableMap<byte[], byte[]> store = new TreeMap<>(Arrays::compareUnsigned);
@@ -100,21 +104,110 @@ class DiskRowsTest {
     @Test
     void aCacheWhoseBudgetFallsGivesTheMemoryBackAtOnce() {
         try (DiskRows rows = new DiskRows(gate, 1, 64 << 20, 3_000)) {
-            DiskRows.Reader reader = rows.newReader();
-            gate.shut();
-            for (int step = 0; step < 15_000; step++) {
-                store.put(DiskKeys.row(TABLE.id(), key(step)), new byte[4000]);
-                List<Wanted> missed = new ArrayList<>();
-                reader.get(TABLE.id(), new RowKey(key(step)), new Fetched(), missed, new ByteSink());
-                var _ = rows.accept(List.of(fetch(missed.getFirst())));
-                rows.poll(step, 0);
-            }
+            cacheLargeRows(rows, 15_000);
             assertThat(rows.reservedBytes()).isGreaterThan(56 << 20);
 
             rows.setBudget(4 << 20);
 
             assertThat(rows.reservedBytes()).isLessThan(22 << 20);
         }
+    }
+
+    @Test
+    void fetchedRowsEnterTheCacheOnlyAtTheGate() {
+        try (DiskRows rows = new DiskRows(gate, 1, 1 << 20, 3_000)) {
+            accept(rows, TABLE.id(), 1);
+            rows.poll(0, 0);
+
+            assertChangesAtTheGate(rows::cacheBytes, () -> rows.poll(SECOND, 0));
+        }
+    }
+
+    @Test
+    void rowsLeaveTheCacheOnlyAtTheGate() {
+        try (DiskRows rows = new DiskRows(gate, 1, 1 << 20, 3_000)) {
+            cacheLargeRows(rows, 100);
+
+            assertChangesAtTheGate(rows::cacheBytes, () -> rows.setBudget(100_000));
+        }
+    }
+
+    @Test
+    void theCacheIsCompactedOnlyAtTheGate() {
+        try (DiskRows rows = new DiskRows(gate, 1, 64 << 20, 16 << 20)) {
+            cacheLargeRows(rows, 15_000);
+            IntStream.range(0, 15_000).filter(key -> key % 8 != 0).forEach(key -> publish(rows, key, key, 1));
+            long cached = rows.cacheBytes();
+
+            assertChangesAtTheGate(rows::reservedBytes, () -> rows.setBudget(16 << 20));
+            assertThat(rows.cacheBytes()).as("no row had to leave").isEqualTo(cached);
+        }
+    }
+
+    @Test
+    void recentWritesAreForgottenOnlyAtTheGate() {
+        try (DiskRows rows = new DiskRows(gate, 1, 1 << 20, 1 << 20)) {
+            Found early = fetch(new Wanted(DiskKeys.row(TABLE.id(), key(1)), null, 1));
+            publish(rows, 1, 1, 1);
+
+            assertChangesAtTheGate(
+                    () -> rows.isUsable(early), () -> IntStream.range(0, 5).forEach(i -> rows.poll(i * SECOND, 1)));
+        }
+    }
+
+    @Test
+    void aFilterOfAbsentKeysComesAndGoesOnlyAtTheGate() {
+        try (DiskRows rows = new DiskRows(gate, 1, 1 << 20, 3_000)) {
+            DiskRows.Reader reader = rows.newReader();
+            Supplier<Boolean> mustFetch = () -> {
+                List<Wanted> missed = new ArrayList<>();
+                reader.get(TABLE.id(), new RowKey(key(-1)), null, missed, new ByteSink());
+                return !missed.isEmpty();
+            };
+            DiskReader disk = new DiskReader() {
+                @Override
+                public void fetch(List<Wanted> wanted, Asker asker, Consumer<List<Found>> done) {
+                    done.accept(List.of(DiskRowsTest.this.fetch(wanted.getFirst())));
+                }
+
+                @Override
+                public long waitNanos() {
+                    return 0;
+                }
+            };
+            IntStream.range(0, 100).forEach(key -> accept(rows, TABLE.id(), key));
+            rows.fillFilters(0, disk);
+
+            assertChangesAtTheGate(mustFetch, () -> rows.fillFilters(0, disk));
+            assertChangesAtTheGate(
+                    mustFetch, () -> IntStream.range(100, 2000).forEach(table -> accept(rows, table, 1)));
+        }
+    }
+
+    /** The gate is open at first. What workers can see must be as before when it shuts, and different in the end. */
+    private void assertChangesAtTheGate(Supplier<?> seen, Runnable action) {
+        gate.open();
+        Object before = seen.get();
+        List<Object> atShut = new ArrayList<>();
+        gate.whenShut(() -> atShut.add(seen.get()));
+
+        action.run();
+
+        assertThat(seen.get()).isNotEqualTo(before);
+        assertThat(atShut).as("what was seen as the gate shut").containsExactly(before);
+    }
+
+    private void cacheLargeRows(DiskRows rows, int count) {
+        gate.shut();
+        for (int key = 0; key < count; key++) {
+            store.put(DiskKeys.row(TABLE.id(), key(key)), new byte[4000]);
+            accept(rows, TABLE.id(), key);
+            rows.poll(key, 0);
+        }
+    }
+
+    private void accept(DiskRows rows, int table, long key) {
+        var _ = rows.accept(List.of(fetch(new Wanted(DiskKeys.row(table, key(key)), null, 1))));
     }
 
     private int read(DiskRows.Reader rows, long key, boolean scan, Fetched fetched, List<Wanted> missed) {

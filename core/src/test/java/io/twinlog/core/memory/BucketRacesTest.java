@@ -2,12 +2,15 @@ package io.twinlog.core.memory;
 
 import static io.twinlog.core.memory.MemoryTable.ABSENT;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.twinlog.core.memory.TableAccess.Mode;
 import io.twinlog.protocol.ByteSink;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntConsumer;
@@ -65,6 +68,26 @@ class BucketRacesTest {
                         reshaper.releaseLatches();
                     },
                     readers);
+        }
+    }
+
+    /** The same race, with the reader held up just after it has read the directory. The stranger's latch looks sound. */
+    @Test
+    void aBucketIsNotTrustedOnceItsSegmentHasPassedToAnotherTable() {
+        try (MemoryStore store = new MemoryStore(1)) {
+            MemoryTable table = store.createHashed();
+            HashIndex index = Objects.requireNonNull(table.index);
+            Cursor reader = new Cursor(new HeldLatches(1, 0), new LeafHints(table.set));
+            long entry = index.entryOf(0);
+            assertTrue(reader.readBucket(index, 0, entry));
+
+            IntStream.range(0, 30).forEach(i -> put(store.access(), table, key(i << 15, 0), new ByteSink()));
+            // The splits have freed that segment, and a new table takes a freed one.
+            IntStream.range(0, 30).forEach(_ -> store.createHashed());
+            assertFalse(Latch.isChanging(Latch.read(HashIndex.bucketIn(entry, 0))));
+            assertNotEquals(entry, index.entryOf(0));
+
+            assertFalse(reader.readBucket(index, 0, entry));
         }
     }
 
