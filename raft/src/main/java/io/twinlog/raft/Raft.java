@@ -30,6 +30,7 @@ public final class Raft {
     private @Nullable Leader leading;
     private @Nullable Follower following;
     private boolean copying;
+    private long handedTerm = -1;
     private long copiedUpTo;
     private boolean willing = true;
     private long lastActiveAt;
@@ -183,6 +184,11 @@ public final class Raft {
     /** For a member that may have forgotten entries: it votes for no log behind this position, not even its own. */
     public void setVotingFloor(Position floor) {
         election.setFloor(floor);
+    }
+
+    /** Whether the last leader told this member to stand for the present term, and so was alive to the end of its own. */
+    public boolean wasHandedTheLead() {
+        return handedTerm == term();
     }
 
     /** An unwilling member still votes and takes entries, but does not stand. */
@@ -363,6 +369,7 @@ public final class Raft {
             case TakeOver _ -> {
                 if (mayStand()) {
                     stand(now);
+                    handedTerm = term();
                 }
             }
             case Vote request -> election.vote(from, request.last());

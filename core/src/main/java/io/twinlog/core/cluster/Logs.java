@@ -14,6 +14,9 @@ public interface Logs {
      */
     long leadership();
 
+    /** Whether this node leads because the last leader handed over, and not because that fell silent. */
+    boolean wasHandedTheLead();
+
     /** This node's name. */
     String name();
 
@@ -78,6 +81,9 @@ public interface Logs {
 
     /** Gives up this disk's vote, sets its files aside and rejoins as a stranger. Not from within a call of a machine. */
     void rebuildDisk(String reason);
+
+    /** It is too costly to ask for in each pass. */
+    ClusterStatus status();
 
     /** Says in one line why there is no lock manager, and names any silent seats and the command that helps. */
     String whyUnavailable();

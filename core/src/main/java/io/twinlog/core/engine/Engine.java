@@ -60,6 +60,7 @@ public final class Engine implements MemoryMachine, Desk, AutoCloseable {
     private final WatchStarts watchStarts;
     private final Applier applier;
     private final Roles roles;
+    private final Probation probation;
     private final MemoryShares shares;
     private final Links links = new Links();
     private Schema plannedSchema = Schema.EMPTY;
@@ -81,7 +82,8 @@ public final class Engine implements MemoryMachine, Desk, AutoCloseable {
         fetcher = new Fetcher(clock, diskSource, diskRows);
         cacheCopier = new CacheCopier(logs, clock, calls, diskRows, fetcher);
         Counters counters = new Counters();
-        workplace = new Workplace(clock, threads, gate, budget, diskRows, counters);
+        workplace = new Workplace(clock, ports.heap(), threads, gate, budget, diskRows, counters);
+        probation = new Probation(workplace, logs);
         MemoryState memory = new MemoryState(gate, 0, 0, diskRows);
         EngineContext context = new EngineContext(
                 settings,
@@ -196,6 +198,7 @@ public final class Engine implements MemoryMachine, Desk, AutoCloseable {
         long wait = Math.min(fetcher.poll(now), watchStarts.poll(now));
 
         if (roles.current() instanceof Role.Leading(Registrar _, LockManager manager)) {
+            probation.poll(now);
             manager.limitTables(shares.tableLimitBytes());
             wait = Math.min(wait, manager.poll(now));
             wait = Math.min(wait, tendDiskRows(now));
@@ -257,13 +260,16 @@ public final class Engine implements MemoryMachine, Desk, AutoCloseable {
                 : applier.isWhole() ? new View.Following(memory()) : new View.Unfit();
         if (!view.equals(workplace.view())) {
             workplace.setView(gate.shut(), view);
+            if (view instanceof View.Leading) {
+                probation.begin(disk.registeredAt(), clock.nowNanos());
+            }
             barrier.clear();
             watchStarts.refuseAll();
             workers.forEach(Worker::onViewChanged);
         }
         if (plannedSchema != memory().schema()) {
             plannedSchema = memory().schema();
-            workplace.programs.onSchemaChanged();
+            workplace.programs.dropPlans();
         }
         gate.open();
     }

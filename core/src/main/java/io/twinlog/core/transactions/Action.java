@@ -16,6 +16,7 @@ interface Action {
                 action.run(frame, workspace, result);
             }
             workspace.checkSize(result.size(), Limits.RESULT_BYTES, "bytes of results");
+            workspace.checkHeap();
         }
     }
 }

@@ -36,6 +36,10 @@ final class Compiler {
     private static final int INDEX_BYTES = 192;
     private static final int HINT_BYTES = 128;
 
+    /** A plan weighs at least this part of what its compilation allocated, most of which is garbage. */
+    private static final int PARTS_OF_ALLOCATED = 16;
+
+    private final Workspace workspace;
     private final MemoryState state;
     private final Schema schema;
     private final KeyedHash memoryHasher;
@@ -59,16 +63,18 @@ final class Compiler {
     private int highestArgument = -1;
     private int firstMemo;
 
-    private Compiler(MemoryState state, KeyedHash diskHasher) {
-        this.state = state;
+    private Compiler(Workspace workspace) {
+        this.workspace = workspace;
+        this.state = workspace.state;
         this.schema = state.schema();
         this.memoryHasher = state.tables().store().hasher();
-        this.diskHasher = diskHasher;
+        this.diskHasher = workspace.diskRows.hasher();
     }
 
     static Plan compile(Program program, Workspace workspace) {
         KeyedRequests.checkPlaceOfRecord(program, workspace.schema());
-        Compiler compiler = new Compiler(workspace.state, workspace.diskRows.hasher());
+        Compiler compiler = new Compiler(workspace);
+        long allocatedBefore = workspace.heap.read();
         Action[] actions = program.steps().stream()
                 .map(step -> step instanceof Step.Check check ? compiler.checkAction(check) : compiler.action(step))
                 .toArray(Action[]::new);
@@ -76,13 +82,14 @@ final class Compiler {
         for (Key key : compiler.memoized) {
             earlyKeys |= key.isKnownEarly() ? 1 << key.memo() : 0;
         }
+        long counted = ProgramWeight.ofSteps(program.steps()) + compiler.schemaBytes;
         return new Plan(
                 compiler.schema,
                 actions,
                 compiler.mostSteps,
                 earlyKeys,
                 KeyHints.of(compiler.hints),
-                ProgramWeight.ofSteps(program.steps()) + compiler.schemaBytes);
+                Math.max(counted, (workspace.heap.read() - allocatedBefore) / PARTS_OF_ALLOCATED));
     }
 
     private Action[] actions(List<Step> steps) {
@@ -106,6 +113,7 @@ final class Compiler {
     }
 
     private Action action(Step step) {
+        workspace.checkHeap();
         int number = rowTables.size();
         rowTables.add(null);
         visibleSteps = number;

@@ -1,11 +1,13 @@
 package io.twinlog.core.transactions;
 
+import io.twinlog.core.callers.HeapMeter;
 import io.twinlog.core.disk.DiskRows;
 import io.twinlog.core.locks.LockOwner;
 import io.twinlog.core.locks.LockTable;
 import io.twinlog.core.memory.MemoryTable;
 import io.twinlog.core.memory.RowKey;
 import io.twinlog.core.memory.TableAccess;
+import io.twinlog.core.port.HeapGauge;
 import io.twinlog.core.state.MemoryEntry;
 import io.twinlog.core.state.MemoryState;
 import io.twinlog.core.state.TableRef;
@@ -40,8 +42,14 @@ public final class DirectWorkspace extends WritingWorkspace {
 
     private long checkedAtLeaseWrites = -1;
 
+    /** For the loop, which runs nothing of a caller's. */
     public DirectWorkspace(MemoryState state, TableAccess access, DiskRows.Reader diskRows, LockTable locks) {
-        super(state, access, diskRows);
+        this(state, access, diskRows, new HeapMeter(HeapGauge.NONE, () -> {}), locks);
+    }
+
+    public DirectWorkspace(
+            MemoryState state, TableAccess access, DiskRows.Reader diskRows, HeapMeter heap, LockTable locks) {
+        super(state, access, diskRows, heap);
         this.probe = locks.newProbe();
     }
 

@@ -1,5 +1,6 @@
 package io.twinlog.core.transactions;
 
+import io.twinlog.core.callers.HeapMeter;
 import io.twinlog.core.disk.DiskRows;
 import io.twinlog.core.disk.RowChanges;
 import io.twinlog.core.locks.LockOwner;
@@ -64,8 +65,8 @@ public final class LockingWorkspace extends WritingWorkspace {
     private long earlierWriteBytes;
     private long earlierGrowthBytes;
 
-    public LockingWorkspace(MemoryState state, TableAccess access, DiskRows.Reader diskRows) {
-        super(state, access, diskRows);
+    public LockingWorkspace(MemoryState state, TableAccess access, DiskRows.Reader diskRows, HeapMeter heap) {
+        super(state, access, diskRows, heap);
     }
 
     /** Whether the call will probably write a disk table, and so should run here from the start. */

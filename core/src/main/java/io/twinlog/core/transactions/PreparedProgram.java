@@ -50,7 +50,7 @@ public final class PreparedProgram extends ProgramSource {
             return compiled;
         } catch (Failure failure) {
             // What is unavailable may become available under the same schema, as when the feature level rises.
-            if (failure.code() != ErrorCode.UNAVAILABLE) {
+            if (failure.code() != ErrorCode.UNAVAILABLE && failure.code() != ErrorCode.OVERLOADED) {
                 problem = new Problem(failure, new WeakReference<>(workspace.schema()));
             }
             throw failure;

@@ -84,8 +84,8 @@ public final class Programs {
         program.plan = null;
     }
 
-    /** Runs with the gate shut whenever the schema at the tail changes, so that no plan keeps an old schema alive. */
-    public synchronized void onSchemaChanged() {
+    /** Runs whenever the schema at the tail changes, so that no plan keeps an old schema alive, and when the heap is short. */
+    public synchronized void dropPlans() {
 
         compiled.keySet().forEach(program -> program.plan = null);
         compiled.clear();

@@ -1,5 +1,6 @@
 package io.twinlog.core.transactions;
 
+import io.twinlog.core.callers.HeapMeter;
 import io.twinlog.core.disk.DiskRows;
 import io.twinlog.core.disk.Fetched;
 import io.twinlog.core.disk.RowChanges;
@@ -64,6 +65,7 @@ public class Workspace {
     final MemoryTables tables;
     final TableAccess access;
     final DiskRows.Reader diskRows;
+    final HeapMeter heap;
 
     /** Where each row that a step writes is put together. */
     final ByteSink newRow = new ByteSink();
@@ -86,11 +88,12 @@ public class Workspace {
     private boolean mayExceed = true;
     private Obstacle obstacle = Obstacle.NONE;
 
-    public Workspace(MemoryState state, TableAccess access, DiskRows.Reader diskRows) {
+    public Workspace(MemoryState state, TableAccess access, DiskRows.Reader diskRows, HeapMeter heap) {
         this.state = state;
         this.tables = state.tables();
         this.access = access;
         this.diskRows = diskRows;
+        this.heap = heap;
     }
 
     /** The next run stops once it has read, written, computed or answered more than this many bytes, unless it may exceed them. */
@@ -110,6 +113,13 @@ public class Workspace {
             throw Suspended.TOO_LARGE;
         }
         allowance = Long.MAX_VALUE;
+    }
+
+    /** Runs for each step that is compiled or run, and each row that is read. */
+    final void checkHeap() {
+        if (heap.tick()) {
+            exceedAllowance();
+        }
     }
 
     final long allowance() {
@@ -336,6 +346,7 @@ public class Workspace {
         bytesRead += length;
         Failure.checkLimit(++rowsRead, Limits.READ_ROWS, "rows read by a request");
         Failure.checkLimit(bytesRead, Limits.READ_BYTES, "bytes read by a request");
+        checkHeap();
         if (bytesRead + (long) READ_ROW_BYTES * rowsRead > allowance) {
             exceedAllowance();
         }

@@ -1,5 +1,6 @@
 package io.twinlog.core.transactions;
 
+import io.twinlog.core.callers.HeapMeter;
 import io.twinlog.core.disk.DiskRows;
 import io.twinlog.core.memory.TableAccess;
 import io.twinlog.core.state.MemoryState;
@@ -28,8 +29,8 @@ public abstract sealed class WritingWorkspace extends Workspace permits DirectWo
     private boolean putsUsersRows;
     final KeyRecords keyRecords;
 
-    WritingWorkspace(MemoryState state, TableAccess access, DiskRows.Reader diskRows) {
-        super(state, access, diskRows);
+    WritingWorkspace(MemoryState state, TableAccess access, DiskRows.Reader diskRows, HeapMeter heap) {
+        super(state, access, diskRows, heap);
         keyRecords = new KeyRecords(state);
     }
 

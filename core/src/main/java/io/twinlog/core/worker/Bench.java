@@ -1,5 +1,6 @@
 package io.twinlog.core.worker;
 
+import io.twinlog.core.callers.HeapMeter;
 import io.twinlog.core.disk.DiskRows;
 import io.twinlog.core.memory.TableAccess;
 import io.twinlog.core.state.MemoryState;
@@ -17,6 +18,7 @@ final class Bench {
     final Workspace reader;
     final Lookahead lookahead;
     private final DiskRows.Reader diskRows;
+    private final HeapMeter heap;
 
     /** Null on a follower. */
     final @Nullable LockingRuns writing;
@@ -25,17 +27,19 @@ final class Bench {
         this.view = view;
         this.memory = memory;
         this.diskRows = diskRows;
+        this.heap = worker.heap;
         TableAccess.Mode mode = view instanceof View.Leading ? TableAccess.Mode.LATCHING : TableAccess.Mode.READING;
         tables = memory.tables().store().newAccess(mode);
-        reader = new Workspace(memory, tables, diskRows);
+        reader = new Workspace(memory, tables, diskRows, heap);
         lookahead = new Lookahead(memory, tables, diskRows);
         writing = view instanceof View.Leading leading
-                ? new LockingRuns(worker, this, new DirectWorkspace(memory, tables, diskRows, leading.locks()), leading)
+                ? new LockingRuns(
+                        worker, this, new DirectWorkspace(memory, tables, diskRows, heap, leading.locks()), leading)
                 : null;
     }
 
     LockingWorkspace newLockingWorkspace() {
-        return new LockingWorkspace(memory, tables, diskRows);
+        return new LockingWorkspace(memory, tables, diskRows, heap);
     }
 
     /** The tools for a view, which may be those at hand. Null if its tables are not fit to be used. */

@@ -2,6 +2,7 @@ package io.twinlog.core.worker;
 
 import io.twinlog.core.callers.Binding;
 import io.twinlog.core.callers.FairQueue;
+import io.twinlog.core.callers.HeapMeter;
 import io.twinlog.core.callers.Line;
 import io.twinlog.core.port.NodeLog;
 import io.twinlog.core.transactions.ProgramSource;
@@ -271,8 +272,16 @@ final class Intake {
         }
         if (call.large && !worker.parked.mayRunLarge(call)) {
             return false;
+        } else if (call.encoded.bytes() > Call.SMALL_BYTES && findsHeapFull(call)) {
+            refuse(call, HeapMeter.NEARLY_FULL);
+            return false;
         }
         return dispatch(call);
+    }
+
+    /** A call that may have run is looked up first, and comes here again if it has not. */
+    private boolean findsHeapFull(Call call) {
+        return !call.mayHaveRun && place.heap.isNearlyFull();
     }
 
     /** Returns true if the call is sound and runs here. Otherwise it has been refused, or has gone to the loop. */

@@ -26,6 +26,9 @@ final class ParkedCalls {
     private static final long PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(Limits.READ_PATIENCE_MS);
 
     private static final long EXPIRY_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+    private static final String SPARE_NODE =
+            "a node to spare, since it is heavy and the last lock manager ended under it";
+
     private static final Failure NO_ROOM = ErrorCode.OVERLOADED.failure("too many calls are waiting on this node");
     private static final Failure DISK_BUSY = ErrorCode.OVERLOADED.failure("too many reads are waiting for the disk");
     private static final Failure LATE_READ =
@@ -154,6 +157,12 @@ final class ParkedCalls {
         }
     }
 
+    /** For a heavy call that the workplace {@link Workplace#suspects suspects}. It is known never to have committed. */
+    void awaitSpareNode(Call call) {
+        call.dropOneShotLocks();
+        var _ = park(new Ticket(call, SPARE_NODE), false);
+    }
+
     void awaitRows(Call call, List<Wanted> missed) {
         if (call.fetched == null && !place.diskRows.canFetchWithin(call.deadlineNanos - place.clock.nowNanos())) {
             call.session.intake.refuse(call, DISK_BUSY);
@@ -230,7 +239,7 @@ final class ParkedCalls {
     private boolean park(Ticket ticket, boolean briefly) {
         Call call = ticket.call;
         call.leaveLines();
-        if (!call.chargeForWaiting(briefly)) {
+        if (call.session.isOutOfHeap() || !call.chargeForWaiting(briefly)) {
             call.session.intake.refuse(call, NO_ROOM);
             return false;
         }
@@ -304,6 +313,8 @@ final class ParkedCalls {
             String why = "the request's time ran out while it waited for " + ticket.waitsFor;
             end(ticket, call.binding == null ? LATE_READ : ErrorCode.TIMED_OUT.failure(why));
         } else if (ticket.answerBytes > 0 && call.session.answers.hasShareFor(ticket.answerBytes)) {
+            wake(ticket);
+        } else if (ticket.waitsFor.equals(SPARE_NODE) && !place.suspects(call)) {
             wake(ticket);
         }
     }

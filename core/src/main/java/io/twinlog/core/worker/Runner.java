@@ -51,6 +51,9 @@ final class Runner {
     /** What a run may read, write or answer without waiting for its turn among the large ones. */
     private static final long SMALL_RUN_BYTES = 512 << 10;
 
+    /** The same for a call that may have ended the last lock manager. Beyond it, that waits until a node is spare. */
+    private static final long SUSPECT_RUN_BYTES = 4 << 20;
+
     private static final int MOST_HELD_BATCHES = 256;
     private static final int MOST_SPARE_BATCHES = 32;
     private static final int TRIES_BEFORE_PRECEDENCE = 8;
@@ -181,6 +184,7 @@ final class Runner {
         Pool room = place.budget.answers();
         allowance = Math.clamp(room.freeBytes() / 16, room.grainBytes(), SMALL_RUN_BYTES);
         batchWork = 0;
+        worker.heap.read();
         loadNext(tools);
         return 0;
     }
@@ -222,6 +226,7 @@ final class Runner {
         } else if (call.operation != null) {
             loading.add(call);
         } else {
+            allow(call, tools.reader);
             frames[loading.size()].load(
                     Objects.requireNonNull(call.program),
                     tools.reader,
@@ -280,9 +285,16 @@ final class Runner {
                 : writing.direct;
     }
 
+    /** Says how much the next compilation or run may take. */
+    private void allow(Call call, Workspace workspace) {
+        boolean suspect = call.large && place.suspects(call);
+        workspace.setAllowance(suspect ? SUSPECT_RUN_BYTES : allowance, call.large && !suspect);
+        worker.heap.begin(suspect ? SUSPECT_RUN_BYTES : SMALL_RUN_BYTES, call.session.isOwn());
+    }
+
     private @Nullable Failure run(Call call, Frame frame, Workspace workspace) {
         try {
-            workspace.setAllowance(allowance, call.large);
+            allow(call, workspace);
             return workspace.run(
                     call.operation != null ? call.operation : frame, call.encoded.epoch(), call.fetched, result);
         } catch (RuntimeException bug) {
@@ -308,6 +320,8 @@ final class Runner {
             worker.parked.awaitRows(call, workspace.missed());
         } else if (obstacle == Workspace.Obstacle.LOCK) {
             worker.parked.awaitRelease(call, ((DirectWorkspace) workspace).blocker());
+        } else if (call.large) {
+            worker.parked.awaitSpareNode(call);
         } else {
             call.large = true;
             calls.addFirst(call);

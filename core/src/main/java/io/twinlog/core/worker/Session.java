@@ -90,6 +90,18 @@ public final class Session {
         outbox.sendNoSchema();
     }
 
+    /** Whether its caller is a part of the node itself. */
+    boolean isOwn() {
+        return outlet instanceof LocalCaller.Decoder;
+    }
+
+    /** Whether it may leave no more calls or transactions waiting, since they may keep more than they are charged. */
+    boolean isOutOfHeap() {
+        return worker.heap.isNearlyFull()
+                && !isOwn()
+                && waiting.heldBytes() >= place.budget.waiting().grainBytes();
+    }
+
     /** Puts a transaction's age on this node's clock, so that a client whose own is ahead does not lose every conflict. */
     long ageHere(long age, long nowMicros) {
         clockLeadMicros = Math.max(clockLeadMicros, age - nowMicros);

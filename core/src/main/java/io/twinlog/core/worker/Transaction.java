@@ -68,7 +68,7 @@ final class Transaction {
     }
 
     void awaitNextPart(long nowNanos) {
-        if (!room.resize(session.waiting, heapBytes())) {
+        if (session.isOutOfHeap() || !room.resize(session.waiting, heapBytes())) {
             throw ErrorCode.OVERLOADED.failure("too many transactions are waiting, or holding locks");
         }
         Objects.requireNonNull(workspace).keepWrites();

@@ -1,6 +1,7 @@
 package io.twinlog.core.worker;
 
 import io.twinlog.core.callers.FairQueue;
+import io.twinlog.core.callers.HeapMeter;
 import io.twinlog.core.port.Authenticator;
 import io.twinlog.core.port.Outlet;
 import io.twinlog.protocol.wire.EncodedCall;
@@ -38,6 +39,7 @@ public final class Worker {
     final Transactions transactions = new Transactions();
     final ParkedCalls parked;
     final Runner runner;
+    final HeapMeter heap;
 
     /** This object is used to step over calls as they arrive. */
     final EncodedCall screened = new EncodedCall();
@@ -59,6 +61,7 @@ public final class Worker {
         this.number = number;
         this.place = place;
         this.desk = desk;
+        this.heap = new HeapMeter(place.heap, place.programs::dropPlans);
         this.parked = new ParkedCalls(this);
         this.runner = new Runner(this);
     }

@@ -5,15 +5,18 @@ import io.twinlog.core.commit.Counters;
 import io.twinlog.core.commit.Gate;
 import io.twinlog.core.disk.DiskRows;
 import io.twinlog.core.port.Clock;
+import io.twinlog.core.port.HeapGauge;
 import io.twinlog.core.port.Threads;
 import io.twinlog.core.transactions.Programs;
 import io.twinlog.protocol.Reply;
+import io.twinlog.protocol.Request;
 import io.twinlog.protocol.Schema;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** What a node's workers share with each other and with the loop. The loop alone changes it. */
 public final class Workplace {
     final Clock clock;
+    final HeapGauge heap;
     final Threads threads;
     final Gate gate;
     public final Budget budget;
@@ -27,9 +30,18 @@ public final class Workplace {
     private volatile boolean following;
     private volatile Reply.Pong pong = new Reply.Pong(0, 0);
     private volatile Schema schema = Schema.EMPTY;
+    private volatile long suspectBefore;
 
-    public Workplace(Clock clock, Threads threads, Gate gate, Budget budget, DiskRows diskRows, Counters counters) {
+    public Workplace(
+            Clock clock,
+            HeapGauge heap,
+            Threads threads,
+            Gate gate,
+            Budget budget,
+            DiskRows diskRows,
+            Counters counters) {
         this.clock = clock;
+        this.heap = heap;
         this.threads = threads;
         this.gate = gate;
         this.budget = budget;
@@ -55,6 +67,17 @@ public final class Workplace {
     /** Whether the node hears from a leader, or a replica from its source. */
     boolean isFollowing() {
         return following;
+    }
+
+    /** Makes suspects of the calls that were first sent before this position of the disk log. Zero ends that. */
+    public void suspectCallsBefore(long diskPosition) {
+        suspectBefore = diskPosition;
+    }
+
+    /** Whether the call may have ended the last lock manager, while the cluster could not bear the loss of this one. */
+    boolean suspects(Call call) {
+        Request.FirstSent firstSent = call.encoded.firstSent();
+        return firstSent != null && firstSent.diskPosition() < suspectBefore;
     }
 
     /** The answer to a ping. */

@@ -106,7 +106,7 @@ public final class Server implements NodeHandle, AutoCloseable {
         PeerAdmission admission = new PeerAdmission(security::rootHashes, security::couldRestart);
         TcpPeerNetwork peers = own(new TcpPeerNetwork(loop, settings.tls(), admission));
         var random = new SplittableRandom(new SecureRandom().nextLong());
-        node = new Node(nodeSettings(), new Ports(clock, random, peers, logStore, tableStore), workers);
+        node = new Node(nodeSettings(), new Ports(clock, random, peers, logStore, tableStore, new JavaHeap()), workers);
         own(node);
         own(workers);
         own(loop);

@@ -14,6 +14,7 @@ import io.twinlog.client.Steps;
 import io.twinlog.client.Twinlog;
 import io.twinlog.client.TwinlogException;
 import io.twinlog.client.WatchEvent;
+import io.twinlog.server.runtime.FillingHeap;
 import io.twinlog.server.runtime.ServerSettings;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -30,6 +31,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class TwinlogServerTest {
@@ -182,6 +185,13 @@ class TwinlogServerTest {
     @Test
     void aNodeThatAFullHeapHaltsAlwaysEndsAndStartsAgain() throws Exception {
         runInOwnJvm(FullHeaps.class, "-Xmx96m");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"-XX:+UseParallelGC -Xmn96m -XX:SurvivorRatio=10 -XX:-UseAdaptiveSizePolicy", "-XX:+UseG1GC"})
+    void aHeapIsFoundNearlyFullBeforeItRunsOutAndNotForItsGarbage(String collector) throws Exception {
+        runInOwnJvm(FillingHeap.class, ("-Xms352m -Xmx352m " + collector).split(" "));
     }
 
     @Test

@@ -14,6 +14,7 @@ import io.twinlog.core.disk.Wanted;
 import io.twinlog.core.manager.EngineSettings;
 import io.twinlog.core.port.Authenticator;
 import io.twinlog.core.port.Clock;
+import io.twinlog.core.port.HeapGauge;
 import io.twinlog.core.port.Lane;
 import io.twinlog.core.port.LifelineEnd;
 import io.twinlog.core.port.PeerNetwork;
@@ -71,7 +72,7 @@ final class TestEndpoint implements PeerNetwork.Listener, Desk, AutoCloseable {
         Clock clock = new SystemClock();
         Gate gate = new Gate(workers, clock);
         diskRows = new DiskRows(gate, 1, 1 << 10, 1 << 10);
-        Workplace place = new Workplace(clock, workers, gate, budget, diskRows, new Counters());
+        Workplace place = new Workplace(clock, HeapGauge.NONE, workers, gate, budget, diskRows, new Counters());
         place.note(false, EPOCH, 0);
         workers.assignTo(List.of(new Worker(0, place, this), new Worker(1, place, this)));
         seat = new SeatPort(loop, peers, workers, guard, () -> lockManager);

@@ -3,6 +3,7 @@ package io.twinlog.simulation;
 import io.twinlog.core.cluster.Seat;
 import io.twinlog.core.node.Node;
 import io.twinlog.core.node.NodeSettings;
+import io.twinlog.core.port.HeapGauge;
 import io.twinlog.core.port.Ports;
 import io.twinlog.core.worker.Worker;
 import io.twinlog.simulation.world.Disk;
@@ -42,6 +43,7 @@ public final class SimulatedNode {
     private final Disk tableDisk;
     private NodeSettings settings;
     private long longestWakeUp = 50 * Time.MICROSECOND;
+    private HeapGauge heap = HeapGauge.NONE;
     private @Nullable Life life;
 
     SimulatedNode(World world, Network network, Host host, NodeSettings settings, List<Observer> observers) {
@@ -111,6 +113,11 @@ public final class SimulatedNode {
         settings = next;
     }
 
+    /** For the next start. */
+    public void setHeap(HeapGauge next) {
+        heap = next;
+    }
+
     public void setLongestWakeUp(long nanos) {
         longestWakeUp = nanos;
         if (life != null) {
@@ -130,7 +137,8 @@ public final class SimulatedNode {
         DiskStore logStore = new DiskStore(world, task, logDisk);
         DiskStore tableStore = new DiskStore(world, task, tableDisk);
         SimulatedWorkers workers = new SimulatedWorkers(task, world.dice());
-        Node node = new Node(settings, new Ports(task, world.dice().fork(), peers, logStore, tableStore), workers);
+        Node node =
+                new Node(settings, new Ports(task, world.dice().fork(), peers, logStore, tableStore, heap), workers);
         workers.drive(node.workers());
         Life started = new Life(this, task, node, peers);
         life = started;

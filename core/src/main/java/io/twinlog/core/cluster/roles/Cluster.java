@@ -151,6 +151,7 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
         return participant instanceof SeatedNode node && node.members.up();
     }
 
+    @Override
     public ClusterStatus status() {
         return participant.status();
     }
@@ -219,6 +220,12 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
     @Override
     public long leadership() {
         return halted == null && participant instanceof SeatedNode node ? node.leadership() : 0;
+    }
+
+    @Override
+    public boolean wasHandedTheLead() {
+        Group group = participant instanceof SeatedNode node ? node.members.diskGroup() : null;
+        return group != null && group.raft.wasHandedTheLead();
     }
 
     @Override

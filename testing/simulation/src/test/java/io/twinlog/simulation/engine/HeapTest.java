@@ -42,7 +42,7 @@ class HeapTest extends EngineScenario {
         return threads.getCurrentThreadAllocatedBytes() - before;
     }
 
-    private static long keptBy(Runnable action) {
+    static long keptBy(Runnable action) {
         long before = liveBytes();
         action.run();
         return liveBytes() - before;

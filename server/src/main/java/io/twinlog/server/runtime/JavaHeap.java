@@ -1,0 +1,59 @@
+package io.twinlog.server.runtime;
+
+import com.sun.management.ThreadMXBean;
+import io.twinlog.core.port.HeapGauge;
+import io.twinlog.core.port.NodeLog;
+import java.lang.management.ManagementFactory;
+import org.slf4j.Logger;
+
+/**
+ * The heap of this process. Left to itself, the collector may first show that the heap is full by ending the process. So
+ * this asks for a collection just before one is due anyway, and judges by what that leaves.
+ */
+final class JavaHeap implements HeapGauge {
+    private static final Logger LOG = NodeLog.of(JavaHeap.class);
+
+    /** About what one large run takes. An application with a smaller heap than a node's cannot be making those. */
+    private static final long NEEDED_BYTES =
+            Math.min(48 << 20, Runtime.getRuntime().maxMemory() / 7);
+
+    private static final long COLLECT_BELOW_BYTES = NEEDED_BYTES / 2;
+
+    /** While the heap stays nearly full, it rests for so many times as long as its last collection took. */
+    private static final int RESTS_PER_COLLECTION = 5;
+
+    private final ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    private final Runtime runtime = Runtime.getRuntime();
+    private volatile boolean nearlyFull;
+    private volatile long restUntilNanos = System.nanoTime();
+
+    @Override
+    public long allocatedBytes() {
+        return threads.getCurrentThreadAllocatedBytes();
+    }
+
+    @Override
+    public boolean isNearlyFull() {
+        return (nearlyFull || freeBytes() < COLLECT_BELOW_BYTES) && review();
+    }
+
+    private synchronized boolean review() {
+        long start = System.nanoTime();
+        if (nearlyFull ? start - restUntilNanos >= 0 : freeBytes() < COLLECT_BELOW_BYTES) {
+            System.gc();
+            long free = freeBytes();
+            long end = System.nanoTime();
+            restUntilNanos = end + RESTS_PER_COLLECTION * (end - start);
+            if (!nearlyFull && free < NEEDED_BYTES) {
+                LOG.warn("Only {} MiB of the heap are free, so large calls are refused for now", free >> 20);
+            }
+            nearlyFull = free < NEEDED_BYTES;
+        }
+        return nearlyFull;
+    }
+
+    /** Garbage counts as used. */
+    private long freeBytes() {
+        return runtime.maxMemory() - runtime.totalMemory() + runtime.freeMemory();
+    }
+}

@@ -1,0 +1,210 @@
+package io.twinlog.simulation.engine;
+
+import static io.twinlog.simulation.world.Time.MILLISECOND;
+import static io.twinlog.simulation.world.Time.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinlog.client.Arguments;
+import io.twinlog.client.Prepared;
+import io.twinlog.client.Result;
+import io.twinlog.client.Scan;
+import io.twinlog.client.Steps;
+import io.twinlog.client.Terms;
+import io.twinlog.client.Twinlog;
+import io.twinlog.core.port.HeapGauge;
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.LeaseId;
+import io.twinlog.protocol.StepResult;
+import io.twinlog.simulation.SimulatedNode;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The guards against what no budget counts. The scenario says what the nodes' heaps would show. */
+class HeapGuardsTest extends EngineScenario {
+    private static final long MEGABYTE = 1 << 20;
+    private static final String FULL = "heap is nearly full";
+
+    private long allocated;
+    private long bytesPerReading;
+    private boolean nearlyFull;
+
+    @BeforeEach
+    void fitGauges() {
+        cluster.nodes()
+                .forEach(node -> node.setHeap(new HeapGauge() {
+                    @Override
+                    public long allocatedBytes() {
+                        allocated += bytesPerReading;
+                        return allocated;
+                    }
+
+                    @Override
+                    public boolean isNearlyFull() {
+                        return nearlyFull;
+                    }
+                }));
+        reset();
+        await(increment(db, "light", MEMORY));
+    }
+
+    private void fillHeaps() {
+        bytesPerReading = MEGABYTE;
+        nearlyFull = true;
+    }
+
+    private static Steps reads(int rows) {
+        return steps(steps -> {
+            many(rows, number -> steps.get(MEMORY, id(numbered(number))).quiet());
+            steps.add(MEMORY, id("a"), "count", Terms.value(1));
+        });
+    }
+
+    private static Steps writes(int megabytes) {
+        return steps(steps -> {
+            many(
+                    megabytes,
+                    number -> steps.put(MEMORY, id(numbered(number)).and("data", new byte[1 << 20]))
+                            .quiet());
+            steps.add(MEMORY, id("a"), "count", Terms.value(1));
+        });
+    }
+
+    @Test
+    void aFullHeapStopsLongRunsAndCompilationsButNoShortCall() {
+        Twinlog client = connectWithoutRetries();
+        load(1000, (steps, number) -> steps.put(MEMORY, id(numbered(number))));
+        Prepared gets = reads(1000).prepare();
+        Steps scan = steps(steps -> {
+            steps.put(MEMORY, id("undone"));
+            steps.scan(Scan.of(MEMORY)).quiet();
+        });
+        fillHeaps();
+
+        assertFails(client.runAsync(gets, Arguments.none()), ErrorCode.OVERLOADED, FULL);
+        assertFails(client.runAsync(scan), ErrorCode.OVERLOADED, FULL);
+        assertFails(client.runAsync(writes(1)), ErrorCode.OVERLOADED, FULL);
+        await(increment(client, "light", MEMORY, DISK));
+
+        nearlyFull = false;
+        assertThat(await(db.reads().getAsync(MEMORY, id("undone")))).isEmpty();
+        await(client.runAsync(gets, Arguments.none()));
+        assertThat(count(MEMORY, "a")).isEqualTo(1);
+    }
+
+    @Test
+    void aFullHeapLetsEachCallerKeepNextToNothingWaiting() {
+        Twinlog client = connectWithoutRetries();
+        fillHeaps();
+
+        List<CompletableFuture<Boolean>> resting = many(
+                20,
+                number -> begin(client)
+                        .tx()
+                        .getAsync(MEMORY, id(numbered(number)))
+                        .handle((_, error) -> error == null));
+
+        await(allOf(resting));
+        assertThat(resting.stream().filter(CompletableFuture::join)).hasSizeBetween(1, 2);
+    }
+
+    @Test
+    void aFullHeapStopsNoSweep() {
+        LeaseId lease = await(db.leases().grantAsync(Duration.ofMinutes(5)));
+        load(1000, (steps, number) -> steps.put(MEMORY, id(numbered(number))).lease(lease));
+        fillHeaps();
+
+        await(db.leases().endAsync(lease));
+        cluster.runFor(SECOND);
+
+        assertThat(status(manager()).memoryRows()).containsEntry(MEMORY, 1L);
+    }
+
+    /** A cold node allocates more than a warm one, and here each reading says that it has used the whole heap again. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+    void noAllocationChangesWhatRandomProgramsGive(long seed) {
+        List<String> warm = outcomesOfRandomPrograms(seed);
+        bytesPerReading = 400 * MEGABYTE;
+
+        assertThat(outcomesOfRandomPrograms(seed)).isEqualTo(warm).anyMatch(outcome -> outcome.startsWith("done"));
+    }
+
+    private List<String> outcomesOfRandomPrograms(long seed) {
+        LargePrograms programs = new LargePrograms(seed);
+        programs.setUp(this);
+        List<String> outcomes = many(
+                4,
+                _ -> await(db.runAsync(programs.next(), programs.arguments())
+                        .handle((result, error) -> error == null
+                                ? "done: " + ((StepResult.Tally) result.steps().getLast()).count()
+                                : String.valueOf(error.getMessage()).replaceAll("[0-9]", ""))));
+        await(db.tables().dropAsync(LargePrograms.TABLE));
+        return outcomes;
+    }
+
+    @Test
+    void aHeavyCallThatALockManagerDiedUnderWaitsUntilANodeIsSpare() {
+        SimulatedNode old = manager();
+        old.pause();
+        CompletableFuture<Result> heavy = db.runAsync(writes(5));
+        CompletableFuture<Result> lighter = db.runAsync(writes(1));
+        killSoon(old);
+
+        await(lighter);
+        await(db.runAsync(writes(5)));
+        assertWaits(heavy);
+        assertThat(count(MEMORY, "a")).isEqualTo(2);
+
+        old.start();
+        await(heavy);
+        assertThat(count(MEMORY, "a")).isEqualTo(3);
+    }
+
+    @Test
+    void aCallIsHeavyByWhatItAllocatesTooAndTimesOutCleanly() {
+        SimulatedNode old = manager();
+        old.pause();
+        CompletableFuture<Result> call = db.runAsync(reads(1000));
+        bytesPerReading = 2 * MEGABYTE;
+        killSoon(old);
+
+        assertFails(call, ErrorCode.TIMED_OUT, "a node to spare");
+
+        await(db.runAsync(reads(1000)));
+        assertThat(count(MEMORY, "a")).isEqualTo(1);
+    }
+
+    @Test
+    void aHeavyCallDoesNotWaitAfterAPlannedStop() {
+        manager().stop();
+
+        await(db.runAsync(writes(5)));
+
+        assertThat(count(MEMORY, "a")).isEqualTo(1);
+    }
+
+    @Test
+    void aHeavyCallDoesNotWaitAfterOnlyItsConnectionBroke() {
+        manager().kill();
+        await(increment(db, "light", MEMORY));
+
+        manager().pause();
+        CompletableFuture<Result> heavy = db.runAsync(writes(5));
+        cluster.runFor(MILLISECOND);
+        process().openSockets().forEach(socket -> socket.sever(0));
+        cluster.nodes().forEach(SimulatedNode::resume);
+
+        await(heavy);
+        assertThat(count(MEMORY, "a")).isEqualTo(1);
+    }
+
+    private void killSoon(SimulatedNode node) {
+        cluster.runFor(MILLISECOND);
+        node.kill();
+    }
+}
