@@ -6,7 +6,6 @@ import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Steps;
 import io.twinlog.client.TableBuilder;
 import io.twinlog.client.Twinlog;
@@ -19,6 +18,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -46,8 +46,8 @@ class SickMachineTest {
 
         void strike(SimulatedNode node) {
             node.host().uplink().set(link);
-            // Whichever of its alarm and a message comes first wakes a loop, so this makes it about 20 ms late.
-            node.setLongestWakeUp(this == STARVED ? 80 * MILLISECOND : 50 * MICROSECOND);
+            // Whichever of its alarm and a message comes first wakes a loop, so this makes it about 10 ms late.
+            node.setLongestWakeUp(this == STARVED ? 40 * MILLISECOND : 50 * MICROSECOND);
         }
     }
 
@@ -103,6 +103,20 @@ class SickMachineTest {
         for (SimulatedNode follower : followers.subList(followersBeforeLeader, followers.size())) {
             run(400 * MILLISECOND);
             Sickness.LOSS.strike(follower);
+        }
+        run(8 * SECOND);
+        assertThat(leaders).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, 350", "0, 600", "0, 900"})
+    void theLeadStaysWhenALightLossSpreads(int followersBeforeLeader, int millisApart) {
+        SimulatedNode leader = start(9, Sickness.LOSS);
+        List<SimulatedNode> order = new ArrayList<>(cluster.nodesExcept(List.of(leader)));
+        order.add(followersBeforeLeader, leader);
+        for (SimulatedNode node : order) {
+            node.host().uplink().set(Condition.lossy(0.02));
+            run(millisApart * MILLISECOND);
         }
         run(8 * SECOND);
         assertThat(leaders).hasSize(1);
@@ -190,20 +204,27 @@ class SickMachineTest {
         assertThat(leaders).hasSize(7).containsOnlyOnce(sick);
     }
 
-    @Test
-    @KnownBug(journal = "f8-a-starved-lock-manager-keeps-the-lead", failsWith = "the leaders in turn")
-    void theLeadLeavesAMachineWithAFifthOfAProcessor() {
-        runRationed(start(9, Sickness.STARVED));
-        assertThat(leaders).as("the leaders in turn").hasSizeGreaterThan(1);
+    @ParameterizedTest
+    @ValueSource(ints = {50, 100})
+    void theLeadLeavesAMachineWithAFifthOfAProcessor(int periodMillis) {
+        runRationed(List.of(start(9, Sickness.STARVED)), periodMillis * MILLISECOND, 5 * SECOND);
+        assertThat(leaders).as("the leaders in turn").hasSize(2);
     }
 
-    /** For 30 s the node runs for 10 ms in every 50, as under a processor quota. */
-    private void runRationed(SimulatedNode node) {
-        for (int period = 0; period < 600; period++) {
-            node.pause();
-            run(40 * MILLISECOND);
-            node.resume();
-            run(10 * MILLISECOND);
+    @Test
+    void theLeadStaysWhenEveryMachineHasAFifthOfAProcessor() {
+        start(5, Sickness.STARVED);
+        runRationed(cluster.nodes(), 50 * MILLISECOND, 20 * SECOND);
+        assertThat(leaders).hasSize(1);
+    }
+
+    /** The nodes run for a fifth of each period, as under a processor quota. */
+    private void runRationed(List<SimulatedNode> nodes, long period, long duration) {
+        for (long elapsed = 0; elapsed < duration; elapsed += period) {
+            nodes.forEach(SimulatedNode::pause);
+            run(period * 4 / 5);
+            nodes.forEach(SimulatedNode::resume);
+            run(period / 5);
         }
     }
 

@@ -24,6 +24,7 @@ public final class ProbedPath {
     private @Nullable Vitals vitals;
     private long repliedAt = Peer.NEVER;
     private long lastAnswered = Peer.NEVER;
+    private long lastAwayNanos;
 
     public void onSent(long now) {
         if (unanswered.size() == MOST_UNANSWERED) {
@@ -37,11 +38,15 @@ public final class ProbedPath {
     }
 
     /**
-     * Returns false for a reply that is repeated or overtaken.
+     * Returns false for a reply that is repeated or overtaken. A repeat may own up to a longer absence than the first.
      *
      * @param timed whether both ends were watching their loops, without which a pause would pass for a slow network
      */
     public boolean take(ProbeReply reply, boolean timed, long awayNanos, long now) {
+        if (reply.sentAt() == lastAnswered && reply.awayNanos() > lastAwayNanos) {
+            roundTrips.shorten(repliedAt, reply.awayNanos() - lastAwayNanos);
+            lastAwayNanos = reply.awayNanos();
+        }
         if (!unanswered.containsKey(reply.sentAt())) {
             return false;
         }
@@ -55,6 +60,7 @@ public final class ProbedPath {
         vitals = reply.vitals();
         repliedAt = now;
         lastAnswered = reply.sentAt();
+        lastAwayNanos = reply.awayNanos();
         return true;
     }
 

@@ -18,6 +18,11 @@ public final class Timings {
         timings.add(new Timing(at, Math.max(0, nanos)));
     }
 
+    /** Corrects the measurements that were added at that time. */
+    void shorten(long at, long nanos) {
+        timings.replaceAll(timing -> timing.at() == at ? new Timing(at, Math.max(0, timing.nanos() - nanos)) : timing);
+    }
+
     public void clear() {
         timings.clear();
     }

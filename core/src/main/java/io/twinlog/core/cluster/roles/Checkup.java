@@ -31,6 +31,9 @@ final class Checkup {
 
     private static final int LEAST_STALLS = 6;
 
+    /** A leader that has work sends at least this many probes for each heartbeat. */
+    private static final int FULL_ROUND = 8;
+
     /** A load that sends less than this in a trial's time fills no link. */
     private static final int LEAST_TRIAL_BYTES = 32 << 10;
 
@@ -102,11 +105,16 @@ final class Checkup {
         // A new leader is left in peace while it works off what waited for it.
         boolean probing =
                 now - pace.silence() > leadingSince && context.roster().seats().size() > 2;
-        if (probes.poll(!probing ? 0 : now - usedAt < pace.silence() ? pace.heartbeat() : pace.calm(), now)) {
+        if (probes.poll(!probing ? 0 : now - usedAt < pace.silence() ? busyPause() : pace.calm(), now)) {
             boolean suspicious = led != null && probing && judge(led.control(), now);
             probes.sendRound(new Probe(now, suspicious, symptom != null, probing && inheritedAt == now));
         }
         return probes.nextDeadline(now);
+    }
+
+    /** A loss shows only in a probe that it hits, so with few followers each is probed more often. */
+    private long busyPause() {
+        return pace.heartbeat() * Math.min(context.roster().seats().size() - 1, FULL_ROUND) / FULL_ROUND;
     }
 
     void onProbe(String from, Probe probe) {
@@ -211,9 +219,9 @@ final class Checkup {
     }
 
     private long lateness(long now) {
-        long late = probes.lateness.usual(now - SLICES * pace.slice(), Long.MAX_VALUE);
+        long late = probes.loop.lateness.usual(now - SLICES * pace.slice(), Long.MAX_VALUE);
         // One slice has so few wake-ups that it may look better than it was.
-        boolean throughout = late > pace.sluggish() && lasting(probes.lateness::usual, now) > pace.sluggish() / 2;
+        boolean throughout = late > pace.sluggish() && lasting(probes.loop.lateness::usual, now) > pace.sluggish() / 2;
         // A loop that is late because it has much to do would be as late on any machine.
         return throughout && lasting(spareTime::usual, now) > 1e9 * 2 / 3 ? late : 0;
     }
@@ -267,7 +275,7 @@ final class Checkup {
                 && Stream.of(Symptom.values())
                         .allMatch(any -> any.measure.applyAsLong(vitals) / CONTRAST
                                 <= Math.max(
-                                        any == Symptom.LOSS ? 0 : pace.sluggish() / CONTRAST,
+                                        any == Symptom.LOSS ? 0 : pace.sluggish() / 2 / CONTRAST,
                                         usualAmongFollowers(any)));
     }
 

@@ -5,7 +5,6 @@ import io.twinlog.core.cluster.membership.Pace;
 import io.twinlog.core.cluster.membership.Peer;
 import io.twinlog.core.cluster.membership.Peers;
 import io.twinlog.core.cluster.membership.ProbedPath;
-import io.twinlog.core.cluster.membership.Timings;
 import io.twinlog.core.cluster.messages.PeerMessage.LargeProbe;
 import io.twinlog.core.cluster.messages.PeerMessage.LinkTrial;
 import io.twinlog.core.cluster.messages.PeerMessage.Probe;
@@ -28,8 +27,7 @@ final class Probes {
     /** Makes a large probe longer than one Ethernet packet. */
     private static final byte[] PADDING = new byte[2 << 10];
 
-    /** How long after it was due each round of probes was sent. */
-    final Timings lateness = new Timings();
+    final LoopWatch loop;
 
     private final Context context;
     private final Peers peers;
@@ -39,9 +37,10 @@ final class Probes {
     private long slowAt = Peer.NEVER;
     private long largeSentAt = Peer.NEVER;
     private long dueAt = Long.MAX_VALUE;
-    private long polledAt;
-    private long lastAbsence;
-    private long lastAbsenceEndedAt = Peer.NEVER;
+
+    /** From zero to one, and new for each round. */
+    private double luck;
+
     private @Nullable Trial trial;
 
     /** This follower's burst to the others, which is timed at each answer. */
@@ -51,7 +50,7 @@ final class Probes {
         this.context = context;
         this.peers = peers;
         this.pace = context.pace;
-        this.polledAt = context.now();
+        this.loop = new LoopWatch(pace, context.ports.random());
     }
 
     boolean examining() {
@@ -65,7 +64,7 @@ final class Probes {
 
     /** When a probe or this node's loop was last slow enough to deserve a closer look. */
     long slowAt() {
-        return slowAt;
+        return Math.max(slowAt, loop.lateAt());
     }
 
     /** Begins an examination, or makes it last a little longer. */
@@ -73,9 +72,8 @@ final class Probes {
         long now = context.now();
         if (!examining()) {
             examinedSince = now;
-            polledAt = now;
             dueAt = now;
-            lateness.clear();
+            loop.begin(now);
             peers.seated().forEach(peer -> peer.path.forgetTimings());
         }
         examinedUntil = now + 2 * pace.silence();
@@ -87,25 +85,23 @@ final class Probes {
      * @param pause between rounds outside an examination; zero for none
      */
     boolean poll(long pause, long now) {
-        if (now < examinedUntil && now - polledAt > pace.glance() * 3 / 2) {
-            long absence = now - polledAt;
-            // One pass may have several, and a message can have waited through them all.
-            lastAbsence = absence + (polledAt - lastAbsenceEndedAt < pace.glance() ? lastAbsence : 0);
-            lastAbsenceEndedAt = now;
-            peers.seated().forEach(peer -> peer.path.onLoopAway(absence));
+        if (now >= examinedUntil) {
+            dueAt = pause == 0 ? Long.MAX_VALUE : Math.min(dueAt, now + uneven(pause));
+        } else {
+            long absence = loop.poll(now);
+            if (absence > 0) {
+                peers.seated().forEach(peer -> peer.path.onLoopAway(absence));
+            }
         }
-        polledAt = now;
-        dueAt = now < examinedUntil ? dueAt : pause == 0 ? Long.MAX_VALUE : Math.min(dueAt, now + pause);
         return now >= dueAt;
     }
 
     long nextDeadline(long now) {
-        return now < examinedUntil ? Math.min(dueAt, now + pace.glance()) : dueAt;
+        return now < examinedUntil ? Math.min(dueAt, loop.nextDeadline(now)) : dueAt;
     }
 
     void sendRound(Probe probe) {
         long now = probe.sentAt();
-        lateness.add(now, now - dueAt);
         slowAt = now - dueAt > pace.sluggish() ? now : slowAt;
         boolean large = now - largeSentAt >= pace.calm() && context.levels.current() >= FeatureLevel.RELEASE_0_4;
         for (Peer peer : peers.present()) {
@@ -116,9 +112,13 @@ final class Probes {
             }
         }
         largeSentAt = large ? now : largeSentAt;
-        // An uneven pause keeps the rounds out of step with a processor that is rationed by the clock.
-        long pause = pace.heartbeat() / 2;
-        dueAt = examining() ? now + pause * 3 / 4 + context.ports.random().nextLong(pause / 4 + 1) : Long.MAX_VALUE;
+        luck = context.ports.random().nextDouble();
+        dueAt = examining() ? now + uneven(pace.heartbeat() * 7 / 16) : Long.MAX_VALUE;
+    }
+
+    /** An uneven pause keeps the rounds out of step with a processor that is rationed by the clock. */
+    private long uneven(long pause) {
+        return (long) (pause * (0.75 + luck / 2));
     }
 
     /** A path may drop only full packets. These go on a connection of their own, so that the others still pass. */
@@ -163,10 +163,15 @@ final class Probes {
     void onProbe(String from, Probe probe) {
         boolean timed = examining();
         Vitals vitals = probe.callsExamination() ? vitalsWithout(from) : null;
-        context.send(from, Lane.CONTROL, new ProbeReply(probe.sentAt(), timed, timed ? awayNanos() : 0, vitals));
+        long away = timed ? awayNanos() : 0;
+        context.send(from, Lane.CONTROL, new ProbeReply(probe.sentAt(), timed, away, vitals));
         if (timed) {
             // Or the rest of this pass would count as the network's delay.
             context.ports.network().flush();
+            // On a busy machine the thread often loses its processor just here, to the writers that it wakes.
+            if (awayNanos() - away > pace.glance()) {
+                context.send(from, Lane.CONTROL, new ProbeReply(probe.sentAt(), true, awayNanos(), vitals));
+            }
         }
         if (probe.callsExamination()) {
             examine();
@@ -182,10 +187,8 @@ final class Probes {
         }
     }
 
-    /** The longest that a message which is read now can have waited for the loop. */
     private long awayNanos() {
-        long now = context.now();
-        return now - polledAt + (now - lastAbsenceEndedAt < pace.glance() ? lastAbsence : 0);
+        return loop.awayNanos(context.now());
     }
 
     private @Nullable Vitals vitalsWithout(String leader) {
@@ -200,10 +203,13 @@ final class Probes {
             return null;
         }
         return new Vitals(
-                lateness.usual(since, Long.MAX_VALUE),
+                loop.lateness.usual(since, Long.MAX_VALUE),
                 worstOfBest(needed, paths, path -> path.roundTrips.usual(since, Long.MAX_VALUE)),
-                // All that it remembers, since a few quiet seconds on lossy links are no proof of health.
-                worstOfBest(needed, paths, path -> stallsPerThousand(path, Peer.NEVER)));
+                // A few quiet seconds on lossy links are no proof of health, and nor is the time before a loss began.
+                worstOfBest(
+                        needed,
+                        paths,
+                        path -> Math.max(stallsPerThousand(path, Peer.NEVER), stallsPerThousand(path, since))));
     }
 
     long stallsPerThousand(ProbedPath path, long since) {
