@@ -55,8 +55,8 @@ The kernel had no netem, so the runner makes delay with a token bucket and other
 
 | change | the first version, run again | now |
 | --- | --- | --- |
-| The load that fills all five links was lowered from 64 open calls to 16, after the test had failed | Seeds 1 to 6 had 3, 2, 2, 4, 3 and 3 lock managers in 40 s, against a limit of 2 | Still 16. **With 64 the lead wanders, and that is not fixed.** Entries wait for seconds on the links, and the followers probably hold elections |
-| A starved loop wakes up to 80 ms late, not 40, after the test had failed | The lead moved within 5 s in eight runs of nine, and after 6.0 s in the other | Still 80, since 40 makes a loop about 9 ms late, and only 10 ms counts as sick |
+| The load that fills all five links was lowered from 64 open calls to 16, after the test had failed | Seeds 1 to 6 had 3, 2, 2, 4, 3 and 3 lock managers in 40 s, against a limit of 2 | 64 again, since [the flow has one controller](one-controller.md) |
+| A starved loop wakes up to 80 ms late, not 40, after the test had failed | The lead moved within 5 s in eight runs of nine, and after 6.0 s in the other | [40 again](bugs/f4-a-starved-loop-was-made-later.md) |
 | Three nodes were given 15 s to leave a machine with 5% loss | Thirty seeds took 3.5 to 5.1 s, and one of them was over 5 s | 5 s again |
 
 ## A planned hand-over
