@@ -103,7 +103,7 @@ public final class KeyedCall {
             } else if (error.code() == ErrorCode.WRONG_TYPE) {
                 return recall(asking, table, null, () -> againIfMisplaced(error));
             }
-            Columns remembered = Asking.isFinal(error) ? RequestRecord.refusal(error) : null;
+            Columns remembered = Asking.isFinal(error) ? record.refusal(error, program.program()) : null;
             return recall(asking, table, remembered, () -> CompletableFuture.failedFuture(error));
         }
 

@@ -13,11 +13,13 @@ import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Results;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.StepResult;
+import io.twinlog.protocol.Table;
 import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Version;
 import io.twinlog.protocol.program.Condition;
 import io.twinlog.protocol.program.Expression;
 import io.twinlog.protocol.program.Program;
+import io.twinlog.protocol.program.Step;
 import io.twinlog.protocol.wire.ProgramEncoder;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -40,6 +42,8 @@ final class RequestRecord {
     static final String ON_DISK = KeyedRequests.ON_DISK.name();
 
     private static final String EXISTS = "the request's key has been used";
+    private static final List<ErrorCode> QUOTING =
+            List.of(ErrorCode.ROW_EXISTS, ErrorCode.CONDITION_FAILED, ErrorCode.UNIQUE_VIOLATION, ErrorCode.ABORTED);
 
     /** A reused program with the steps for its record. It takes the digest and the spellings after so many arguments of its own. */
     record Keeping(String table, int arguments, int spellings, Prepared program) {}
@@ -233,6 +237,21 @@ final class RequestRecord {
 
     static Columns refusal(TwinlogException error) {
         return with("error", error.code().name()).and("answer", error.detail());
+    }
+
+    /** The same for a program, whose error may quote the rows that it met. */
+    Columns refusal(TwinlogException error, Program program) {
+        if (!QUOTING.contains(error.code())) {
+            return refusal(error);
+        }
+        Schema schema = catalog.newest();
+        List<Table> tables = program.allSteps().stream()
+                .filter(Step.OnTable.class::isInstance)
+                .map(step -> ((Step.OnTable) step).table())
+                .distinct()
+                .flatMap(name -> schema.find(name).stream())
+                .toList();
+        return refusal(error).and("results", KeptResults.ofErrorIn(tables));
     }
 
     CompletableFuture<Result> note(Twinlog db, String table, Columns content) {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
@@ -20,13 +21,16 @@ import org.jspecify.annotations.Nullable;
 public record KeptResults(Version version, @Nullable List<StepResult> steps, List<Table> tables) {
     private static final int TABLE_STEP = Integer.MAX_VALUE;
 
+    /** A kept error has a tally of this step for each table that it may quote, with the number of columns that were dropped by then. */
+    private static final int QUOTED_STEP = TABLE_STEP - 1;
+
     /** Stands in place of the results. Its kind is none that exists, so a client that does not know it fails to read it. */
     private static final byte[] WITHHELD = {0, Byte.MAX_VALUE};
 
     public static KeptResults read(byte[] kept) {
         Version version = Version.fromBytes(kept);
         byte[] results = Arrays.copyOfRange(kept, Version.BYTES, kept.length);
-        if (Arrays.equals(Arrays.copyOf(results, WITHHELD.length), WITHHELD)) {
+        if (isWithheld(kept)) {
             return new KeptResults(version, null, List.of());
         }
         List<StepResult> steps = new ArrayList<>();
@@ -62,6 +66,28 @@ public record KeptResults(Version version, @Nullable List<StepResult> steps, Lis
         return out.toByteArray();
     }
 
+    /** The column for an error whose message may quote rows of these tables. It is withheld once one of them loses a column. */
+    public static byte[] ofErrorIn(List<Table> tables) {
+        ByteSink out = new ByteSink().writeRaw(Version.ZERO.toBytes());
+        tables.forEach(table -> Results.writeTally(out, QUOTED_STEP, table.id(), droppedColumns(table), null));
+        return out.toByteArray();
+    }
+
+    private static long droppedColumns(Table table) {
+        return IntStream.range(0, table.slotCount()).filter(table::isDropped).count();
+    }
+
+    private static boolean quotesWhatIsGone(StepResult step, @Nullable Table now) {
+        return step.step() == QUOTED_STEP
+                && step instanceof StepResult.Tally then
+                && (now == null || droppedColumns(now) > then.count());
+    }
+
+    static boolean isWithheld(byte[] kept) {
+        int end = Version.BYTES + WITHHELD.length;
+        return kept.length >= end && Arrays.equals(kept, Version.BYTES, end, WITHHELD, 0, WITHHELD.length);
+    }
+
     private static boolean hasColumns(StepResult step) {
         return step instanceof StepResult.Rows || showsRows(step);
     }
@@ -80,7 +106,7 @@ public record KeptResults(Version version, @Nullable List<StepResult> steps, Lis
                 Table table = step.step() == TABLE_STEP ? null : schema.withId(tableIdOf(step));
                 if (table == null ? step.step() != TABLE_STEP && showsRows(step) : !mayRead.test(table.name())) {
                     return withheld(kept);
-                } else if (hasLostItsNames(step, schema)) {
+                } else if (hasLostItsNames(step, schema) || quotesWhatIsGone(step, table)) {
                     return withheld(kept);
                 }
                 Results.write(out, table == null ? step : withoutDropped(step, table));

@@ -4,10 +4,13 @@ import java.util.function.Predicate;
 
 /**
  * Takes out of a stored row what must not leave a node: the values of dropped columns, which stay in a row until it is next written, and
- * {@linkplain KeptResults kept results} that the caller may no longer see.
+ * {@linkplain KeptResults kept results} and errors that the caller may no longer see.
  */
 public final class Redaction {
     private static final int RESULTS = KeyedRequests.placeInValue("results");
+    private static final int ERROR = KeyedRequests.placeInValue("error");
+    private static final Value WITHHELD_MESSAGE = Value.of(
+            "this request has failed before; the message is withheld, since it may quote data that was dropped or may not be read");
 
     private Redaction() {}
 
@@ -25,7 +28,14 @@ public final class Redaction {
         }
         int end = Values.end(row, at);
         ByteSink out = new ByteSink(row.length).writeRaw(row, 0, at);
-        Values.write(Value.of(KeptResults.redact(kept.value(), schema, mayRead)), out);
+        byte[] shown = KeptResults.redact(kept.value(), schema, mayRead);
+        Values.write(Value.of(shown), out);
+        int error = KeptResults.isWithheld(shown) ? StoredRow.columnStartIfAny(row, 0, row.length, ERROR) : -1;
+        if (error >= 0 && row[error] != Values.NULL) {
+            // The message lies between the results and the code.
+            Values.write(WITHHELD_MESSAGE, out);
+            end = error;
+        }
         return out.writeRaw(row, end, row.length - end).toByteArray();
     }
 

@@ -19,6 +19,7 @@ import io.twinlog.client.TableBuilder;
 import io.twinlog.client.Twinlog;
 import io.twinlog.client.WatchEvent;
 import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.IndexDefinition;
 import io.twinlog.protocol.KeyedRequests;
 import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.StepResult;
@@ -164,6 +165,28 @@ class KeyedCallTest extends EngineScenario {
         run(steps -> steps.delete(MEMORY, id("id")));
         assertFails(keyed(db, "loser", insert), ErrorCode.ROW_EXISTS, MEMORY);
         assertThat(count(MEMORY, "id")).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aKeptErrorQuotesNothingThatHasBeenDropped(boolean wholeTable) {
+        create(diskTable("cards").key("id", STRING).column("number", STRING));
+        await(db.tables().createIndexAsync("cards", new IndexDefinition("by_number", List.of("number"), true)));
+        run(steps -> steps.put("cards", id("a").and("number", "secret")));
+        Consumer<Steps> copy = steps -> steps.put(
+                "cards", id("b").and("number", steps.get("cards", id("a")).column("number")));
+        assertFails(keyed(db, "copy", copy), ErrorCode.UNIQUE_VIOLATION, "secret");
+        await(db.tables().dropIndexAsync("cards", "by_number"));
+        assertFails(keyed(db, "copy", copy), ErrorCode.UNIQUE_VIOLATION, "secret");
+
+        await(
+                wholeTable
+                        ? db.tables().dropAsync("cards")
+                        : db.tables().changeAsync("cards", TableChange.NONE.drop("number")));
+        assertFails(keyed(db, "copy", copy), ErrorCode.UNIQUE_VIOLATION, "withheld");
+        assertThat(list(Scan.of(KeyedRequests.ON_DISK.name())))
+                .singleElement()
+                .matches(record -> !record.getString("answer").contains("secret"));
     }
 
     @Test
