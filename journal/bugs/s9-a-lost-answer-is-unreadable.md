@@ -6,7 +6,7 @@
 
 **Cause.** An outcome is kept without its tables, and the client knew only the schemas from before and after.
 
-**Fix.** If the schema changed while an answer was lost, the client asks for the tables of its version with `ReadPastTables`, before it hands the answer on. Sending them with each answer was rejected, since a failover could then queue a definition for every call in flight. **Still open:** `PastTables` is in memory, so after a reset, or once every node has restarted, the row still throws. It is never read with wrong names. Closing that needs the definitions in the disk log's outcomes.
+**Fix.** If the schema changed while an answer was lost, the client asks for the tables of its version with `ReadPastTables`, before it hands the answer on. Sending them with each answer was rejected, since a failover could then queue a definition for every call in flight. **Still open:** `PastTables` is in memory, so after a reset, or once every node has restarted, the row still throws. If the client had not yet heard of the table or the column when it sent the call, it cannot see that a name has moved, and by the code it then reads the row with the later names. Closing both needs the former definitions in the table store for as long as an earlier outcome is unconfirmed, which is a new kind of entry and of key. That was not tried.
 
 **Test.** `ChangeTableTest`: `anAnswerThatWasLostWhileANameMovedHasTheNamesOfItsTime` and `anAnswerThatWasLostWhileItsTableCameAndWentCanBeRead`. `aLostAnswerKeepsItsNamesOverAReset` shows what is open.
 

@@ -1,0 +1,17 @@
+# In a storm of transactions, refusals come after their deadlines (open)
+
+**Found by** an independent test of load.
+
+**How it showed.** 100,000 virtual threads call `transact` with a timeout of 300 ms, and again at once when refused. On eight cores of a busy machine, about 6,500 a second committed in time, against 35,000 or more for 1,000 patient threads. Most refusals came over a second after their call began, and the last after 5.2 s.
+
+**Cause.** To end them all in time, the process would have to refuse 330,000 calls a second. `OpenTransactions` rations its refusals, so that the event thread can serve the transactions that have begun.
+
+**Fix.** None. Two were tried, for two runs of 8 s each. Neither ended the late calls, and both stopped nearly all commits.
+
+| attempt | commits in time | slowest refusal |
+| --- | --- | --- |
+| As it is | 50,618 and 55,946 | 5.2 s |
+| A blocked caller ends its own wait at the deadline | 1,223 and 628 | 9.9 s |
+| Refusals are not rationed | 0 and 58 | 6.7 s |
+
+**Test.** None, since it shows only when the client's processors are saturated.
