@@ -1,38 +1,62 @@
 package io.twinlog.simulation.engine;
 
+import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.core.port.Lane;
+import io.twinlog.core.state.DiskState;
 import io.twinlog.core.state.MemoryState;
 import io.twinlog.simulation.SimulatedNode;
 import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class DeposedReadsTest extends EngineScenario {
+    private final long[] acknowledged = new long[8];
+
+    private void keepCounting(int writer) {
+        var _ = increment(db, numbered(writer), DISK).thenRun(() -> {
+            acknowledged[writer]++;
+            keepCounting(writer);
+        });
+    }
+
+    /** It is cut off with one publish that it must take back, and an earlier one that its table store will never get. */
     @Test
-    void aLockManagerThatIsCutOffAfterAPublishServesStaleDiskRows() {
-        run(steps -> steps.put(DISK, row("old", 1)));
-        cluster.runFor(SECOND);
+    void aLockManagerThatIsCutOffUnderDiskWritesServesStaleDiskRows() {
         SimulatedNode manager = manager();
-        run(steps -> steps.put(DISK, row("unsettled", 2)));
         MemoryState memory = manager.node().engine().memory();
+        DiskState disk = manager.node().disk();
+        for (int writer = 0; writer < acknowledged.length; writer++) {
+            keepCounting(writer);
+        }
+        BooleanSupplier caught = () -> disk.settledThrough()
+                        < memory.committed().publishedDiskIndex()
+                && memory.committed().publishedDiskIndex() < memory.tail().publishedDiskIndex();
+        // What is already on its way still arrives, so it takes a few tries.
+        for (int tries = 0; tries < 500 && !caught.getAsBoolean(); tries++) {
+            setSilent(manager, false);
+            cluster.runFor(10 * MILLISECOND + tries * MILLISECOND / 50);
+            setSilent(manager, true);
+            cluster.runFor(5 * MILLISECOND);
+        }
         long published = memory.tail().publishedDiskIndex();
-        manager.life().peers().setBlocked(Lane.MEMORY_LOG, true);
-        var _ = db.runAsync(steps(steps -> steps.put(DISK, row("unsettled", 3))));
-        cluster.await("the next commit is published", () -> memory.tail().publishedDiskIndex() > published);
 
         cluster.nodesExcept(List.of(manager)).forEach(SimulatedNode::pause);
         cluster.runFor(3 * SECOND);
 
-        assertThat(memory.tail().publishedDiskIndex()).isEqualTo(published);
-        assertThat(await(on(manager).staleReads().getAsync(DISK, id("old")))
-                        .orElseThrow()
-                        .getLong("count"))
-                .isOne();
-        assertThat(await(on(manager).staleReads().getAsync(DISK, id("unsettled")))
-                        .orElseThrow()
-                        .getLong("count"))
-                .isEqualTo(2);
+        assertThat(memory.tail().publishedDiskIndex()).isStrictlyBetween(disk.settledThrough(), published);
+        for (int writer = 0; writer < acknowledged.length; writer++) {
+            long count = await(on(manager).staleReads().getAsync(DISK, id(numbered(writer))))
+                    .orElseThrow()
+                    .getLong("count");
+            assertThat(count).isBetween(acknowledged[writer], acknowledged[writer] + 1);
+        }
+    }
+
+    private static void setSilent(SimulatedNode node, boolean silent) {
+        Stream.of(Lane.values()).forEach(lane -> node.life().peers().setBlocked(lane, silent));
     }
 }

@@ -193,11 +193,10 @@ class HeapGuardsTest extends EngineScenario {
         manager().kill();
         await(increment(db, "light", MEMORY));
 
-        manager().pause();
+        process().openSockets().forEach(socket -> socket.stall(FOR_EVER));
         CompletableFuture<Result> heavy = db.runAsync(writes(5));
         cluster.runFor(MILLISECOND);
         process().openSockets().forEach(socket -> socket.sever(0));
-        cluster.nodes().forEach(SimulatedNode::resume);
 
         await(heavy);
         assertThat(count(MEMORY, "a")).isEqualTo(1);
