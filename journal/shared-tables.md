@@ -97,7 +97,7 @@ Lincheck and jcstress were not tried.
 29 rules were then broken one at a time, such as "a split passes on its latches", "a descent checks the parent's version"
 and "a peek checks the version afterwards". The first round missed five. New tests catch two of those, and `MemoryTableTest`,
 which that round left out, catches two more. In two of the 28 that are caught, the tests hang instead of failing an assertion.
-**One is still not caught**: dropping the second read of the directory in `Cursor.readBucket`. It matters only if a thread is
+**One was not caught** until [a test held the thread up](bugs/f5-rules-that-no-test-guarded.md): dropping the second read of the directory in `Cursor.readBucket`. It matters only if a thread is
 held up between two adjacent loads while a segment is freed and used again.
 
 ## Wrong guesses

@@ -5,4 +5,3 @@
 - **Cause:** Only the run itself was guarded.
 - **Fix:** The checks are guarded too, and that call fails with `internal`.
 - **Test:** `GuardsTest`
-- **Not solved, or tried in vain:** Two further guards were not built. One would refuse large calls while the heap is nearly full. The other would hold back large resent calls until a node is spare, which would make them time out whenever one of three nodes stays down.
