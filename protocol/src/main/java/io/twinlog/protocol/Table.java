@@ -87,6 +87,11 @@ public final class Table {
         return new Table(id, created, layout, others);
     }
 
+    /** With the columns that it was made with, and no index. */
+    public Table asCreated() {
+        return new Table(id, created, List.of());
+    }
+
     /** Whether its rows can have a time to live. A table is made ready for that by the first write that asks. */
     public boolean expires() {
         return slotsByName.containsKey(TTL);

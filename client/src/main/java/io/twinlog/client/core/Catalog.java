@@ -1,9 +1,11 @@
 package io.twinlog.client.core;
 
+import io.twinlog.protocol.Column;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.Table;
 import java.util.ArrayDeque;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -118,16 +120,30 @@ public final class Catalog {
             if (table == null) {
                 throw unreadable("their table (id " + id + ") was made and dropped while this client was out of touch");
             }
-            Table before = first.revision() == last.revision() ? null : first.withId(id);
-            for (int slot = 0; before != null && slot < before.slotCount(); slot++) {
-                String name = before.columnAt(slot).name();
-                if (!name.equals(table.columnAt(slot).name())
-                        && table.definition().columns().stream()
-                                .anyMatch(column -> column.name().equals(name))) {
-                    throw unreadable("the name " + name + " passed to another column while the answer was lost");
-                }
+            if (isInDoubt()) {
+                checkNames(Objects.requireNonNullElseGet(first.withId(id), table::asCreated), table);
             }
             return table;
+        }
+
+        private void checkNames(Table before, Table table) {
+            Set<String> names =
+                    table.definition().columns().stream().map(Column::name).collect(Collectors.toSet());
+            int changed = 0;
+            for (int slot = 0; slot < table.slotCount(); slot++) {
+                String name = slot < before.slotCount() ? before.columnAt(slot).name() : "";
+                String now = table.columnAt(slot).name();
+                if (!name.equals(now) && !now.equals(Table.TTL)) {
+                    if (names.contains(name)) {
+                        throw unreadable("the name " + name + " passed to another column while the answer was lost");
+                    }
+                    changed += table.isDropped(slot) ? 0 : 1;
+                }
+            }
+            // What an added column was first called is not known, so a later change may have passed that name on.
+            if (changed > 1 && table.slotCount() > before.slotCount() && last.revision() - first.revision() > 1) {
+                throw unreadable("their columns changed more than once while the answer was lost");
+            }
         }
     }
 

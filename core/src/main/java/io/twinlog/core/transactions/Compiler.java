@@ -396,7 +396,10 @@ final class Compiler {
                 boolean ofOwnRow = column.step() == rowTables.size() - 1;
                 yield ofOwnRow && found.added() ? new Operand.OwnColumn(found, table.encodedDefaultAt(slot)) : found;
             }
-            case Expression.Context context -> new Operand.Context(context);
+            case Expression.Context context -> {
+                Table written = rowTables.getLast();
+                yield new Operand.Context(context, written != null && KeyedRequests.isTable(written.name()));
+            }
             case Expression.Sum sum -> new Operand.Sum(operand(sum.left()), operand(sum.right()));
             case Expression.Concat concat -> new Operand.Concat(operand(concat.left()), operand(concat.right()));
         };

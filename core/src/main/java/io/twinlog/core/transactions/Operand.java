@@ -77,7 +77,8 @@ sealed interface Operand {
         }
     }
 
-    record Context(Expression.Context what) implements Operand {
+    /** @param inRecord whether it goes into a keyed request's record, where results are followed by their tables */
+    record Context(Expression.Context what, boolean inRecord) implements Operand {
         @Override
         public int evaluate(Frame frame) {
             int offset = frame.memory.size();
@@ -90,9 +91,11 @@ sealed interface Operand {
                 Failure.checkLimit(results.size(), Limits.KEPT_RESULT_BYTES, "bytes of results to keep for a retry");
                 Version earlier =
                         new Version(frame.state().epoch(), frame.state().position());
-                byte[] tables = KeptResults.tablesOf(
-                        Arrays.copyOf(results.array(), results.size()),
-                        frame.state().schema());
+                byte[] tables = inRecord
+                        ? KeptResults.tablesOf(
+                                Arrays.copyOf(results.array(), results.size()),
+                                frame.state().schema())
+                        : new byte[0];
                 frame.memory
                         .writeByte(Values.BYTES)
                         .writeVarLong((long) Version.BYTES + results.size() + tables.length);

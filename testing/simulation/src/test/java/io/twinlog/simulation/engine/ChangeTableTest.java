@@ -274,6 +274,29 @@ class ChangeTableTest extends EngineScenario {
                 .hasMessageContainingAll("the call succeeded", "count");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norIsOneWhoseTableOrColumnsItsClientHadNotHeardOf(boolean knewTheTable) {
+        Twinlog other = cluster.connect();
+        String table = knewTheTable ? DISK : "late";
+        String first = knewTheTable ? "one" : "count";
+        String second = knewTheTable ? "two" : "data";
+        process().openSockets().forEach(socket -> socket.stall(300 * MILLISECOND));
+        Row row = lostAnswer(table, () -> {
+            await(
+                    knewTheTable
+                            ? other.tables()
+                                    .changeAsync(table, NONE.add(first, INT64).add(second, INT64))
+                            : other.tables()
+                                    .createAsync(counters(diskTable(table)).build()));
+            await(increment(other, "a", table));
+            cluster.runFor(300 * MILLISECOND);
+            await(other.tables().changeAsync(table, NONE.rename(first, second).rename(second, first)));
+            reset();
+        });
+        assertThatThrownBy(() -> row.value(first)).hasMessageContaining("the call succeeded");
+    }
+
     @Test
     @KnownBug(journal = "s9-a-lost-answer-is-unreadable", failsWith = "its rows cannot be read")
     void aLostAnswerKeepsItsNamesOverAReset() {
