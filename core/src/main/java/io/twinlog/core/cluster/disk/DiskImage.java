@@ -1,6 +1,7 @@
 package io.twinlog.core.cluster.disk;
 
 import io.twinlog.core.cluster.messages.Charter;
+import io.twinlog.core.cluster.messages.Lineage;
 import io.twinlog.core.cluster.messages.Roster;
 import io.twinlog.core.cluster.messages.Sighting;
 import io.twinlog.protocol.StoredRow;
@@ -26,7 +27,7 @@ record DiskImage(
         Ballot ballot,
         long flushCount,
         long commitIndex,
-        @Nullable String fork,
+        @Nullable Fork fork,
         List<Sighting> sightings,
         LogMark logStart,
         LogMark applied,
@@ -49,6 +50,10 @@ record DiskImage(
         return new RaftLog(applied.position(), headerFor(charter).configuration(), entries(), commitIndex);
     }
 
+    Lineage lineage(Charter charter) {
+        return DiskTables.lineage(headerFor(charter).marks(), applied.index(), log(charter));
+    }
+
     /**
      * The header that is stored with the tables. Empty or restored tables have none of this cluster, and get a new one.
      */
@@ -59,6 +64,7 @@ record DiskImage(
                         charter.clusterId(),
                         Configuration.of(charter.founders()),
                         Roster.first(charter.seats()),
+                        List.of(),
                         List.of());
     }
 

@@ -95,8 +95,7 @@ final class DiskLoader {
                                                 .orElse(Ballot.NONE),
                                         decode(log.get(5), ByteSource::readLong).orElse(0L),
                                         decode(log.get(7), ByteSource::readLong).orElse(0L),
-                                        decode(log.get(6), ByteSource::readString)
-                                                .orElse(null),
+                                        decode(log.get(6), Fork::read).orElse(null),
                                         decode(log.get(3), in -> in.readList(Sighting::read))
                                                 .orElse(List.of()),
                                         logStart,

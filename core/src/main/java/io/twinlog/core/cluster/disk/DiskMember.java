@@ -4,6 +4,7 @@ import io.twinlog.core.cluster.DiskMachine;
 import io.twinlog.core.cluster.membership.Context;
 import io.twinlog.core.cluster.membership.Group;
 import io.twinlog.core.cluster.messages.Charter;
+import io.twinlog.core.cluster.messages.Lineage;
 import io.twinlog.raft.Ballot;
 import io.twinlog.raft.Entry;
 import io.twinlog.raft.Member;
@@ -40,6 +41,13 @@ public final class DiskMember {
 
     public long applied() {
         return tables.applied().index();
+    }
+
+    /** Goes on from one that was found earlier, since the tables may be far behind the log. */
+    Lineage lineage(Lineage earlier) {
+        return earlier.isKnown() && earlier.through() >= applied()
+                ? DiskTables.lineage(earlier.marks(), earlier.through(), group.raft.log())
+                : DiskTables.lineage(tables.header().marks(), applied(), group.raft.log());
     }
 
     long flushCount() {

@@ -49,6 +49,7 @@ public final class DiskSide {
     private final Life life = new Life();
     private final Stores stores;
     private final Crossing crossing;
+    private final Rivals rivals;
     private DiskPhase phase = DiskPhase.OPENING;
 
     private @Nullable Identity identity;
@@ -77,6 +78,7 @@ public final class DiskSide {
         this.seeker = new CheckpointSeeker(context, peers);
         this.stores = new Stores(context.ports, life);
         this.crossing = new Crossing(peers, stores);
+        this.rivals = new Rivals(context, peers);
         this.trust = trust;
         context.levels.onRise(this::keepLevel);
     }
@@ -258,7 +260,7 @@ public final class DiskSide {
         Raft raft = member.group.raft;
         String fork = raft.fork();
         if (fork != null) {
-            stopAtFork(fork);
+            stopAtFork(new Fork(fork));
             return 0;
         }
         long next = member.poll();
@@ -276,9 +278,15 @@ public final class DiskSide {
             return;
         }
         witness.follow(log.last());
-        String fork = trust.forked() ? null : findFork(bootCheck.disk, log);
+        if (member != null) {
+            context.setLineage(member.lineage(context.lineage()));
+        }
+        if (givesWay(bootCheck.disk, log.configuration())) {
+            return;
+        }
+        String fork = trust.forked() ? null : crossing.review(log);
         if (fork != null) {
-            stopAtFork(fork);
+            stopAtFork(new Fork(fork));
             return;
         }
         witness.review(log.configuration());
@@ -324,17 +332,30 @@ public final class DiskSide {
         return writeFailure.lasts() ? !writeFailure.mended() : member != null && member.logStuck();
     }
 
-    private @Nullable String findFork(Member own, RaftLog log) {
-        String fellow = witness.unknownFellowVoter(own, log.configuration()).orElse(null);
-        if (fellow == null) {
-            return crossing.review(log);
+    private boolean givesWay(Member own, Configuration voters) {
+        Fork fork = hasGivenWay() ? null : rivals.find(voters).orElse(null);
+        if (fork == null && !trust.forked()) {
+            // Two lineages may be too far apart to be compared.
+            fork = witness.unknownFellowVoter(own, voters)
+                    .map(fellow -> new Fork(Rivals.beforeGrowth(fellow)))
+                    .orElse(null);
         }
-        String how = "the data folder is from before the cluster grew to include " + fellow;
-        if (member != null) {
-            // Its memory tables belong to the other history too, and only the end of the process is rid of those.
-            throw new ForeignFolderException(how + ". Start this node again, and it is rebuilt with its files kept");
+        if (fork == null) {
+            return false;
         }
-        return how;
+        if (fork.prevailing().isKnown() ? context.lineage().sharesRosterWith(fork.prevailing()) : member == null) {
+            stopAtFork(fork);
+        } else {
+            exitAtFork(fork);
+        }
+        return true;
+    }
+
+    /** A fork that Raft found first is not enough: the node may still have the roster of its own history. */
+    private boolean hasGivenWay() {
+        return image != null
+                && image.fork() != null
+                && image.fork().prevailing().isKnown();
     }
 
     private void reviewBarred(Identity own, BootCheck check, RaftLog log) {
@@ -360,13 +381,25 @@ public final class DiskSide {
         }
     }
 
+    private void stopAtFork(Fork fork) {
+        markFork(fork, this::open);
+    }
+
+    /** For a node whose roster and memory tables belong to the other history too. Only the process's end is rid of those. */
+    private void exitAtFork(Fork fork) {
+        markFork(fork, () -> {
+            throw new ForeignFolderException("its history has forked from the cluster's: " + fork.how()
+                    + ". Start this node again, and it is rebuilt with its files kept");
+        });
+    }
+
     /** The mark is stored, so that a restart does not mix the two histories after all. */
-    private void stopAtFork(String how) {
-        trust.barAsForked(how);
+    private void markFork(Fork fork, Runnable then) {
+        trust.barAsForked(fork.how());
+        witness.forget();
         endBoot();
-        WriteBatch mark = new WriteBatch()
-                .put(LogKeys.FORK, new ByteSink().writeString(how).toByteArray());
-        context.ports.logStore().write(mark, true, life.during(this::open));
+        WriteBatch mark = new WriteBatch().put(LogKeys.FORK, fork.encode());
+        context.ports.logStore().write(mark, true, life.during(then));
     }
 
     public void close() {
@@ -405,6 +438,11 @@ public final class DiskSide {
             enter(found.mayFound() ? DiskPhase.BLANK : DiskPhase.ORPHANED);
         } else {
             context.join(charter);
+            if (loaded.fork() == null) {
+                context.setLineage(loaded.lineage(charter));
+            } else if (loaded.fork().prevailing().isKnown()) {
+                context.setLineage(loaded.fork().prevailing());
+            }
             peers.forgetOtherClusters();
             String mismatch = loaded.mismatch(charter);
             if (found.diskId() == condemnedDisk || found.diskId() == loaded.condemnedDisk()) {
@@ -446,9 +484,12 @@ public final class DiskSide {
     }
 
     private void boot(Identity found, Charter charter, DiskImage loaded) {
-        context.learn(loaded.headerFor(charter).roster());
-        DiskTables.amendmentsIn(loaded.entries()).forEach(peers::foresee);
-        witness.open(loaded.sightings());
+        // What a forked disk knows of the roster and of other disks is from its own history, and must not spread.
+        if (loaded.fork() == null) {
+            context.learn(loaded.headerFor(charter).roster());
+            DiskTables.amendmentsIn(loaded.entries()).forEach(peers::foresee);
+        }
+        witness.open(loaded.fork() == null ? loaded.sightings() : List.of());
         if (bootAccepted) {
             identity = found;
             image = loaded;

@@ -2,9 +2,12 @@ package io.twinlog.core.cluster.disk;
 
 import io.twinlog.core.cluster.DiskMachine;
 import io.twinlog.core.cluster.membership.Context;
+import io.twinlog.core.cluster.messages.Lineage;
+import io.twinlog.core.cluster.messages.Lineage.Mark;
 import io.twinlog.core.cluster.messages.RaftCodec;
 import io.twinlog.core.cluster.messages.Roster;
 import io.twinlog.core.cluster.messages.UnreadableEntryException;
+import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.core.port.NodeLog;
 import io.twinlog.core.port.StoreKeys;
 import io.twinlog.core.port.WriteBatch;
@@ -44,14 +47,16 @@ public final class DiskTables {
      * The cluster layer's state as of the applied entry.
      *
      * @param eraEnds the last entry before each era
+     * @param marks of its {@link Lineage}, from feature level 4
      */
-    public record Header(long clusterId, Configuration configuration, Roster roster, List<Position> eraEnds) {
+    public record Header(
+            long clusterId, Configuration configuration, Roster roster, List<Position> eraEnds, List<Mark> marks) {
         byte[] encode() {
             ByteSink out = new ByteSink().writeLong(clusterId);
             RaftCodec.write(configuration, out);
             roster.write(out);
-            if (!eraEnds.isEmpty()) {
-                out.writeList(eraEnds, RaftCodec::write);
+            if (!eraEnds.isEmpty() || !marks.isEmpty()) {
+                out.writeList(eraEnds, RaftCodec::write).writeList(marks, Mark::write);
             }
             return out.toByteArray();
         }
@@ -61,7 +66,8 @@ public final class DiskTables {
                     in.readLong(),
                     RaftCodec.readConfiguration(in),
                     Roster.read(in),
-                    in.hasRemaining() ? in.readList(RaftCodec::readPosition) : List.of());
+                    in.hasRemaining() ? in.readList(RaftCodec::readPosition) : List.of(),
+                    in.hasRemaining() ? in.readList(Mark::read) : List.of());
         }
     }
 
@@ -116,7 +122,7 @@ public final class DiskTables {
     static List<Roster> amendmentsIn(List<Entry> entries) {
         return entries.stream()
                 .map(Entry::payload)
-                .filter(payload -> payload != null && (payload[0] == AMENDMENT || payload[0] == ERA))
+                .filter(payload -> payload != null && isAmendment(payload))
                 .map(DiskTables::readAmendment)
                 .toList();
     }
@@ -136,6 +142,30 @@ public final class DiskTables {
                 ? ends
                 : Stream.concat(ends.stream().skip(ends.size() / KEPT_ERA_ENDS), Stream.of(previous))
                         .toList();
+    }
+
+    /** The lineage of all that a log has committed, given its marks up to an entry. */
+    static Lineage lineage(List<Mark> known, long through, RaftLog log) {
+        List<Mark> marks = begun(known, through);
+        for (long index = through + 1; index <= log.commitIndex(); index++) {
+            marks = withMark(marks, log.entry(index));
+        }
+        return new Lineage(Era.of(log.last().term()), marks, log.commitIndex());
+    }
+
+    private static List<Mark> begun(List<Mark> marks, long through) {
+        return marks.isEmpty() ? List.of(new Mark(through, 0)) : marks;
+    }
+
+    private static List<Mark> withMark(List<Mark> marks, Entry entry) {
+        byte[] payload = entry.payload();
+        return payload != null && isAmendment(payload)
+                ? Lineage.followedBy(marks, new Mark(entry.index(), Arrays.hashCode(payload)))
+                : marks;
+    }
+
+    private static boolean isAmendment(byte[] payload) {
+        return payload[0] == AMENDMENT || payload[0] == ERA;
     }
 
     private static Roster readAmendment(byte[] payload) {
@@ -175,7 +205,9 @@ public final class DiskTables {
                 break;
             }
             List<Position> ends = withEnd(header.eraEnds(), applied.position(), entry.position());
-            header = new Header(header.clusterId(), header.configuration(), header.roster(), ends);
+            boolean marking = !header.marks().isEmpty() || context.levels.current() >= FeatureLevel.RELEASE_0_5;
+            List<Mark> marks = marking ? withMark(begun(header.marks(), applied.index()), entry) : List.of();
+            header = new Header(header.clusterId(), header.configuration(), header.roster(), ends, marks);
             applied = new LogMark(entry.position(), applied.bytes() + entry.sizeInBytes());
             try {
                 apply(entry, effects);
@@ -216,10 +248,11 @@ public final class DiskTables {
     private void apply(Entry entry, WriteBatch effects) {
         byte[] payload = entry.payload();
         if (entry.configuration() != null) {
-            header = new Header(header.clusterId(), entry.configuration(), header.roster(), header.eraEnds());
+            header = new Header(
+                    header.clusterId(), entry.configuration(), header.roster(), header.eraEnds(), header.marks());
         } else if (payload != null && payload[0] == ENGINE_COMMAND) {
             machine.apply(entry.index(), Arrays.copyOfRange(payload, 1, payload.length), effects);
-        } else if (payload != null && (payload[0] == AMENDMENT || payload[0] == ERA)) {
+        } else if (payload != null && isAmendment(payload)) {
             amend(entry.index(), readAmendment(payload), payload[0] == ERA, effects);
         } else if (payload != null) {
             throw new MalformedException("the disk log has an entry of kind " + payload[0]);
@@ -232,7 +265,7 @@ public final class DiskTables {
             LOG.debug("Skipped an amendment of an older roster");
             return;
         }
-        header = new Header(header.clusterId(), header.configuration(), next, header.eraEnds());
+        header = new Header(header.clusterId(), header.configuration(), next, header.eraEnds(), header.marks());
         context.learn(next);
         context.requestReview();
         if (next.epoch().number() != before.epoch().number()) {

@@ -128,7 +128,7 @@ public final class DiskTrust {
             return;
         }
         if (image.fork() != null) {
-            barAsForked(image.fork());
+            barAsForked(image.fork().how());
         } else if (declaredOld) {
             barAsOld(booted, "the operator says that it was restored");
         } else if (verdict == Tally.Verdict.OLD) {

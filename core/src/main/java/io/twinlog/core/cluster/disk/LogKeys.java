@@ -15,7 +15,7 @@ final class LogKeys {
     static final byte[] FLUSH_COUNT = {0, 'c'};
     /** How far the stored entries were known to be committed, so that a restart still defends them against a fork. */
     static final byte[] COMMITTED = {0, 'k'};
-    /** How this disk's history was found to differ from the cluster's. */
+    /** A {@link Fork}. */
     static final byte[] FORK = {0, 'f'};
     /** The id of this disk, once its tables have been found to differ from a majority's. */
     static final byte[] CONDEMNED = {0, 'd'};

@@ -51,11 +51,15 @@ public final class Witness {
     /** What was seen in one era says nothing of the logs of the next. */
     void follow(Position last) {
         if (era >= 0 && Era.of(last.term()) > era) {
-            sightings.clear();
-            changed = true;
-            bootsChanged = true;
+            forget();
         }
         era = Era.of(last.term());
+    }
+
+    void forget() {
+        sightings.clear();
+        changed = true;
+        bootsChanged = true;
     }
 
     /** Whether the peer's sightings hold in the given era. */

@@ -3,6 +3,7 @@ package io.twinlog.core.cluster.membership;
 import io.twinlog.core.cluster.ClusterSettings;
 import io.twinlog.core.cluster.Seat;
 import io.twinlog.core.cluster.messages.Charter;
+import io.twinlog.core.cluster.messages.Lineage;
 import io.twinlog.core.cluster.messages.PeerCodec;
 import io.twinlog.core.cluster.messages.PeerMessage;
 import io.twinlog.core.cluster.messages.Roster;
@@ -42,6 +43,7 @@ public final class Context {
     private @Nullable Charter charter;
     private Roster roster;
     private long rosterSince;
+    private Lineage lineage = Lineage.UNKNOWN;
     private boolean reviewWanted = true;
     private long sentBytes;
 
@@ -84,6 +86,15 @@ public final class Context {
     /** When this node learned of the roster, which is after it was committed. */
     public long rosterSince() {
         return rosterSince;
+    }
+
+    /** That of this node's disk log. It outlasts a reopening of the disk, as the roster that came from there does. */
+    public Lineage lineage() {
+        return lineage;
+    }
+
+    public void setLineage(Lineage found) {
+        lineage = found;
     }
 
     public void join(Charter joined) {

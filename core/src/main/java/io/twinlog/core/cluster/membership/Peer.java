@@ -205,7 +205,17 @@ public final class Peer {
         return new Member(seat, report().disk().diskId());
     }
 
+    /** False for a node of another history too, so that nothing of it is believed. */
     public boolean inOurCluster() {
+        return hasOurCharter() && !hasOtherHistory();
+    }
+
+    /** Whether it has committed entries that contradict this node's. Any peer may be asked. */
+    public boolean hasOtherHistory() {
+        return beacon != null && beacon.lineage().contradicts(context.lineage()) && hasOurCharter();
+    }
+
+    private boolean hasOurCharter() {
         Charter theirs = report().charter();
         return theirs != null && theirs.clusterId() == context.clusterId();
     }

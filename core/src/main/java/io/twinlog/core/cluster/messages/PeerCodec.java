@@ -78,6 +78,7 @@ public final class PeerCodec {
                         .writeLong(m.echoProcess())
                         .writeLong(m.echoAt());
                 out.writeLong(m.witnessedBoot()).writeBytes(m.report());
+                m.lineage().write(out);
             }
             case EngineNote m -> {
                 out.writeByte(ENGINE_NOTE).writeString(m.fromAddress()).writeVarLong(m.epoch());
@@ -197,7 +198,8 @@ public final class PeerCodec {
                         in.readLong(),
                         in.readLong(),
                         in.readLong(),
-                        in.readBytes());
+                        in.readBytes(),
+                        Lineage.read(in));
             case ENGINE_NOTE -> new EngineNote(in.readString(), in.readVarLong(), readContent(in));
             case PULL, STRIPED_PULL ->
                 new Pull(

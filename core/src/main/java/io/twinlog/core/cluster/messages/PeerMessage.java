@@ -25,6 +25,7 @@ public sealed interface PeerMessage {
      *
      * @param witnessedBoot the receiver's boot that the sender has checked and flushed, or zero
      * @param report a {@link Report}, which is decoded only when it has changed: that is most of what an idle node does
+     * @param lineage from feature level 4, and only until the two nodes are seen to follow one history
      */
     record Beacon(
             String fromAddress,
@@ -34,7 +35,8 @@ public sealed interface PeerMessage {
             long echoProcess,
             long echoAt,
             long witnessedBoot,
-            byte[] report)
+            byte[] report,
+            Lineage lineage)
             implements PeerMessage {}
 
     record EngineNote(String fromAddress, long epoch, byte[] content) implements PeerMessage {}

@@ -8,10 +8,12 @@ import io.twinlog.core.cluster.membership.Lead;
 import io.twinlog.core.cluster.membership.Peer;
 import io.twinlog.core.cluster.membership.Peers;
 import io.twinlog.core.cluster.messages.Departure;
+import io.twinlog.core.cluster.messages.Lineage;
 import io.twinlog.core.cluster.messages.PeerMessage.Beacon;
 import io.twinlog.core.cluster.messages.PeerMessage.WarmUp;
 import io.twinlog.core.cluster.messages.Report;
 import io.twinlog.core.cluster.messages.Standing;
+import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.core.port.Lane;
 import io.twinlog.core.port.NodeLog;
 import io.twinlog.protocol.MalformedException;
@@ -61,7 +63,7 @@ final class Gossip {
             LOG.debug("Dropped a malformed beacon");
             return;
         }
-        if (!peer.take(beacon, report)) {
+        if (trustedAnEarlierProcess(beacon, report) || !peer.take(beacon, report)) {
             if (newProcess) {
                 // A new process is believed only once it answers a recent beacon of ours, so send it one.
                 send(peer, beacon, ownReport.get().encode());
@@ -87,6 +89,14 @@ final class Gossip {
         if (newProcess || !calm(peer.standing()) || !peer.standing().equals(stood)) {
             context.requestReview();
         }
+    }
+
+    /** Such a beacon left its lineage out, and this process may have gone on with another history since. */
+    private boolean trustedAnEarlierProcess(Beacon beacon, Report report) {
+        return beacon.echoProcess() != context.process.id()
+                && !beacon.lineage().isKnown()
+                && report.standing().diskCaughtUp()
+                && context.levels.current() >= FeatureLevel.RELEASE_0_5;
     }
 
     /** The settings may be from before a seat was removed and added again. Then we hear it, and it never hears us. */
@@ -164,6 +174,16 @@ final class Gossip {
                         answered == null ? 0 : answered.process(),
                         answered == null ? 0 : answered.sentAt(),
                         witness.flushedBootOf(peer),
-                        report));
+                        report,
+                        mayDiffer(peer) ? context.lineage() : Lineage.UNKNOWN));
+    }
+
+    private boolean mayDiffer(Peer peer) {
+        boolean compared = announced != null
+                && announced.diskCaughtUp()
+                && peer.inTouch()
+                && peer.inOurCluster()
+                && peer.standing().diskCaughtUp();
+        return !compared && context.levels.current() >= FeatureLevel.RELEASE_0_5;
     }
 }

@@ -150,6 +150,7 @@ final class SeatedNode implements Participant {
             case Consensus consensus -> {
                 Group group = consensus.epoch() == Group.DISK_EPOCH ? members.diskGroup() : members.memoryGroup();
                 if (group != null
+                        && !peers.get(from).hasOtherHistory()
                         && (consensus.epoch() != Group.DISK_EPOCH || disk.admits(from, consensus.message()))) {
                     group.receive(from, consensus);
                 }

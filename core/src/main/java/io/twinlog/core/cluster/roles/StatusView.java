@@ -210,7 +210,13 @@ final class StatusView {
     private String absentees() {
         return clause("silent", absent(peer -> !peer.refusing() && !peer.foreign()))
                 + clause("refusing connections", absent(Peer::refusing))
-                + clause("of another cluster", absent(Peer::foreign));
+                + clause("of another cluster", absent(Peer::foreign))
+                + clause(
+                        "of another history",
+                        node.peers.heard().stream()
+                                .filter(Peer::hasOtherHistory)
+                                .map(peer -> peer.seat)
+                                .toList());
     }
 
     private List<String> absent(Predicate<Peer> how) {

@@ -158,7 +158,7 @@ class PeerCodecTest {
                         new Message.Missing(1, 2))
                 .map(message -> new Consensus(5, 6, 7, message));
         Stream<PeerMessage> others = Stream.of(
-                new Beacon("a:1", "n1", 1, 2, 3, 4, 5, report().encode()),
+                new Beacon("a:1", "n1", 1, 2, 3, 4, 5, report().encode(), Lineage.UNKNOWN),
                 new EngineNote("a:1", 1, new byte[] {2}),
                 new Pull("a:1", 1, 2, false, 5, 3, 4, new Place(7, null, new PeerMessage.Stripe(1, 3)), 3, false),
                 new Pull("a:1", 1, 2, true, -1, 3, 4, Place.START_OF_COPY, 2, false),

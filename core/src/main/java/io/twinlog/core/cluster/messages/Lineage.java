@@ -1,0 +1,71 @@
+package io.twinlog.core.cluster.messages;
+
+import io.twinlog.protocol.ByteSink;
+import io.twinlog.protocol.ByteSource;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Tells the histories of two disk logs apart, even if they have the same terms. It lists the latest committed entries that
+ * amend the roster. A history that goes on from restarted nodes begins with such an entry, which names their new processes.
+ *
+ * @param era that of the log's last entry
+ * @param marks every amendment after the first mark, which only says where the list begins. Empty if nothing is known
+ * @param through the last entry that the list covers
+ */
+public record Lineage(long era, List<Mark> marks, long through) {
+    public static final Lineage UNKNOWN = new Lineage(0, List.of(), 0);
+
+    private static final int MOST_MARKS = 32;
+
+    public record Mark(long index, int fingerprint) {
+        public void write(ByteSink out) {
+            out.writeVarLong(index).writeInt(fingerprint);
+        }
+
+        public static Mark read(ByteSource in) {
+            return new Mark(in.readVarLong(), in.readInt());
+        }
+    }
+
+    public static List<Mark> followedBy(List<Mark> marks, Mark next) {
+        return Stream.concat(marks.stream().skip(marks.size() / MOST_MARKS), Stream.of(next))
+                .toList();
+    }
+
+    public boolean isKnown() {
+        return !marks.isEmpty();
+    }
+
+    /** Histories of two eras may differ on an operator's word, and are not compared here. */
+    public boolean contradicts(Lineage other) {
+        if (!isKnown() || !other.isKnown() || era != other.era) {
+            return false;
+        }
+        long after = Math.max(marks.getFirst().index(), other.marks.getFirst().index());
+        long last = Math.min(through, other.through);
+        return !between(after, last).equals(other.between(after, last));
+    }
+
+    /** Whether the other history has this one's latest roster too. */
+    public boolean sharesRosterWith(Lineage other) {
+        return marks.size() <= 1 || other.marks.contains(marks.getLast());
+    }
+
+    private List<Mark> between(long after, long last) {
+        return marks.stream()
+                .filter(mark -> after < mark.index() && mark.index() <= last)
+                .toList();
+    }
+
+    /** Nothing may follow it, since it takes no room if it is unknown. */
+    public void write(ByteSink out) {
+        if (isKnown()) {
+            out.writeVarLong(era).writeList(marks, Mark::write).writeVarLong(through);
+        }
+    }
+
+    public static Lineage read(ByteSource in) {
+        return in.hasRemaining() ? new Lineage(in.readVarLong(), in.readList(Mark::read), in.readVarLong()) : UNKNOWN;
+    }
+}
