@@ -124,7 +124,7 @@ come back meanwhile, committed with that one survivor, and gone again. If its fo
 
 - The rule is argued and simulated, not modelled.
 - A machine rolled back with its process, when no witness is in reach.
-- In a fork that began no [era](bugs/h4-two-histories-share-their-counters.md), entries above what a node knows to be committed are overwritten without notice, and gossip spreads the roster of the side that changed it more often.
+- In a fork that began no [era](bugs/h4-two-histories-share-their-counters.md), entries above what a node knows to be committed are overwritten without notice.
 - A node gives up its vote when only its tables are damaged, although its log could have kept it. One path for both was simpler.
 
 A disk that has given up is marked as one that may never found a cluster. Without the mark, damage to every disk would have looked

@@ -19,6 +19,6 @@ So they act alike in both. In the second run a majority is up with intact disks,
 | The hypervisor's generation id | It would work where there is one, but Linux gives a process no portable way to read it |
 | Flush each commit on every seat | One dead node would stop all commits |
 
-**What holds.** When n1 returns, it finds that it has forked and keeps its files, if it knew of the commit and the terms differ. `--disk-restored`, or a reboot before the node starts, prevents the loss.
+**What holds.** When n1 returns, it [finds that it has forked](h10-two-histories-meet.md) and keeps its files, if it knew of the commit. `--disk-restored`, or a reboot before the node starts, prevents the loss.
 
 **Test.** `VouchingTest.aMachineThatIsRolledBackWithItsCountOfFlushesWaits`, which is expected to fail. The simulator cannot copy a running process.

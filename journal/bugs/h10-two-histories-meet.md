@@ -1,0 +1,26 @@
+# Two histories that met were mixed, or stopped every node
+
+**Found by** scripted seeds, in a review of what happens after [a rollback](h10-machine-rolled-back-with-its-memory.md), or after [a founder has served alone](h10-folder-from-before-the-cluster-grew.md).
+
+**How it showed.** Of 40 rollbacks, 12 ended with all three nodes forked, with different tables, or with no answers. Of 40 founders, 6 ended well. The rest lost their writes without notice, took the votes or the roster of the intact nodes, or crashed.
+
+**Cause.** Only Raft compared the two logs, and only by terms. Both histories count on from the same term, so either may be ahead, or both alike. Gossip spread the roster with the higher revision, and each side's memory of the disks exposed the other's.
+
+**Fix.** A history that goes on from restarted nodes begins with a reset, and a cluster grows by a change of seats. Both are amendments of the roster, and name random process ids.
+
+- From feature level 4 the tables keep the index and a hash of the last 31 amendments (`Lineage`). Beacons carry them until both nodes follow a leader and hear each other.
+- Two lists that differ where both are committed prove a fork. Such a peer counts as one of another cluster, so its roster, its sightings and its Raft messages are ignored.
+- `Rivals` says which side gives way. With the same seats it is the one without a working majority. Its disks may be intact, but two intact disks with contradicting commits cannot both keep their votes.
+- A node that gives way forgets its sightings, and never takes the roster from its own disk again. If its process has that roster, it exits.
+
+**Tests.** `ForksTest`, with 12 seeds of each kind. 150 of each passed once.
+
+**Cost.** Up to about 250 bytes in the beacons of nodes that are catching up.
+
+**What cannot be noticed.** A holder that never learned that its last entry was committed has just the disk of a node whose entry reached nobody, and Raft must drop that.
+
+**What is not noticed by this.** These are left to Raft's terms and to the checksums.
+
+- A machine that is rolled back with its running process, since no reset follows.
+- Histories with over 31 amendments since they parted, or that parted below level 4.
+- A read replica that took the losing side's roster. It needs a restart.
