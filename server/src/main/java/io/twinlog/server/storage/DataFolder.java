@@ -71,11 +71,16 @@ public final class DataFolder implements AutoCloseable {
         return lock;
     }
 
-    private static void checkFormat(Path path) throws IOException {
-        List<String> names = Folders.list(path).stream()
+    /** The names in a data folder, but for those that an empty volume may have. */
+    static List<String> contents(Path path) throws IOException {
+        return Folders.list(path).stream()
                 .map(entry -> entry.getFileName().toString())
                 .filter(name -> !name.equals("lost+found") && !name.startsWith("."))
                 .toList();
+    }
+
+    private static void checkFormat(Path path) throws IOException {
+        List<String> names = contents(path);
         for (String name : names) {
             if (name.startsWith(FORMAT_PREFIX) && !name.equals(FORMAT_FILE)) {
                 throw new IOException("the data folder " + path + " is marked " + name

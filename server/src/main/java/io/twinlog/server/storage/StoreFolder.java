@@ -132,7 +132,7 @@ final class StoreFolder {
     long probe(boolean scratchIsVoid) {
         Path probe = root.resolve(SCRATCH + "probe");
         try {
-            if (Folders.list(data).isEmpty()) {
+            if (DataFolder.contents(data).isEmpty()) {
                 // Its lock and its mark of format are gone too, and only a start makes those.
                 if (!emptied) {
                     LOG.error("The data folder {} has been emptied. Restart the node, which is then rebuilt", data);

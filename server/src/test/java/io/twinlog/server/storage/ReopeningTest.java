@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twinlog.core.port.Store;
 import io.twinlog.core.port.WriteBatch;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -87,6 +88,19 @@ class ReopeningTest {
             assertThat(probe(tables)).isZero();
             assertThat(data).isEmptyDirectory();
         }
+    }
+
+    @Test
+    void aVolumeThatWasEmptiedButForItsOwnFolderIsTakenAtTheNextStart() throws IOException {
+        Files.createDirectory(data.resolve("lost+found"));
+        try (DrivenStore tables = new DrivenStore(data, StoreKind.TABLES)) {
+            tables.put("row", "1", true);
+            Folders.delete(data.resolve("tables"));
+            tables.store.write(new WriteBatch().put(bytes("row"), bytes("2")), true, () -> {});
+            tables.awaitFault();
+            assertThat(probe(tables)).isZero();
+        }
+        DataFolder.lock(data).close();
     }
 
     /** A disk that is given no entries tries itself with one. */

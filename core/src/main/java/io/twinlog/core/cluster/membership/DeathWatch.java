@@ -88,6 +88,13 @@ public final class DeathWatch {
         return members.stream().map(Member::seat).toList();
     }
 
+    /** Whether this node saw the process die, or one that it hears did. */
+    public boolean anyoneSawDie(Member process) {
+        return sawDie(process)
+                || peers.present().stream()
+                        .anyMatch(peer -> peer.report().testimony().dead().contains(process));
+    }
+
     private boolean sawDie(Member process) {
         Long died = diedAt.get(process.id());
         return died != null && longAgo(died);

@@ -95,7 +95,7 @@ final class SeatedNode implements Participant {
         this.handOvers = new HandOvers(context, peers, checkup);
         this.leadership = new Leadership(context);
         this.takeOver = new TakeOver(context, peers);
-        this.stopGuard = new StopGuard(context, peers, members);
+        this.stopGuard = new StopGuard(context, peers, members, deathWatch);
         this.levelRaiser = new LevelRaiser(context, peers, disk);
     }
 

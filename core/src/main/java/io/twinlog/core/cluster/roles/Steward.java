@@ -22,9 +22,11 @@ import io.twinlog.core.port.NodeLog;
 import io.twinlog.raft.Configuration;
 import io.twinlog.raft.Member;
 import io.twinlog.raft.Position;
+import io.twinlog.raft.Raft;
 import io.twinlog.raft.RaftLog;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -38,6 +40,10 @@ final class Steward {
     private final LossEvidence evidence;
     /** The last amendment proposed here. Nothing else is decided until it has been applied. */
     private Position amendment = Position.START;
+    /** An empty entry that the disks are tried with before the seats change. */
+    private Position trial = Position.START;
+
+    private long trialWantedAt = Peer.NEVER;
 
     Steward(Context context, Peers peers, LossEvidence evidence) {
         this.context = context;
@@ -154,15 +160,28 @@ final class Steward {
                 joiners.stream()
                         .map(peer -> new Roster.Joiner(peer.process(), peer.disk()))
                         .toList());
-        if (!next.hasMajority(seat -> seat.equals(context.name())
+        Predicate<String> works = seat -> seat.equals(context.name())
                 ? own.diskHealthy()
                 : (caughtUp(peers.get(seat))
-                        && (!current.contains(seat) || peers.get(seat).up())))) {
+                        && (!current.contains(seat) || peers.get(seat).up()));
+        if (!next.hasMajority(works) || !next.hasMajority(works.and(flushedTrial(disk.group.raft)))) {
             return waiting(order, "a majority of the old seats, and of the new, must be up with working disks");
         }
         LOG.info("The seats change from {} to {}", current, wanted);
         amend(disk, next);
         return waiting(order, "the change has been proposed");
+    }
+
+    /** A disk that filled while idle finds out only at its next write. One trial serves for as long as an order keeps asking. */
+    private Predicate<String> flushedTrial(Raft raft) {
+        if (trial.term() != raft.term() || context.now() - trialWantedAt > context.pace.patience()) {
+            trial = new Position(raft.proposeNothing(), raft.term());
+        }
+        trialWantedAt = context.now();
+        return seat -> trial.index()
+                <= (seat.equals(context.name())
+                        ? raft.durableIndex()
+                        : peers.get(seat).report().disk().acknowledged());
     }
 
     /** Gives a seat its new address, if the order has one for it. Two live nodes must never share a seat. */

@@ -1,11 +1,15 @@
 package io.twinlog.core.cluster.roles;
 
 import io.twinlog.core.cluster.membership.Context;
+import io.twinlog.core.cluster.membership.DeathWatch;
 import io.twinlog.core.cluster.membership.Group;
 import io.twinlog.core.cluster.membership.Peer;
 import io.twinlog.core.cluster.membership.Peers;
 import io.twinlog.core.cluster.messages.Departure;
+import io.twinlog.core.cluster.messages.Roster;
 import io.twinlog.core.port.NodeLog;
+import io.twinlog.raft.Configuration;
+import io.twinlog.raft.Member;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
@@ -28,15 +32,17 @@ final class StopGuard {
     private final Context context;
     private final Peers peers;
     private final Members members;
+    private final DeathWatch deathWatch;
     private Departure departure = Departure.NONE;
     private long changedAt;
     private @Nullable Runnable mayGo;
     private List<String> loggedAbsent = List.of();
 
-    StopGuard(Context context, Peers peers, Members members) {
+    StopGuard(Context context, Peers peers, Members members, DeathWatch deathWatch) {
         this.context = context;
         this.peers = peers;
         this.members = members;
+        this.deathWatch = deathWatch;
     }
 
     Departure departure() {
@@ -100,15 +106,31 @@ final class StopGuard {
     }
 
     private boolean tablesAreLostAnyway() {
-        return !withThisNodeAMajority(peer -> !peer.refusing() && (peer.lastBeacon() == null || mayVote(peer)));
+        return !withThisNodeAMajority(this::mayVote);
     }
 
     /** The log names a new voter before that one's own report does. */
     private boolean mayVote(Peer peer) {
         Group memory = members.memoryGroup();
-        return !peer.heard()
-                || peer.up()
-                || (memory != null && memory.raft.log().configuration().contains(peer.process()));
+        if (memory == null) {
+            return !peer.heard() || peer.up();
+        }
+        Configuration voters = memory.raft.log().configuration();
+        if (peer.heard()) {
+            return peer.up() || voters.contains(peer.process());
+        }
+        return (peer.lastBeacon() != null && peer.up() && !hasEnded(peer, peer.process()))
+                || voters.members().stream()
+                        .anyMatch(voter -> voter.seat().equals(peer.seat) && !hasEnded(peer, voter));
+    }
+
+    /** For a seat that is not heard. A refused connection shows nothing, since firewalls refuse connections too. */
+    private boolean hasEnded(Peer peer, Member process) {
+        return process.equals(Roster.dead(peer.seat))
+                || deathWatch.anyoneSawDie(process)
+                || (peer.lastBeacon() != null
+                        && peer.process().equals(process)
+                        && peer.standing().stopping());
     }
 
     private boolean allAreToStop() {
@@ -124,7 +146,8 @@ final class StopGuard {
     }
 
     private boolean mayBeRunning(Peer peer) {
-        return peer.heard() || (!peer.refusing() && context.now() - peer.answeredAfter() < ABSENT_AFTER_NANOS);
+        return peer.heard()
+                || (!hasEnded(peer, peer.process()) && context.now() - peer.answeredAfter() < ABSENT_AFTER_NANOS);
     }
 
     private static boolean isToStop(Peer peer) {

@@ -86,6 +86,53 @@ class PlannedStopTest {
         awaitStopped(all, leaving, 40 * SECOND);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aFirewallThatRejectsConnectionsIsNoReasonToGo(boolean bothWays) {
+        ToyCluster all = ToyCluster.running(1, 3);
+        ToyNode staying = all.leader();
+        ToyNode away = all.followers().getFirst();
+        ToyNode leaving = all.followers().getLast();
+        away.kill();
+        stop(all, leaving);
+        all.world.runFor(SECOND);
+        all.network.reject(leaving.host, staying.host, true);
+        if (bothWays) {
+            all.network.reject(staying.host, leaving.host, true);
+        }
+        all.world.runFor(100 * SECOND);
+        assertThat(leaving.running()).isTrue();
+
+        all.network.heal();
+        away.start();
+        awaitStopped(all, List.of(leaving), 30 * SECOND);
+        all.awaitCommits();
+        assertThat(away.epoch()).isOne();
+    }
+
+    @Test
+    void aSeatBehindAFirewallThatRejectsConnectionsMayBeRunning() {
+        ToyCluster all = ToyCluster.running(1, 3);
+        ToyNode hidden = all.nodes.getFirst();
+        List<ToyNode> leaving = all.nodes.subList(1, 3);
+        for (ToyNode node : leaving) {
+            all.network.reject(node.host, hidden.host, true);
+            all.network.reject(hidden.host, node.host, true);
+        }
+        all.world.runFor(5 * SECOND);
+        leaving.forEach(node -> stop(all, node));
+        all.world.runFor(30 * SECOND);
+        assertThat(leaving).allMatch(ToyNode::running);
+    }
+
+    @Test
+    void aSeatThatWasSeenToDieHoldsUpNoStopOfAll() {
+        ToyCluster all = ToyCluster.running(1, 3);
+        all.nodes.getFirst().kill();
+        all.nodes.subList(1, 3).forEach(node -> stop(all, node));
+        awaitStopped(all, all.nodes, 5 * SECOND);
+    }
+
     @Test
     void theLastNodeHasNothingToWaitFor() {
         ToyCluster all = ToyCluster.running(1, 3);

@@ -49,6 +49,18 @@ class SeatOrdersTest {
     }
 
     @Test
+    void aDiskThatFilledWhileIdleDoesNotCountEither() {
+        ToyCluster all = ToyCluster.running(1, 3);
+        ToyNode leader = all.leader();
+        ToyNode full = all.followers().getFirst();
+        all.quiet = true;
+        all.world.runFor(5 * SECOND);
+        full.logDisk.setFull(true);
+        assertThat(all.changeSeats(leader, List.of(leader, full)).message()).contains("working disks");
+        assertThat(leader.cluster.seats()).hasSize(3);
+    }
+
+    @Test
     void aSeatThatReturnsAtANewAddressIsReachedByNodesWithOldSettings() {
         ToyCluster all = ToyCluster.running(1, 3);
         ToyNode old = all.nodes.removeLast();
