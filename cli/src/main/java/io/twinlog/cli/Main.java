@@ -74,7 +74,10 @@ public final class Main {
         return all;
     }
 
-    public static void main(String[] arguments) {
+    public static void main(String[] arguments) throws ReflectiveOperationException {
+        if (arguments.length > 0 && arguments[0].equals("server")) {
+            ServerCommand.obeyEarlySignals();
+        }
         runAndExit(commandFor(arguments), arguments);
     }
 

@@ -41,6 +41,11 @@ public final class ServerCommand implements Callable<Integer> {
     private final BackgroundOutput log = new BackgroundOutput(System.err);
     private final CompletableFuture<Boolean> mayGo = new CompletableFuture<>();
 
+    /** Call this first in {@code main}. Until the node runs, a signal to stop has nothing to wait for. */
+    public static void obeyEarlySignals() throws ReflectiveOperationException {
+        StopSignals.handle(() -> Runtime.getRuntime().halt(0), () -> {});
+    }
+
     @Override
     public Integer call() throws IOException, InterruptedException, ReflectiveOperationException {
         // Another node may return at a new address, so this JVM must not repeat what a name stood for before.

@@ -6,7 +6,8 @@ import picocli.CommandLine;
 public final class ServerMain {
     private ServerMain() {}
 
-    public static void main(String[] arguments) {
+    public static void main(String[] arguments) throws ReflectiveOperationException {
+        ServerCommand.obeyEarlySignals();
         System.exit(new CommandLine(new ServerCommand()).setExpandAtFiles(false).execute(arguments));
     }
 }

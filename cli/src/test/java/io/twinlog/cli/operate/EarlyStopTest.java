@@ -2,7 +2,6 @@ package io.twinlog.cli.operate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.bugs.KnownBug;
 import io.twinlog.launcher.Jvm;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -16,7 +15,6 @@ class EarlyStopTest {
     /** The settings file is a pipe. Opening it waits for the node, which then stays at that point of its start. */
     @Test
     @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-    @KnownBug(journal = "early-sigterm-exits-with-143", failsWith = "but was: 143")
     void aNodeThatIsStoppedWhileItStartsExitsWithZero(@TempDir Path folder) throws IOException, InterruptedException {
         Path settings = folder.resolve("settings");
         assertThat(new ProcessBuilder("mkfifo", settings.toString()).start().waitFor())

@@ -15,7 +15,7 @@ import org.slf4j.Logger;
 
 /**
  * Starts the cluster's time on a new lock manager, and keeps it on disk for as long as disk rows can expire. After a reset it goes on
- * from what was stored, and counts the time between only if a majority of the wall clocks agree on it.
+ * from what was stored, and counts the time between only if a majority of the wall clocks agree on it, and none says that it was shorter.
  */
 final class TimeKeeper {
     private static final Logger LOG = NodeLog.of(TimeKeeper.class);
@@ -97,7 +97,7 @@ final class TimeKeeper {
 
     private boolean hasHeardEnough(long nowNanos) {
         boolean agree = agreedWall().isPresent();
-        boolean enough = agree || walls.allHaveAnswered() || nowNanos >= patienceEndNanos;
+        boolean enough = (agree && !claimsLongOutage()) || walls.allHaveAnswered() || nowNanos >= patienceEndNanos;
         if (enough && !agree && !hasWarned) {
             LOG.warn(
                     "No majority of the seats' wall clocks agree, so disk rows expire late by the time that a reset takes: {}",
@@ -113,14 +113,38 @@ final class TimeKeeper {
     }
 
     private long timeAfterReset() {
-        OptionalLong wall = agreedWall();
         if (stored == null) {
-            return wall.orElse(walls.earliest()) + leadInSchema();
+            return agreedWall().orElse(walls.earliest(List.of())) + leadInSchema();
         }
-        return wall.isEmpty() || stored.leadMillis().isEmpty()
-                ? stored.millis()
+        long agreed = agreedTime(stored);
+        if (agreed == stored.millis()) {
+            return agreed;
+        }
+        long earliest =
+                walls.earliest(stored.dissenters()) + stored.leadMillis().orElseThrow();
+        if (agreed - earliest <= WallClocks.AGREEMENT_MILLIS) {
+            return agreed;
+        }
+        LOG.warn(
+                "The seats' wall clocks differ on how long the cluster was down, so the shortest time counts: {}",
+                walls);
+        return Math.max(stored.millis(), earliest);
+    }
+
+    /** The cluster's time after a reset, by the word of a majority of the clocks. */
+    private long agreedTime(StoredTime before) {
+        OptionalLong wall = agreedWall();
+        return wall.isEmpty() || before.leadMillis().isEmpty()
+                ? before.millis()
                 : Math.max(
-                        stored.millis(), wall.getAsLong() + stored.leadMillis().getAsLong());
+                        before.millis(), wall.getAsLong() + before.leadMillis().getAsLong());
+    }
+
+    /** Most clocks may have come back ahead together, so the rest are then given time to say otherwise. */
+    private boolean claimsLongOutage() {
+        return !clock.isRunning()
+                && stored != null
+                && agreedTime(stored) - stored.millis() > STORE_MILLIS + WallClocks.AGREEMENT_MILLIS;
     }
 
     private boolean isOutdated() {

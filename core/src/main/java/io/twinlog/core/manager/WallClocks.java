@@ -15,7 +15,7 @@ import java.util.stream.Collectors;
 
 /** What the seats' wall clocks say. No one of them is believed, but only a majority that agrees. */
 public final class WallClocks {
-    private static final long AGREEMENT_MILLIS = 60_000;
+    static final long AGREEMENT_MILLIS = 60_000;
 
     public interface Asker {
         /** The answer may never come. */
@@ -89,10 +89,14 @@ public final class WallClocks {
         return OptionalLong.empty();
     }
 
-    /** The time on the slowest clock that has answered. */
-    long earliest() {
+    /** The time on the slowest clock that has answered, leaving out these seats. */
+    long earliest(List<String> without) {
         return steadyMillis()
-                + bySeat.values().stream().mapToLong(Lead::atLeast).min().orElseThrow();
+                + bySeat.entrySet().stream()
+                        .filter(seat -> !without.contains(seat.getKey()))
+                        .mapToLong(seat -> seat.getValue().atLeast())
+                        .min()
+                        .orElseThrow();
     }
 
     private long steadyMillis() {

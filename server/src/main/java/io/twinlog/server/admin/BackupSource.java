@@ -33,6 +33,9 @@ public final class BackupSource implements AdminHandler {
     /** Takes a part's number, and answers with the part as a string of base 64, empty past the end. */
     public static final String READ = PREFIX + "read";
 
+    /** A caller that waits asks for the position once a second. This many in a row outlast a failover. */
+    static final int MOST_UNREADY_LOOKS = 10;
+
     private final RocksStore tables;
     private final Supplier<ClusterStatus> status;
     private @Nullable Backup backup;
@@ -47,6 +50,8 @@ public final class BackupSource implements AdminHandler {
 
         /** The last request to begin it. */
         long begunBy;
+
+        int unreadyLooks;
 
         Backup(ClientConnection owner, long index) {
             this.owner = owner;
@@ -63,7 +68,10 @@ public final class BackupSource implements AdminHandler {
     public void handle(ClientConnection connection, long sequence, Command.Admin admin) {
         Input argument = Json.parse(admin.argument());
         switch (admin.action()) {
-            case POSITION -> send(connection, sequence, Long.toString(position()));
+            case POSITION -> {
+                endIfStuck(connection);
+                send(connection, sequence, Long.toString(position()));
+            }
             case BEGIN -> begin(connection, sequence, argument.integer(0, Long.MAX_VALUE));
             case READ -> read(connection, sequence, (int) argument.integer(0, Integer.MAX_VALUE));
             default -> throw ErrorCode.BAD_REQUEST.failure("there is no action " + Failure.quote(admin.action()));
@@ -75,6 +83,18 @@ public final class BackupSource implements AdminHandler {
         return now.ready() && now.node().equals(now.disk().leader())
                 ? now.disk().commitIndex()
                 : 0;
+    }
+
+    /** A disk that hangs reports no fault, and never calls back. */
+    private void endIfStuck(ClientConnection asker) {
+        Backup begun = backup;
+        if (begun != null && begun.owner.equals(asker)) {
+            ClusterStatus now = status.get();
+            begun.unreadyLooks = now.ready() ? 0 : begun.unreadyLooks + 1;
+            if (begun.unreadyLooks >= MOST_UNREADY_LOOKS) {
+                end("is no longer ready: " + now.waitingFor());
+            }
+        }
     }
 
     private void begin(ClientConnection connection, long sequence, long index) {
@@ -158,6 +178,7 @@ public final class BackupSource implements AdminHandler {
     }
 
     private void answer(Backup begun, long sequence, String json) {
+        begun.unreadyLooks = 0;
         if (begun.unanswered.remove(sequence)) {
             send(begun.owner, sequence, json);
         }

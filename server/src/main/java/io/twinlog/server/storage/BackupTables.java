@@ -1,5 +1,6 @@
 package io.twinlog.server.storage;
 
+import io.twinlog.core.cluster.disk.RestoreMark;
 import io.twinlog.core.port.Store;
 import io.twinlog.core.port.StoreKeys;
 import io.twinlog.core.port.WriteBatch;
@@ -82,7 +83,15 @@ final class BackupTables {
                 Keys.encode(List.of(Value.of(CredentialRows.OLD_TOKEN_MARK + "restored-from-epoch-" + state.epoch())));
         byte[] value =
                 new ByteSink().writeVarLong(0).toByteArrayWith(Values.encode(List.of(Value.of(""), Value.of(""))));
-        copy.write(List.of(new WriteBatch().put(DiskKeys.row(table.id(), key), value)), true);
+        WriteBatch hold = new WriteBatch().put(DiskKeys.row(table.id(), key), value);
+        // Release 0.4 restores the same backup without that row, and such folders must not found one cluster with
+        // these.
+        byte[] header = RestoreMark.headerKey();
+        forEachPage(
+                header,
+                Keys.successor(header),
+                rows -> rows.forEach(row -> hold.put(header, RestoreMark.headerOfChanged(row.value()))));
+        copy.write(List.of(hold), true);
         return true;
     }
 

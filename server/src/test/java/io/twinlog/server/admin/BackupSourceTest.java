@@ -26,6 +26,7 @@ class BackupSourceTest implements ClientConnection {
     private final BlockingQueue<Runnable> loop = new LinkedBlockingQueue<>();
     private final List<Reply> replies = new ArrayList<>();
     private long applied = 10;
+    private boolean ready = true;
 
     @Test
     void tablesThatWentBackWhileTheyWereCheckedGiveNoBackup(@TempDir Path data)
@@ -72,6 +73,25 @@ class BackupSourceTest implements ClientConnection {
         }
     }
 
+    /** The loop is not run, so the store never calls back. */
+    @Test
+    void aBackupEndsOnceItsNodeHasLongBeenUnready(@TempDir Path data) throws IOException {
+        try (RocksStore tables = new RocksStore(data, StoreKind.TABLES, 16 << 20, loop::add, (_, _, _) -> {})) {
+            BackupSource source = new BackupSource(tables, this::status);
+            source.handle(this, 1, new Command.Admin(BackupSource.BEGIN, "10"));
+            for (int look = 0; look < 3 * BackupSource.MOST_UNREADY_LOOKS; look++) {
+                assertThat(replies).noneMatch(Reply.Failed.class::isInstance);
+                ready = look < 2 * BackupSource.MOST_UNREADY_LOOKS && look % 2 == 1;
+                source.handle(this, 2 + look, new Command.Admin(BackupSource.POSITION, "0"));
+            }
+            assertThat(replies)
+                    .filteredOn(Reply.Failed.class::isInstance)
+                    .singleElement()
+                    .extracting(reply -> ((Reply.Failed) reply).sequence())
+                    .isEqualTo(1L);
+        }
+    }
+
     private Reply nextReply() throws InterruptedException {
         while (replies.isEmpty()) {
             loop.take().run();
@@ -84,7 +104,7 @@ class BackupSourceTest implements ClientConnection {
         return new ClusterStatus(
                 "n1",
                 1,
-                true,
+                ready,
                 1,
                 0,
                 "",

@@ -3,8 +3,15 @@ package io.twinlog.server.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.twinlog.core.cluster.disk.RestoreMark;
 import io.twinlog.core.port.FeatureLevel;
+import io.twinlog.core.port.StoreKeys;
+import io.twinlog.core.port.WriteBatch;
+import io.twinlog.protocol.Schema;
+import io.twinlog.protocol.Table;
+import io.twinlog.server.security.Credential;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -56,6 +63,27 @@ class RestoreTest {
                 DrivenStore log = new DrivenStore(data, StoreKind.LOG)) {
             assertThat(tables.get("row")).contains("value");
             assertThat(log.get("\0r")).contains(Character.toString(FeatureLevel.LOWEST));
+        }
+    }
+
+    /** Founders compare the cluster that their tables came from, and release 0.4 holds no credentials. */
+    @Test
+    void tablesWhoseCredentialsAreHeldDoNotPassForTheBackupsOwn() throws IOException {
+        Schema schema = new Schema(1, 101, List.of(new Table(100, Credential.TABLE, List.of())));
+        Path secured = folder.resolve("secured");
+        try (DrivenStore source = new DrivenStore(folder.resolve("secured-source"), StoreKind.TABLES)) {
+            source.write(
+                    new WriteBatch()
+                            .put(new byte[] {StoreKeys.ENGINE, 's'}, schema.encode())
+                            .put(RestoreMark.headerKey(), DrivenStore.bytes("cluster1, and the rest")),
+                    true);
+            write(secured, source.checkpointParts());
+        }
+        assertThat(Restore.fromBackup(secured, data, _ -> {})).isTrue();
+        try (DrivenStore tables = new DrivenStore(data, StoreKind.TABLES)) {
+            String header = tables.get(new String(RestoreMark.headerKey(), StandardCharsets.UTF_8))
+                    .orElseThrow();
+            assertThat(header).doesNotStartWith("cluster1").endsWith(", and the rest");
         }
     }
 

@@ -176,12 +176,22 @@ public final class DiskTrust {
      * the term that it must store first.
      */
     long resume(BootCheck boot, RaftLog log, long term) {
-        beginEra(hear(boot, log), term);
+        if (allKnowEras()) {
+            beginEra(hear(boot, log), term);
+        } else {
+            context.skipEpochsBelow(peers.wallMillis());
+        }
         LOG.warn("Too few disks are current, so the cluster goes on from the newest. Any later commits are lost");
         bar = "";
         declaredOld = false;
         tally.forget();
         return eraTerm;
+    }
+
+    /** A leader of release 0.4 would serve in an epoch below the era, and its successor would then reset the memory tables. */
+    private boolean allKnowEras() {
+        return context.levels.highest() >= FeatureLevel.RELEASE_0_5
+                && peers.present().stream().allMatch(peer -> peer.highestLevel() >= FeatureLevel.RELEASE_0_5);
     }
 
     /** Disks that go on together share one era, so that the memory tables are reset once. */

@@ -1,6 +1,7 @@
 package io.twinlog.core.cluster.disk;
 
 import io.twinlog.core.port.WriteBatch;
+import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
 
 /**
@@ -26,6 +27,20 @@ public final class RestoreMark {
     /** Reads the value under {@link #appliedKey}. */
     public static long appliedIndex(byte[] value) {
         return LogMark.read(new ByteSource(value)).index();
+    }
+
+    /** Where a table store says which cluster it is of. */
+    public static byte[] headerKey() {
+        return DiskTables.HEADER.clone();
+    }
+
+    /** The value under {@link #headerKey} for tables that a restore has changed, so that they do not pass for the backup's own. */
+    public static byte[] headerOfChanged(byte[] header) {
+        ByteSource in = new ByteSource(header);
+        return new ByteSink()
+                .writeLong(~in.readLong())
+                .writeRaw(header, Long.BYTES, header.length - Long.BYTES)
+                .toByteArray();
     }
 
     /** Where a log store holds an entry. */

@@ -46,6 +46,7 @@ public final class Context {
     private Lineage lineage = Lineage.UNKNOWN;
     private boolean reviewWanted = true;
     private long sentBytes;
+    private long lowestEpoch;
 
     public Context(ClusterSettings settings, Ports ports) {
         this.settings = settings;
@@ -89,6 +90,15 @@ public final class Context {
     }
 
     /** That of this node's disk log. It outlasts a reopening of the disk, as the roster that came from there does. */
+    /** The lowest number for an epoch that this node begins. */
+    public long nextEpoch() {
+        return Math.max(roster.epoch().number() + 1, lowestEpoch);
+    }
+
+    public void skipEpochsBelow(long number) {
+        lowestEpoch = Math.max(lowestEpoch, number);
+    }
+
     public Lineage lineage() {
         return lineage;
     }

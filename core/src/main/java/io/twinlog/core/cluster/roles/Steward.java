@@ -185,9 +185,11 @@ final class Steward {
     }
 
     /** Gives a seat its new address, if the order has one for it. Two live nodes must never share a seat. */
-    private @Nullable OrderReply move(Order order, Seat seat, DiskMember disk) {
+    private @Nullable OrderReply move(ChangeSeats order, Seat seat, DiskMember disk) {
         if (context.addressOf(seat.name()).equals(seat.address())) {
-            return null;
+            return order.from().equals(Seat.names(order.seats())) && hasMovedUnrecorded(seat)
+                    ? proposeMove(order, seat, disk)
+                    : null;
         }
         String answeringAs =
                 seat.name().equals(context.name()) ? context.settings.self().address() : null;
@@ -195,9 +197,7 @@ final class Steward {
             answeringAs = ownAddress(peers.get(seat.name()));
         }
         if (answeringAs == null) {
-            LOG.info("Seat {} moves to {}", seat.name(), seat.address());
-            amend(disk, context.roster().move(seat));
-            return waiting(order, "the new address of " + seat.name() + " has been proposed");
+            return proposeMove(order, seat, disk);
         }
         return answeringAs.equals(seat.address())
                 ? null
@@ -205,6 +205,27 @@ final class Steward {
                         order,
                         false,
                         seat.name() + " still runs at " + answeringAs + ": stop it first, or use a new name");
+    }
+
+    /** This node may have the new address from its settings alone, which tell the others nothing. */
+    private boolean hasMovedUnrecorded(Seat seat) {
+        Roster roster = context.roster();
+        boolean recorded = Stream.concat(roster.moved().stream(), roster.seats().stream())
+                .filter(known -> known.name().equals(seat.name()))
+                .findFirst()
+                .map(seat::equals)
+                .orElse(true);
+        if (recorded || seat.name().equals(context.name())) {
+            return !recorded && seat.equals(context.settings.self());
+        }
+        Peer peer = peers.get(seat.name());
+        return peer.inTouch() && ownAddress(peer).equals(seat.address());
+    }
+
+    private OrderReply proposeMove(Order order, Seat seat, DiskMember disk) {
+        LOG.info("Seat {} moves to {}", seat.name(), seat.address());
+        amend(disk, context.roster().move(seat));
+        return waiting(order, "the new address of " + seat.name() + " has been proposed");
     }
 
     /** Whether a node at a seat's new address has had both its votes, even if it is away now. */
@@ -274,7 +295,7 @@ final class Steward {
         if (!roster.hasMajority(seat -> !voterOf(seat).equals(Roster.dead(seat)))) {
             return null;
         }
-        long number = Math.max(context.roster().epoch().number() + 1, lowestEpoch);
+        long number = Math.max(context.nextEpoch(), lowestEpoch);
         LOG.info("Proposing epoch {}, because {}", number, cause);
         Configuration voters = new Configuration(votersOf(roster.seats()), votersOf(roster.outgoing()));
         return roster.reset(new Epoch(number, voters, context.ports.clock().wallMillis(), cause));

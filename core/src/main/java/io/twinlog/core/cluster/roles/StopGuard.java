@@ -177,7 +177,7 @@ final class StopGuard {
             loggedAbsent = why;
             LOG.warn(
                     "Stopping now could empty the memory tables, so the node serves on and waits for {}. It also stops"
-                            + " once every running node is told to, or at a second signal",
+                            + " once every running node is told to, if those are a majority, or at a second signal",
                     String.join(", ", why));
         }
     }

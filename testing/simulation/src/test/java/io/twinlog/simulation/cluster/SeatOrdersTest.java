@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twinlog.core.cluster.ClusterSettings;
 import io.twinlog.core.cluster.OrderResult;
 import io.twinlog.core.cluster.Seat;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -96,6 +97,34 @@ class SeatOrdersTest {
         OrderResult result = all.order(done -> left.cluster.declareLost(List.of("n2"), done), left);
         assertThat(result.done()).isFalse();
         assertThat(result.message()).contains("n3, n4, n5");
+    }
+
+    @Test
+    void aMoveIsRecordedThoughTheLeaderHasTheNewAddressInItsSettings() {
+        ToyCluster all = ToyCluster.running(1, 5);
+        ToyNode first = all.nodes.getFirst();
+        ToyNode second = all.nodes.get(1);
+        all.nodes.removeLast().cutPower();
+        ToyNode moved = new ToyNode(all, "elsewhere");
+        List<Seat> seats = new ArrayList<>(ToyCluster.seats(all.nodes));
+        seats.add(new Seat("n5", moved.host.address()));
+        first.settings = ClusterSettings.defaults("n1", seats);
+        first.restart();
+        all.awaitReady(all.nodes);
+        for (int tries = 0; all.leader() != first && tries < 20; tries++) {
+            all.leader().restart();
+            all.awaitReady(all.nodes);
+        }
+        assertThat(all.leader()).isSameAs(first);
+        moved.settings = ClusterSettings.defaults("n5", seats);
+        moved.start();
+        all.world.runFor(5 * SECOND);
+
+        assertThat(all.order(done -> first.cluster.changeSeats(seats, done), first)
+                        .done())
+                .isTrue();
+        all.world.runFor(2 * SECOND);
+        assertThat(second.cluster.seats()).isEqualTo(seats);
     }
 
     @Test

@@ -123,25 +123,42 @@ class ExpiryTest extends EngineScenario {
         assertGoesWithinASecondOf(due, DISK, "a");
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void aMajorityOfClocksThatComeBackAYearAheadChangeNothing(int right) {
+        long due = putFor(DISK, "a", 30);
+        cluster.runFor(SECOND);
+        cluster.nodes().forEach(SimulatedNode::kill);
+        cluster.nodesExcept(List.of(cluster.nodes().get(right)))
+                .forEach(node -> node.host().jumpWallClock(YEAR_MILLIS));
+        cluster.runFor(10 * SECOND);
+        reset();
+        assertGoesWithinASecondOf(due, DISK, "a");
+    }
+
     @Test
     @KnownBug(journal = "t1-most-clocks-come-back-ahead", failsWith = "a row with an hour to live")
-    void aMajorityOfClocksThatComeBackAYearAheadChangeNothing() {
+    void clocksThatAllComeBackAYearAheadChangeNothing() {
         putFor(DISK, "a", 3600);
         cluster.runFor(SECOND);
-        cluster.nodes().subList(0, 2).forEach(node -> node.host().jumpWallClock(YEAR_MILLIS));
+        cluster.nodes().forEach(node -> node.host().jumpWallClock(YEAR_MILLIS));
         reset();
         cluster.runFor(SECOND);
         assertThat(count(DISK, "a")).as("a row with an hour to live").isOne();
     }
 
-    @Test
-    void oneOfTwoSlowClocksThatComesBackRightChangesNothing() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void oneOfTwoSlowClocksThatComesBackRightChangesNothing(boolean otherReturns) {
         cluster.nodes().subList(0, 2).forEach(node -> node.host().jumpWallClock(-YEAR_MILLIS));
         putFor(DISK, "a", 3600);
         cluster.runFor(SECOND);
         cluster.nodes().forEach(SimulatedNode::kill);
         cluster.nodes().getFirst().host().jumpWallClock(YEAR_MILLIS);
-        reset();
+        List<SimulatedNode> back =
+                cluster.nodesExcept(otherReturns ? List.of() : cluster.nodes().subList(1, 2));
+        back.forEach(SimulatedNode::start);
+        cluster.awaitReady(back);
         cluster.runFor(5 * SECOND);
         assertThat(count(DISK, "a")).isOne();
     }
