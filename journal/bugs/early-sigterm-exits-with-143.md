@@ -1,7 +1,9 @@
-# A node that gets SIGTERM while it starts exits with 143 (open)
+# A node that got SIGTERM while it started exited with 143
 
 - **Found by** an independent test of the core.
 - **How it showed.** A signal in about the first second gave 143, where the manual promises 0.
-- **Cause.** `ServerCommand` begins to handle signals only once `Server.start` has returned. Until then the JVM's own handler ends the process.
-- **Fix.** None was tried. An earlier handler would shorten that time, but could not cover the start of the JVM itself.
-- **Test.** `EarlyStopTest`, which is expected to fail.
+- **Cause.** `ServerCommand` began to handle signals only once `Server.start` had returned.
+- **Fix.** The first thing that `main` does for `server` is to handle them, by an exit with 0.
+- **Test.** `EarlyStopTest`
+- **Cost.** None.
+- **What is left.** The JVM's own handler still answers during its start, before any code of ours has run.

@@ -12,4 +12,4 @@
 
 **Cost.** A new question between nodes, a new disk entry once a minute, and a new key in the table store. After a reset, writes with a time to live wait one round trip, or up to 3 s if the clocks disagree and a seat is silent. Without agreement, disk rows are late by the outage and up to a minute.
 
-**What is left.** A majority of clocks that are wrong alike, which in a cluster of one seat is its only clock, cannot be told from a long outage. A reset below level 4, such as the first start after a full stop and upgrade, still goes by one clock.
+**What is left.** Clocks that are [all ahead together](t1-most-clocks-come-back-ahead.md), as the only clock of a cluster of one seat may be, cannot be told from a long outage. A reset below level 4, such as the first start after a full stop and upgrade, still goes by one clock.

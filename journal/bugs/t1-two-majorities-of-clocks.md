@@ -8,7 +8,7 @@
 
 **Fix.** The stored time names the seats whose clocks disagreed, and those have no say in how long the outage was.
 
-**Test.** `ExpiryTest.oneOfTwoSlowClocksThatComesBackRightChangesNothing`.
+**Test.** `ExpiryTest.oneOfTwoSlowClocksThatComesBackRightChangesNothing`. It fails without the fix if the other slow seat stays away.
 
 **Cost.** Rows are late by the outage if the agreeing majority needs such a seat.
 
