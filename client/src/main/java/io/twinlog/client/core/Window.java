@@ -42,6 +42,9 @@ final class Window {
 
     private long lastFlight;
 
+    /** After a cut it only creeps. Clients take turns, and one that has a lucky turn would else take it for the rule. */
+    private long waryUntil = Long.MIN_VALUE;
+
     /** @param partsOfTimeout it aims at flights of one such part */
     Window(int firstSize, int partsOfTimeout) {
         this.size = firstSize;
@@ -66,6 +69,7 @@ final class Window {
     void restart(long now) {
         onInterruption();
         size = FIRST_CALLS;
+        waryUntil = Long.MIN_VALUE;
         stuckAt = now + MOST_PATIENCE;
     }
 
@@ -92,7 +96,7 @@ final class Window {
             taken = call.ordinal;
             // What is slow even with the least window is slow for some other reason than this client's queue.
             leastFlight = call.sentAlone && size == LEAST_CALLS ? flight : Math.min(leastFlight, flight);
-            resize(call, flight);
+            resize(call, flight, now);
         }
     }
 
@@ -100,7 +104,7 @@ final class Window {
     void onLost(Flight call, long now) {
         long flight = now - call.sentAt;
         if (call.ordinal > taken && isSlow(call, flight)) {
-            resize(call, flight);
+            resize(call, flight, now);
         }
     }
 
@@ -120,14 +124,16 @@ final class Window {
         return 5 * flight > 8 * target(call);
     }
 
-    private void resize(Flight call, long flight) {
+    private void resize(Flight call, long flight, long now) {
         lastFlight = flight;
         double ranMeanwhile = (double) (ran - call.ranBefore);
         if (isSlow(call, flight)) {
             size = sizeFor(ranMeanwhile * target(call) / flight);
+            waryUntil = now + partsOfTimeout * target(call);
         } else if (size < MOST_CALLS) {
             // Any other answer cannot shrink it, since the client may have had little to send.
-            size = Math.max(size, sizeFor(ranMeanwhile * Math.max(target(call), flight) / flight));
+            double growth = now < waryUntil ? 1 : Math.clamp(target(call) / (double) flight, 1, 2);
+            size = Math.max(size, sizeFor(ranMeanwhile * growth));
         }
     }
 

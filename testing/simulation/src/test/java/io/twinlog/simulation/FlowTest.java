@@ -5,6 +5,7 @@ import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Steps;
 import io.twinlog.client.TableBuilder;
 import io.twinlog.client.Twinlog;
@@ -113,6 +114,19 @@ class FlowTest {
 
         assertThat(committed).as("after the pause, 92 in 100 of 2,370").isGreaterThan(2180);
         assertThat(longestQueue).as("after the pause, the queue").isLessThan(20);
+    }
+
+    /** The load is more than any link carries, so the quickest majority sets a pace that the others cannot hold. */
+    @Test
+    @KnownBug(journal = "f7-overload-pushes-followers-out", failsWith = "a node to spare")
+    void overloadLeavesANodeToSpare() {
+        start(Links.DEFAULT.withDelivery("direct"));
+        followers.forEach(node -> narrow(node, LOG_BYTES_PER_SECOND * 80 / 100));
+        followers.subList(0, 4).forEach(node -> narrow(node, LOG_BYTES_PER_SECOND * 60 / 100));
+
+        run(5 * SECOND);
+
+        assertThat(status().mayLoseOne()).as("a node to spare").isTrue();
     }
 
     @Test
