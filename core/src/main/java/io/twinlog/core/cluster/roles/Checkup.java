@@ -31,9 +31,6 @@ final class Checkup {
 
     private static final int LEAST_STALLS = 6;
 
-    /** A leader that has work sends at least this many probes for each heartbeat. */
-    private static final int FULL_ROUND = 8;
-
     /** A load that sends less than this in a trial's time fills no link. */
     private static final int LEAST_TRIAL_BYTES = 32 << 10;
 
@@ -105,16 +102,11 @@ final class Checkup {
         // A new leader is left in peace while it works off what waited for it.
         boolean probing =
                 now - pace.silence() > leadingSince && context.roster().seats().size() > 2;
-        if (probes.poll(!probing ? 0 : now - usedAt < pace.silence() ? busyPause() : pace.calm(), now)) {
+        if (probes.poll(!probing ? 0 : now - usedAt < pace.silence() ? probes.pauseFor(8, pace.heartbeat()) : pace.calm(), now)) {
             boolean suspicious = led != null && probing && judge(led.control(), now);
             probes.sendRound(new Probe(now, suspicious, symptom != null, probing && inheritedAt == now));
         }
         return probes.nextDeadline(now);
-    }
-
-    /** A loss shows only in a probe that it hits, so with few followers each is probed more often. */
-    private long busyPause() {
-        return pace.heartbeat() * Math.min(context.roster().seats().size() - 1, FULL_ROUND) / FULL_ROUND;
     }
 
     void onProbe(String from, Probe probe) {

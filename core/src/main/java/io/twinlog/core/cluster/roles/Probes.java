@@ -113,7 +113,12 @@ final class Probes {
         }
         largeSentAt = large ? now : largeSentAt;
         luck = context.ports.random().nextDouble();
-        dueAt = examining() ? now + uneven(pace.heartbeat() * 7 / 16) : Long.MAX_VALUE;
+        dueAt = examining() ? now + uneven(pauseFor(4, pace.heartbeat() * 7 / 16)) : Long.MAX_VALUE;
+    }
+
+    /** A loss shows only in a probe that it hits. So with fewer peers than these, the pause is shorter in proportion. */
+    long pauseFor(int peerCount, long pause) {
+        return pause * Math.clamp(context.roster().seats().size() - 1L, 2, peerCount) / peerCount;
     }
 
     /** An uneven pause keeps the rounds out of step with a processor that is rationed by the clock. */
