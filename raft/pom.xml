@@ -9,11 +9,4 @@
   <artifactId>twinlog-raft</artifactId>
   <description>The consensus core: no threads, sockets, files or clock</description>
 
-  <dependencies>
-    <dependency>
-      <groupId>io.twinlog</groupId>
-      <artifactId>twinlog-bugs</artifactId>
-      <scope>test</scope>
-    </dependency>
-  </dependencies>
 </project>

@@ -293,7 +293,11 @@ final class Feed {
             sentCommit = log.commitIndex();
             host.sendAhead(member, new Append(term, attempt, log.last(), List.of(), sentCommit));
         } else {
-            send(lastSent, List.of());
+            // An empty append shows whether the others were lost, which is too early to ask if they have only just
+            // left.
+            if (inFlight.isEmpty() || waitNanos(host.nowNanos()) >= tuning.relayPatienceNanos()) {
+                send(lastSent, List.of());
+            }
             heartbeatsWaited += inFlight.isEmpty() ? 0 : 1;
             if (!inFlight.isEmpty() && mayStillArrive(inFlight.getFirst())) {
                 host.sendAhead(member, Append.signOfLife(term, attempt));

@@ -3,7 +3,6 @@ package io.twinlog.raft;
 import static io.twinlog.raft.TestGroup.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.bugs.KnownBug;
 import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
@@ -47,22 +46,14 @@ class DeliveryTest {
 
     @Test
     void followersThatTheMajorityDoesNotNeedGetFewerAppendsAtNoCostToCommits() {
-        assertThat(appendsFor800Entries()).as("of 6,400 appends").isBetween(5L * 800, 13L * 800 / 2);
-    }
-
-    @Test
-    @KnownBug(journal = "f4-a-spare-follower-gets-every-append", failsWith = "of 6,400 appends")
-    void onlyTheFollowersThatTheMajorityNeedsGetEveryAppend() {
-        assertThat(appendsFor800Entries()).as("of 6,400 appends").isBetween(4L * 800, 11L * 800 / 2);
-    }
-
-    private long appendsFor800Entries() {
         start(BATCHED);
         group.sent.clear();
         assertThat(load(800)).isOne();
         group.run(8 * MS);
         expectAllLevel();
-        return group.sent.stream().filter(Message.Append.class::isInstance).count();
+        long appends =
+                group.sent.stream().filter(Message.Append.class::isInstance).count();
+        assertThat(appends).as("of 6,400 appends").isBetween(5L * 800, 11L * 800 / 2);
     }
 
     @Test
