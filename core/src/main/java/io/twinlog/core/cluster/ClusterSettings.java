@@ -30,6 +30,13 @@ public record ClusterSettings(
      */
     public record Timing(Duration silence, Duration diskStall) {
         public static final Timing DEFAULT = new Timing(Duration.ofMillis(400), Duration.ofSeconds(1));
+
+        /** A host that may be slow to answer may be as slow to flush. A shorter silence makes no disk quicker. */
+        public static Timing forSilence(Duration silence) {
+            Duration inProportion = silence.multipliedBy(5).dividedBy(2);
+            return new Timing(
+                    silence, inProportion.compareTo(DEFAULT.diskStall) > 0 ? inProportion : DEFAULT.diskStall);
+        }
     }
 
     /**

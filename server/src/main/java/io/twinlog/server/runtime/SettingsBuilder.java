@@ -236,8 +236,7 @@ public final class SettingsBuilder {
         return check("--max-feature-level", () -> base.withHighestLevel(maxFeatureLevel))
                 .withDiskRestored(diskRestored)
                 .with(diskLog == null ? sizes : sizes.withDiskLogBytes(MemoryBudget.parseSize(diskLog)))
-                .with(new ClusterSettings.Timing(
-                        Duration.ofMillis(silenceMs), base.timing().diskStall()))
+                .with(ClusterSettings.Timing.forSilence(Duration.ofMillis(silenceMs)))
                 .with(new ClusterSettings.Loss(Duration.ofMillis(lostAfterSilenceMs)));
     }
 

@@ -12,6 +12,24 @@ import org.junit.jupiter.api.Test;
 /** Settings that are legal, but extreme or not the same on every node. */
 class SettingsTest {
     @Test
+    void aLongerSilenceBearsASlowerFlushButNotAHungDisk() {
+        ToyCluster all = new ToyCluster(1, 3);
+        for (ToyNode node : all.nodes) {
+            node.settings = node.settings.with(ClusterSettings.Timing.forSilence(Duration.ofSeconds(5)));
+            node.start();
+        }
+        all.awaitReady(all.nodes);
+        ToyNode leader = all.leader();
+        leader.logDisk.hang(8 * SECOND, false);
+        all.world.runFor(10 * SECOND);
+        assertThat(all.leader()).isSameAs(leader);
+
+        leader.logDisk.hang(60 * SECOND, false);
+        all.world.runFor(25 * SECOND);
+        assertThat(all.leader()).isNotSameAs(leader);
+    }
+
+    @Test
     void aSilenceOfCenturiesBeforeASeatIsLostMeansNever() {
         ToyCluster all = new ToyCluster(1, 3);
         for (ToyNode node : all.nodes) {
