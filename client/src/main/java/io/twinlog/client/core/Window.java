@@ -132,7 +132,7 @@ final class Window {
             waryUntil = now + partsOfTimeout * target(call);
         } else if (size < MOST_CALLS) {
             // Any other answer cannot shrink it, since the client may have had little to send.
-            double growth = now < waryUntil ? 1 : Math.clamp(target(call) / (double) flight, 1, 2);
+            double growth = now < waryUntil ? 1 : Math.max(1, Math.min(2, target(call) / (double) flight));
             size = Math.max(size, sizeFor(ranMeanwhile * growth));
         }
     }

@@ -102,7 +102,9 @@ final class Checkup {
         // A new leader is left in peace while it works off what waited for it.
         boolean probing =
                 now - pace.silence() > leadingSince && context.roster().seats().size() > 2;
-        if (probes.poll(!probing ? 0 : now - usedAt < pace.silence() ? probes.pauseFor(8, pace.heartbeat()) : pace.calm(), now)) {
+        if (probes.poll(
+                !probing ? 0 : now - usedAt < pace.silence() ? probes.pauseFor(8, pace.heartbeat()) : pace.calm(),
+                now)) {
             boolean suspicious = led != null && probing && judge(led.control(), now);
             probes.sendRound(new Probe(now, suspicious, symptom != null, probing && inheritedAt == now));
         }
