@@ -42,7 +42,7 @@ final class Window {
 
     private long lastFlight;
 
-    /** After a cut it only creeps. Clients take turns, and one that has a lucky turn would else take it for the rule. */
+    /** One timeout after the last cut. */
     private long waryUntil = Long.MIN_VALUE;
 
     /** @param partsOfTimeout it aims at flights of one such part */
@@ -132,9 +132,20 @@ final class Window {
             waryUntil = now + partsOfTimeout * target(call);
         } else if (size < MOST_CALLS) {
             // Any other answer cannot shrink it, since the client may have had little to send.
-            double growth = now < waryUntil ? 1 : Math.max(1, Math.min(2, target(call) / (double) flight));
+            double growth = Math.max(1, Math.min(mostGrowth(call, now), target(call) / (double) flight));
             size = Math.max(size, sizeFor(ranMeanwhile * growth));
         }
+    }
+
+    /**
+     * Clients take turns, so one quick flight may be luck. A call with a short timeout would not outlive the queue that
+     * came of trusting it.
+     */
+    private double mostGrowth(Flight call, long now) {
+        if (target(call) >= LONGEST_TARGET) {
+            return MOST_CALLS;
+        }
+        return now < waryUntil ? 1.25 : 2;
     }
 
     private static int sizeFor(double calls) {

@@ -19,11 +19,11 @@ class WindowGrowthTest {
     }
 
     @Test
-    void afterACutItOnlyCreepsForOneTimeout() {
+    void afterACutItGrowsSlowlyForOneTimeout() {
         round(5);
         round(200);
         int cut = round(5);
-        assertThat(round(5)).isBetween(cut, cut + 12);
+        assertThat(round(5)).isBetween(cut, cut * 5 / 4 + 12);
 
         now += 300 * MS;
         int before = round(5);
