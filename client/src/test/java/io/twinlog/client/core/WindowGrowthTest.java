@@ -22,8 +22,8 @@ class WindowGrowthTest {
     void afterACutItGrowsSlowlyForOneTimeout() {
         round(5);
         round(200);
-        int cut = round(5);
-        assertThat(round(5)).isBetween(cut, cut * 5 / 4 + 12);
+        int wary = round(5);
+        assertThat(round(5)).as("a quarter more, and the usual creep").isBetween(wary, wary * 4 / 3);
 
         now += 300 * MS;
         int before = round(5);
