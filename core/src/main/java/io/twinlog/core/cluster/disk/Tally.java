@@ -20,12 +20,16 @@ final class Tally {
     }
 
     private static final long CONDEMNED = Long.MAX_VALUE;
+    /** Before every boot, so a count of it vouches for nothing. */
+    private static final long NO_BOOT = -1;
+
+    private static final int BITS_OF_A_DISK = 5;
 
     /**
      * @param clusterId zero if the disk had no cluster yet, or if 0.4.0 kept the count
-     * @param formerDisk the disk whose count this one replaced, or zero
+     * @param arrivals the {@link #bitsOf bits} of each disk that has come to this path with an unknown past
      */
-    private record Count(long diskId, long bootCount, long bootId, long flushes, long clusterId, long formerDisk) {
+    private record Count(long diskId, long bootCount, long bootId, long flushes, long clusterId, long arrivals) {
         private static final int LEAST_BYTES = 4 * Long.BYTES;
 
         static Stream<Count> read(byte[] kept) {
@@ -39,6 +43,11 @@ final class Tally {
                             in.readLong(),
                             in.hasRemaining() ? in.readLong() : 0,
                             in.hasRemaining() ? in.readLong() : 0));
+        }
+
+        /** Whether the disk has run here, and is no longer counted. It very seldom says so of a disk that has not. */
+        boolean hasLostTrackOf(long otherDisk) {
+            return diskId != otherDisk && (arrivals & bitsOf(otherDisk)) == bitsOf(otherDisk);
         }
 
         Verdict judge(Identity disk, long flushCount) {
@@ -61,22 +70,25 @@ final class Tally {
     /** The disk and the boot whose flushes are being counted. */
     private @Nullable Identity vouched;
 
-    private long formerDisk;
+    private long judgedDisk;
+    private long arrivals;
 
     Tally(TallyStore store) {
         this.store = store;
+        this.arrivals = Count.read(store.read()).mapToLong(Count::arrivals).sum();
     }
 
     /** Compares a disk that has just been read. Nothing more is counted until {@link #vouchFor}. */
     Verdict judge(Identity disk, long flushCount) {
         vouched = null;
+        judgedDisk = disk.diskId();
         if (atOtherPaths(disk).anyMatch(count -> count.judge(disk, flushCount) == Verdict.OLD)) {
             return Verdict.OLD;
         }
         // If its count at another path has been replaced, nothing says how far the disk got there.
         boolean ranElsewhere = store.ofOtherFolders().stream()
                 .flatMap(Count::read)
-                .anyMatch(count -> count.formerDisk() == disk.diskId());
+                .anyMatch(count -> count.hasLostTrackOf(disk.diskId()));
         return Count.read(store.read())
                 .map(count -> count.judge(disk, flushCount))
                 .filter(verdict -> verdict == Verdict.OLD || !ranElsewhere)
@@ -99,8 +111,6 @@ final class Tally {
     /** Starts the count of a disk that is new, or is known to be current. */
     void vouchFor(Identity disk, long flushCount) {
         vouched = disk;
-        Count.read(store.read())
-                .forEach(count -> formerDisk = count.diskId() == disk.diskId() ? count.formerDisk() : count.diskId());
         write(disk, flushCount);
     }
 
@@ -116,19 +126,35 @@ final class Tally {
         write(disk, CONDEMNED);
     }
 
+    /** For the disk last judged, if it is in doubt. It may have come from another path, whose count must not vouch for the copy there again. */
     void forget() {
         vouched = null;
-        store.write(new byte[0]);
+        arrivals |= bitsOf(judgedDisk);
+        write(new Count(judgedDisk, NO_BOOT, 0, 0, 0, arrivals));
+    }
+
+    /** A count has no room for a list of disks, so each sets a few bits that its random id picks. */
+    private static long bitsOf(long diskId) {
+        long bits = 0;
+        for (int i = 1; i <= BITS_OF_A_DISK; i++) {
+            bits |= 1L << (diskId >>> (Byte.SIZE * i));
+        }
+        return bits;
     }
 
     private void write(Identity disk, long flushCount) {
+        write(new Count(
+                disk.diskId(), disk.boots().count(), disk.boots().current(), flushCount, clusterOf(disk), arrivals));
+    }
+
+    private void write(Count count) {
         store.write(new ByteSink(TallyStore.MAX_BYTES)
-                .writeLong(disk.diskId())
-                .writeLong(disk.boots().count())
-                .writeLong(disk.boots().current())
-                .writeLong(flushCount)
-                .writeLong(clusterOf(disk))
-                .writeLong(formerDisk)
+                .writeLong(count.diskId())
+                .writeLong(count.bootCount())
+                .writeLong(count.bootId())
+                .writeLong(count.flushes())
+                .writeLong(count.clusterId())
+                .writeLong(count.arrivals())
                 .toByteArray());
     }
 

@@ -138,8 +138,9 @@ class VouchingTest {
         assertThat(all.logged("gives up its vote")).isZero();
     }
 
-    @Test
-    void foldersThatAMoveLeftBehindWaitEvenIfTheMovedOnesWereReplaced() {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void foldersThatAMoveLeftBehindWaitEvenIfTheMovedOnesWereReplaced(int times) {
         ToyCluster all = ToyCluster.running(1, 3);
         List<ToyNode> moved = all.nodes.subList(0, 2);
         all.nodes.forEach(ToyNode::kill);
@@ -147,7 +148,8 @@ class VouchingTest {
         moved.forEach(node -> node.host.setDataPath("moved"));
         all.nodes.forEach(ToyNode::start);
         all.expectAgreement(all.nodes);
-        for (ToyNode node : moved) {
+        for (int i = 0; i < times * moved.size(); i++) {
+            ToyNode node = moved.get(i % moved.size());
             node.kill();
             node.wipe();
             node.start();
