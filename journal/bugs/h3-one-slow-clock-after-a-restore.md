@@ -10,4 +10,5 @@
 
 **Test.** `ErasTest.theEpochRisesWhoeverLeadsAndWhicheverClockIsWrong`, with a clock that is fast and then slow, and `DisksTest.aRestoreGoesByMostClocks`.
 
-**What is left.** If most clocks are wrong, nothing that the cluster can reach remembers the lost epochs.
+**What cannot be fixed.** If most clocks go back between two restores from the same files, the second epoch can be below the first. The second restore has the same files and no other witness, so only its clocks tell it from the first.
+A random epoch would be new, but lower half of the time. `ErasTest.theEpochRisesThoughEveryClockWentBackBetweenTwoRestores` is expected to fail.

@@ -19,4 +19,7 @@ The era is in the term because Raft already stores and spreads that. A field bes
 
 **Cost.** After `seats lost` ends a wait for rebooted disks, the epoch is a number of 13 digits. The status shows the term within its era, and the log shows all of it.
 
-**What is left.** Below level 4 only `--disk-restored` begins an era, and only the term, the epoch and the registration jump. If the lost history had begun an era of its own, only the clocks rank the two.
+**What is left.** Below level 4 only `--disk-restored` begins an era, and only the term, the epoch and the registration jump. A node of 0.4.0 skips a roster whose revision jumps, and as the leader would not reset for an era.
+So during an upgrade, `seats lost` with an old disk is as it was in 0.4.0. `duringAnUpgradeTheEpochRisesPastThatOfALostSeat` is expected to fail.
+
+If the lost history had begun an era of its own, [only the clocks](h3-one-slow-clock-after-a-restore.md) rank the two.

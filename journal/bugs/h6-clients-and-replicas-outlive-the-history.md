@@ -6,8 +6,10 @@
 
 **Cause.** Each keeps the highest schema revision, registration or roster revision that it has seen, and all three had gone back under one cluster id.
 
-**Fix.** All three jump with the [era](h4-two-histories-share-their-counters.md), so clients need no change. Table ids index an array, and cannot jump that far. They skip at least a thousand.
+**Fix.** All three jump with the [era](h4-two-histories-share-their-counters.md), so clients need no change. Table ids have only 31 bits, so they jump to the seconds since 2025. At first they skipped one or two thousand, and were used again if more changes of the schema were undone.
 
-**Tests.** In `ErasTest`: `aRunningClientAttachesAgainAfterEveryDiskHasGoneBack`, `aRunningClientForgetsTheSchemaOfTheHistoryBefore`, `aReplicaFollowsIntoTheNewHistory`.
+**Tests.** In `ErasTest`: `aRunningClientAttachesAgainAfterEveryDiskHasGoneBack`, `aRunningClientForgetsTheSchemaOfTheHistoryBefore`, `aReplicaFollowsIntoTheNewHistory`, `noTableIdIsUsedAgainHoweverManyTheHistoryBeforeUsed`.
 
-**What is left.** A table id can be used again if over a thousand changes of the schema are undone, or by chance if the same folders are put back twice.
+**Cost.** After an era, the id of a new table takes four bytes in each write, not one.
+
+**Limit.** After a second era, ids rise only if the history between made fewer than one table or index a second, on average, and [the clocks did not go back](h3-one-slow-clock-after-a-restore.md).

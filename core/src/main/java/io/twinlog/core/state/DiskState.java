@@ -31,6 +31,8 @@ import org.jspecify.annotations.Nullable;
 public final class DiskState implements DiskMachine {
     private static final int FORMAT = 1;
     private static final int SKIPPED_IDS = 1000;
+    private static final long START_OF_2025 = 1_735_689_600;
+    private static final int HIGHEST_JUMP = 2_000_000_000;
 
     /** @param position zero until it is settled */
     public record Committed(long diskIndex, long epoch, long position, byte[] result) {}
@@ -235,8 +237,9 @@ public final class DiskState implements DiskMachine {
     public void beginEra(long index, long number, WriteBatch effects) {
         Schema before = schema.get();
         long revision = Math.max(before.revision() + 1, number);
-        // Ids index an array, so they cannot jump as far. Two eras from the same disks seldom skip alike.
-        int nextId = before.nextId() + SKIPPED_IDS + Math.floorMod(number, SKIPPED_IDS);
+        // An id is an int, so it jumps to the time in seconds, and counts those from a later year.
+        int nextId =
+                Math.max(before.nextId() + SKIPPED_IDS, Math.clamp(number / 1000 - START_OF_2025, 0, HIGHEST_JUMP));
         SchemaEdit jump = new SchemaEdit(before.revision(), revision, nextId, List.of(), List.of());
         schema.apply(new SchemaChange.Edit(jump, ""), effects);
     }

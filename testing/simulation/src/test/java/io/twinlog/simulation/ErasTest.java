@@ -10,9 +10,13 @@ import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.TableBuilder;
 import io.twinlog.client.Twinlog;
 import io.twinlog.core.cluster.ClusterStatus;
+import io.twinlog.core.manager.EngineSettings;
+import io.twinlog.core.node.NodeSettings;
+import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.protocol.TableChange;
 import io.twinlog.protocol.Value;
 import io.twinlog.simulation.checks.Agreement;
@@ -210,6 +214,60 @@ class ErasTest {
         cluster.await(db.tables().createAsync(Scripts.counters(TableBuilder.memoryTable("later"))));
         cluster.await(increment(db, "a", "later"));
         assertThat(cluster.await(db.tables().schemaAsync()).table("later").id()).isGreaterThanOrEqualTo(firstUnusedId);
+    }
+
+    @Test
+    void noTableIdIsUsedAgainHoweverManyTheHistoryBeforeUsed() {
+        start(1, 1);
+        Runnable restore = snapshotAll();
+        for (int i = 0; i < 1000; i++) {
+            cluster.await(db.tables().createAsync(Scripts.counters(TableBuilder.memoryTable("brief"))));
+            cluster.await(db.tables().dropAsync("brief"));
+        }
+        int firstUnusedId = cluster.await(db.tables().schemaAsync()).nextId();
+        assertThat(firstUnusedId).isGreaterThan(2000);
+
+        restore.run();
+        assertThat(cluster.await(db.tables().schemaAsync()).nextId()).isGreaterThanOrEqualTo(firstUnusedId);
+    }
+
+    @Test
+    @KnownBug(journal = "h3-one-slow-clock-after-a-restore", failsWith = "the second epoch")
+    void theEpochRisesThoughEveryClockWentBackBetweenTwoRestores() {
+        start(1, 1);
+        Runnable restore = snapshotAll();
+        restore.run();
+        long seen = status(all.getFirst()).epoch();
+        all.getFirst().host().jumpWallClock(-3_600_000);
+        restore.run();
+        assertThat(status(all.getFirst()).epoch()).as("the second epoch").isGreaterThan(seen);
+    }
+
+    @Test
+    @KnownBug(journal = "h4-two-histories-share-their-counters", failsWith = "the epoch after the declaration")
+    void duringAnUpgradeTheEpochRisesPastThatOfALostSeat() {
+        cluster = SimulatedCluster.start(
+                1,
+                3,
+                settings ->
+                        new NodeSettings(settings.withHighestLevel(FeatureLevel.RELEASE_0_4), EngineSettings.DEFAULT));
+        all = cluster.nodes();
+        List<SimulatedNode> left = all.subList(0, 2);
+        all.getFirst().kill();
+        Runnable snapshot = OldCopies.take(all.get(1));
+        restart(all.subList(1, 3));
+        long lostEpoch = status(all.getLast()).epoch();
+
+        all.forEach(SimulatedNode::cutPower);
+        snapshot.run();
+        cluster.runFor(SECOND);
+        left.forEach(SimulatedNode::start);
+        cluster.runFor(5 * SECOND);
+        cluster.await(cluster.declareLost(all.getFirst(), List.of(all.getLast())));
+        cluster.awaitReady(left);
+        assertThat(status(all.getFirst()).epoch())
+                .as("the epoch after the declaration")
+                .isGreaterThan(lostEpoch);
     }
 
     @Test
