@@ -4,6 +4,8 @@ import io.twinlog.core.cluster.messages.Charter;
 import io.twinlog.core.port.TallyStore;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,13 +25,15 @@ final class Tally {
     /** Before every boot, so a count of it vouches for nothing. */
     private static final long NO_BOOT = -1;
 
-    private static final int BITS_OF_A_DISK = 5;
+    /** As many as a count has room for. */
+    private static final int MOST_ARRIVALS = 5;
 
     /**
      * @param clusterId zero if the disk had no cluster yet, or if 0.4.0 kept the count
-     * @param arrivals the {@link #bitsOf bits} of each disk that has come to this path with an unknown past
+     * @param arrivals a hash of the id of each of the last disks that came to this path with an unknown past
      */
-    private record Count(long diskId, long bootCount, long bootId, long flushes, long clusterId, long arrivals) {
+    private record Count(
+            long diskId, long bootCount, long bootId, long flushes, long clusterId, List<Integer> arrivals) {
         private static final int LEAST_BYTES = 4 * Long.BYTES;
 
         static Stream<Count> read(byte[] kept) {
@@ -42,12 +46,20 @@ final class Tally {
                             in.readLong(),
                             in.readLong(),
                             in.hasRemaining() ? in.readLong() : 0,
-                            in.hasRemaining() ? in.readLong() : 0));
+                            readArrivals(in)));
         }
 
-        /** Whether the disk has run here, and is no longer counted. It very seldom says so of a disk that has not. */
+        private static List<Integer> readArrivals(ByteSource in) {
+            List<Integer> arrivals = new ArrayList<>();
+            while (in.hasRemaining()) {
+                arrivals.add(in.readInt());
+            }
+            return arrivals;
+        }
+
+        /** Whether the disk has run here, and is no longer counted. */
         boolean hasLostTrackOf(long otherDisk) {
-            return diskId != otherDisk && (arrivals & bitsOf(otherDisk)) == bitsOf(otherDisk);
+            return diskId != otherDisk && arrivals.contains(Long.hashCode(otherDisk));
         }
 
         Verdict judge(Identity disk, long flushCount) {
@@ -71,11 +83,13 @@ final class Tally {
     private @Nullable Identity vouched;
 
     private long judgedDisk;
-    private long arrivals;
+    private List<Integer> arrivals;
 
     Tally(TallyStore store) {
         this.store = store;
-        this.arrivals = Count.read(store.read()).mapToLong(Count::arrivals).sum();
+        this.arrivals = Count.read(store.read())
+                .flatMap(count -> count.arrivals().stream())
+                .toList();
     }
 
     /** Compares a disk that has just been read. Nothing more is counted until {@link #vouchFor}. */
@@ -129,17 +143,11 @@ final class Tally {
     /** For the disk last judged, if it is in doubt. It may have come from another path, whose count must not vouch for the copy there again. */
     void forget() {
         vouched = null;
-        arrivals |= bitsOf(judgedDisk);
+        arrivals = Stream.concat(Stream.of(Long.hashCode(judgedDisk)), arrivals.stream())
+                .distinct()
+                .limit(MOST_ARRIVALS)
+                .toList();
         write(new Count(judgedDisk, NO_BOOT, 0, 0, 0, arrivals));
-    }
-
-    /** A count has no room for a list of disks, so each sets a few bits that its random id picks. */
-    private static long bitsOf(long diskId) {
-        long bits = 0;
-        for (int i = 1; i <= BITS_OF_A_DISK; i++) {
-            bits |= 1L << (diskId >>> (Byte.SIZE * i));
-        }
-        return bits;
     }
 
     private void write(Identity disk, long flushCount) {
@@ -148,14 +156,14 @@ final class Tally {
     }
 
     private void write(Count count) {
-        store.write(new ByteSink(TallyStore.MAX_BYTES)
+        ByteSink out = new ByteSink(TallyStore.MAX_BYTES)
                 .writeLong(count.diskId())
                 .writeLong(count.bootCount())
                 .writeLong(count.bootId())
                 .writeLong(count.flushes())
-                .writeLong(count.clusterId())
-                .writeLong(count.arrivals())
-                .toByteArray());
+                .writeLong(count.clusterId());
+        count.arrivals().forEach(out::writeInt);
+        store.write(out.toByteArray());
     }
 
     private static long clusterOf(Identity disk) {
