@@ -45,13 +45,13 @@ final class Tally {
                             in.readLong(),
                             in.readLong(),
                             in.readLong(),
-                            in.hasRemaining() ? in.readLong() : 0,
+                            in.remaining() >= Long.BYTES ? in.readLong() : 0,
                             readArrivals(in)));
         }
 
         private static List<Integer> readArrivals(ByteSource in) {
             List<Integer> arrivals = new ArrayList<>();
-            while (in.hasRemaining()) {
+            while (in.remaining() >= Integer.BYTES) {
                 arrivals.add(in.readInt());
             }
             return arrivals;
@@ -162,7 +162,9 @@ final class Tally {
                 .writeLong(count.bootId())
                 .writeLong(count.flushes())
                 .writeLong(count.clusterId());
-        count.arrivals().forEach(out::writeInt);
+        for (int i = 0; i < MOST_ARRIVALS; i++) {
+            out.writeInt(i < count.arrivals().size() ? count.arrivals().get(i) : 0);
+        }
         store.write(out.toByteArray());
     }
 
