@@ -11,3 +11,5 @@
 **Test.** `ExpiryTest.diskRowsGoAsFastAsTheyComeThoughEachCommitIsSlow`.
 
 **Cost.** Each disk row is looked up twice. The rate is still finite: 8,192 rows for each round of the disk log.
+
+**What is left.** The script that found it allows 3 s. On eight cores of a busy machine the last row went 2.1 s late, and with four other clusters on those cores 7 s late.
