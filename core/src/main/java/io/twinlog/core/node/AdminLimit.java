@@ -21,7 +21,10 @@ import org.slf4j.Logger;
 final class AdminLimit implements AdminHandler {
     private static final Logger LOG = NodeLog.of(AdminLimit.class);
     private static final int MOST_OF_A_CONNECTION = 16;
-    private static final int MOST_RECENT = 64;
+    private static final int MOST_RECENT = 128;
+
+    /** Past this many, only a connection that has nothing unanswered gets a report, so floods are refused first. */
+    private static final int MOST_RECENT_FOR_MORE = 32;
 
     /** A report that has taken longer is stuck, and should not keep the status from anybody. */
     private static final long RECENT_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -48,8 +51,9 @@ final class AdminLimit implements AdminHandler {
         }
         Caller caller = callers.computeIfAbsent(connection, Caller::new);
         boolean isReport = handler.isReport(command);
+        int mostRecent = caller.unanswered.isEmpty() ? MOST_RECENT : MOST_RECENT_FOR_MORE;
         if (caller.unanswered.size() >= MOST_OF_A_CONNECTION
-                || (isReport && (recent.size() >= MOST_RECENT || connection.congested()))) {
+                || (isReport && (recent.size() >= mostRecent || connection.congested()))) {
             throw ErrorCode.OVERLOADED.failure("this node is answering too many operators' requests");
         } else if (!caller.unanswered.add(sequence)) {
             throw ErrorCode.BAD_REQUEST.failure("another request with this number has not been answered");

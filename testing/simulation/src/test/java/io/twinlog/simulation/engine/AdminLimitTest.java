@@ -4,6 +4,7 @@ import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.twinlog.client.Twinlog;
 import io.twinlog.protocol.Reply;
 import io.twinlog.simulation.SimulatedNode;
 import java.util.ArrayList;
@@ -32,6 +33,23 @@ class AdminLimitTest extends EngineScenario {
         node.life().task().deliver(() -> taken.forEach(Runnable::run));
         assertThat(await(bystander)).isEqualTo("1");
         assertThat(flood).anyMatch(CompletableFuture::isDone);
+    }
+
+    @Test
+    void manyFloodsKeepNoReportFromACallerThatAsksForOne() {
+        SimulatedNode node = follower();
+        List<Long> taken = new ArrayList<>();
+        node.node().onAdmin((_, sequence, _) -> taken.add(sequence));
+        for (Twinlog flooder : many(20, _ -> connectWithoutRetries())) {
+            var _ = many(100, _ -> flooder.onNode(node.seat().address()).adminAsync("status", ""));
+        }
+        cluster.runFor(100 * MILLISECOND);
+        int before = taken.size();
+
+        CompletableFuture<String> modest = on(node).adminAsync("status", "");
+
+        assertWaits(modest);
+        assertThat(taken).hasSize(before + 1).hasSizeLessThan(70);
     }
 
     @Test
