@@ -46,6 +46,10 @@ public final class ByteRing implements AutoCloseable {
         chunks.keepFirst(Math.toIntExact(Math.ceilDiv(capacity, chunkBytes) + 1));
     }
 
+    public long capacityBytes() {
+        return capacity;
+    }
+
     /** The memory that it has taken, which is less than two chunks more than its size. */
     public long reservedBytes() {
         return (long) chunks.count() * chunkBytes;

@@ -7,7 +7,6 @@ import io.twinlog.core.cluster.messages.Epoch;
 import io.twinlog.core.cluster.messages.PeerMessage;
 import io.twinlog.core.cluster.messages.PeerMessage.Stripe;
 import io.twinlog.core.cluster.messages.UnreadableEntryException;
-import io.twinlog.core.offheap.ByteRing;
 import io.twinlog.protocol.MalformedException;
 import io.twinlog.raft.Configuration;
 import io.twinlog.raft.Entry;
@@ -25,7 +24,7 @@ public final class EpochTables {
     private final Context context;
     private final MemoryMachine machine;
     /** Payloads only. Terms and configurations rarely change, and are kept by the index at which they begin. */
-    private final ByteRing window;
+    private final Window window;
 
     private final TreeMap<Long, Long> terms = new TreeMap<>();
     private final TreeMap<Long, Configuration> configurations = new TreeMap<>();
@@ -37,10 +36,13 @@ public final class EpochTables {
     private int generation;
     private long limitBytes;
 
+    /** A copy is taken to go on for this long after a part was read. That also covers its asker's joining the log. */
+    private long givesCopyUntil;
+
     public EpochTables(Context context, MemoryMachine machine) {
         this.context = context;
         this.machine = machine;
-        this.window = new ByteRing(context.settings.sizes().windowBytes());
+        this.window = new Window(context.settings.sizes().windowBytes());
     }
 
     public long epoch() {
@@ -107,6 +109,7 @@ public final class EpochTables {
      */
     void readCopy(byte[] cursor, Consumer<CopyPart> done) {
         long readAt = applied;
+        givesCopyUntil = context.now() + context.pace.patience();
         machine.readCopy(
                 cursor, part -> done.accept(new CopyPart(Math.max(readAt, part.index()), part.content(), part.next())));
     }
@@ -124,7 +127,7 @@ public final class EpochTables {
             remember(configurations, entry.configuration());
         }
         if (entry.payload() != null) {
-            window.append(applied, entry.payload());
+            window.append(applied, entry.payload(), context.now() < givesCopyUntil);
             try {
                 machine.apply(applied, entry.payload());
             } catch (MalformedException malformed) {
@@ -166,7 +169,7 @@ public final class EpochTables {
 
     /** The window holds every entry after this one. */
     long windowStart() {
-        return Math.max(firstApplied, window.evictedUpTo());
+        return Math.max(firstApplied, window.start());
     }
 
     public void close() {

@@ -1,0 +1,42 @@
+package io.twinlog.simulation.engine;
+
+import static io.twinlog.simulation.world.Time.MILLISECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinlog.core.manager.EngineSettings;
+import io.twinlog.simulation.SimulatedNode;
+import io.twinlog.simulation.world.Uplink;
+import org.junit.jupiter.api.Test;
+
+class LargeEntriesTest extends EngineScenario {
+    private static final int MEGABYTE = 1 << 20;
+
+    /** The tables leave the window less than a megabyte. */
+    @Override
+    EngineSettings settings() {
+        return EngineSettings.sharing(16 * MEGABYTE, 14 * MEGABYTE);
+    }
+
+    @Test
+    void aCopyEndsThoughEntriesLargerThanTheWindowKeepComing() {
+        load(
+                10_000,
+                (steps, number) -> steps.put(MEMORY, id(numbered(number)).and("data", new byte[1000]))
+                        .quiet());
+        SimulatedNode joiner = follower();
+        joiner.kill();
+        joiner.host().downlink().set(Uplink.Condition.narrow(40 * MEGABYTE));
+        joiner.start();
+
+        for (int round = 0; round < 40 && !joiner.ready(); round++) {
+            run(steps -> steps.put(MEMORY, id("large").and("data", new byte[MEGABYTE]))
+                    .quiet());
+            cluster.runFor(100 * MILLISECOND);
+        }
+
+        assertThat(joiner.ready())
+                .as("ready while the large entries still come")
+                .isTrue();
+        assertThat(cluster.verify().flawless()).isTrue();
+    }
+}
