@@ -36,7 +36,7 @@ class ServerOptionsTest {
     @CsvSource(delimiter = '|', textBlock = """
             --memory 2g                                  | --data is needed
             --data d --memory 2                          | --memory: a size is
-            --data d --memory 600m                       | --memory: a node needs at least 1g
+            --data d --memory 600m                       | --memory: a node needs at least 896m
             --data d --memry 2g                          | --memry
             --data d --listen 127.0.0.1:70000            | --listen:
             --data d --listen 127.0.0.1:7002             | --http needs a port of its own

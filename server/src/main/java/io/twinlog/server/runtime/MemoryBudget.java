@@ -26,13 +26,16 @@ public record MemoryBudget(long totalBytes) {
     /** All tables lie in one range of addresses. */
     private static final long MOST_SHARED_BYTES = AddressSpace.BYTES / 64 * 63;
 
-    private static final long SMALLEST_BYTES = 1 << 30;
+    /** The smallest container that a node starts in with no setting, and what it takes of that. */
+    private static final long SMALLEST_LIMIT_BYTES = 1 << 30;
+
+    private static final long SMALLEST_BYTES = SMALLEST_LIMIT_BYTES / 8 * 7;
     private static final long USUAL_BYTES = 2L << 30;
     private static final Pattern SIZE = Pattern.compile("([0-9]{1,7})([kmg])(i?b)?");
 
     public MemoryBudget {
         if (totalBytes < SMALLEST_BYTES) {
-            throw new IllegalArgumentException("a node needs at least 1g of memory");
+            throw new IllegalArgumentException("a node needs at least 896m of memory");
         }
     }
 
@@ -49,7 +52,9 @@ public record MemoryBudget(long totalBytes) {
 
     /** @param setting null for the usual size, or where that does not fit, for most of what is available */
     static MemoryBudget within(long availableBytes, @Nullable String setting) {
-        long fitting = Math.clamp(availableBytes / 8 * 7, SMALLEST_BYTES, USUAL_BYTES);
+        long fitting = availableBytes < SMALLEST_LIMIT_BYTES
+                ? SMALLEST_LIMIT_BYTES
+                : Math.min(availableBytes / 8 * 7, USUAL_BYTES);
         MemoryBudget budget = new MemoryBudget(setting == null ? fitting : parseSize(setting));
         if (budget.totalBytes > availableBytes) {
             throw new IllegalArgumentException("the node would use " + (budget.totalBytes >> 20)

@@ -14,7 +14,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class MemoryBudgetTest {
     @ParameterizedTest
-    @CsvSource({"1024, 1024", "1536, 1344", "2048, 1792", "2560, 2048", "65536, 2048"})
+    @CsvSource({"1024, 896", "1536, 1344", "2048, 1792", "2560, 2048", "65536, 2048"})
     void theDefaultFitsWhatIsAvailable(long availableMib, long chosenMib) {
         assertThat(MemoryBudget.within(availableMib << 20, null).totalBytes()).isEqualTo(chosenMib << 20);
     }
