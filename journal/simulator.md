@@ -152,15 +152,15 @@ whoever answers has heard. Only the joiners' half of that rule is caught.
 
 | Part | Faults |
 | --- | --- |
-| Process | Killed; host without power, or back before its node; frozen; woken late; stopped with a hand-over; rolling restarts; wall clock jumps |
+| Process | Killed; host without power, or back before its node; frozen; woken late; stopped with a hand-over; rolling restarts; clocks that jump or drift; full memory tables |
 | Between nodes | Cuts in one or both directions, bridges, three-way splits; one lane blocked; a relay that fails half way through passing an entry on; closed connections; firewalls that reject; proxies, transparent ones too, and service routers that die; messages lost, repeated, or seconds late |
 | A sick machine | All that it sends is delayed, resent or squeezed through a narrow link, or it wakes late, for long enough that a leader leaves |
 | Disk | Slow, hung, full, empty, corrupt; an old copy put back. A crash, or reopening after a failed write, keeps what was synced and any prefix of the rest. Reads finish in any order |
 | Client | Frozen; cut off; connections that stall or break, with replies lost after the commit |
-| Operator | Adds, removes and replaces seats; declares dead seats lost |
+| Operator | Adds, removes, replaces and moves seats; declares dead seats lost |
 
 Faults stay within what the [guarantees](../docs/guarantees.md) assume. A majority of the disks stays intact, only dead seats
-are declared lost, and one old disk at a time comes back unflagged, whatever else is cut off or rebooted.
+are declared lost, and a minority of old disks comes back unflagged, whatever else is cut off or rebooted.
 
 ### What is checked
 
@@ -171,7 +171,7 @@ are declared lost, and one old disk at a time comes back unflagged, whatever els
 | All nodes apply the same memory entries, and end with equal tables, no locks and no unfinished index | `checks/Agreement` |
 | No node finds a checksum that differs, and a full comparison passes at the end | `checks/NoFalseAlarm` |
 | No call succeeds that reached a node after its deadline, and no memory commit comes from a batch that began after it | `checks/NoDeadCall` |
-| Where nodes begin as release 0.3 and are upgraded (three seeds in ten), nothing new is sent, logged or stored before the feature level rises | `checks/NothingNewEarly` |
+| Where nodes begin as release 0.3 or 0.4 and are upgraded (three seeds in ten), nothing new is sent, logged or stored before the feature level rises | `checks/NothingNewEarly` |
 | Every answer about a changing table and its index, unique or not, equals a plain map replayed in version order | `schema/SchemaChurn` |
 | Once all has settled no client ID is live twice, no device was dropped without a later rival, and the registry's tables name exactly the live ones | `brokers/Brokers` |
 | No row expires early, and each goes in the end | `schema/ExpiringRows` |

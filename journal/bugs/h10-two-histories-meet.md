@@ -13,7 +13,7 @@
 - `Rivals` says which side gives way. With the same seats it is the one without a working majority. Its disks may be intact, but two intact disks with contradicting commits cannot both keep their votes.
 - A node that gives way forgets its sightings, and never takes the roster from its own disk again. If its process has that roster, it exits.
 
-**Tests.** `ForksTest`, with 12 seeds of each kind. 150 of each passed once.
+**Tests.** `ForksTest`, with 12 seeds of each kind. 17 of the 24 failed before, and 150 of each passed once with the fix.
 
 **Cost.** Up to about 250 bytes in the beacons of nodes that are catching up.
 
@@ -23,4 +23,5 @@
 
 - A machine that is rolled back with its running process, since no reset follows.
 - Histories with over 31 amendments since they parted, or that parted below level 4.
+- Rarely, a node that gave way, was restarted within milliseconds and has emptied its disk takes the roster from another of its old side, and spreads it. One scripted seed of 700 did.
 - A read replica that took the losing side's roster. It needs a restart.
