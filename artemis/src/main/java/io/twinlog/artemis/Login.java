@@ -15,6 +15,9 @@ final class Login {
 
     private List<String> roles = List.of();
     private boolean accepted;
+    /** From when the user was seen deleted until a row accepts this key. Any other row of the name is somebody else's. */
+    private boolean deleted;
+
     private long askedAt;
 
     Login(Name name, long askedAt) {
@@ -26,8 +29,9 @@ final class Login {
     synchronized void learn(Optional<Users.User> user, long whenAsked) {
         if (whenAsked - askedAt >= 0) {
             askedAt = whenAsked;
-            roles = user.map(Users.User::roles).orElse(List.of());
             accepted = user.filter(found -> found.accepts(name.keyHash)).isPresent();
+            deleted = user.isEmpty() || (deleted && !accepted);
+            roles = deleted ? List.of() : user.orElseThrow().roles();
         }
     }
 

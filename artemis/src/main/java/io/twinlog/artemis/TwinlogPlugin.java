@@ -6,7 +6,7 @@ import java.io.Serializable;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArraySet;
 import org.apache.activemq.artemis.api.core.ActiveMQSecurityException;
 import org.apache.activemq.artemis.api.core.RoutingType;
 import org.apache.activemq.artemis.api.core.SimpleString;
@@ -30,7 +30,7 @@ public final class TwinlogPlugin implements ActiveMQServerPlugin, Serializable {
     private static final long serialVersionUID = 1;
 
     /** For the login module, which JAAS makes anew for each login. */
-    private static final Set<TwinlogPlugin> RUNNING = ConcurrentHashMap.newKeySet();
+    private static final Set<TwinlogPlugin> RUNNING = new CopyOnWriteArraySet<>();
 
     private final LocalIds ids = new LocalIds();
     private Map<String, String> properties = Map.of();
@@ -158,12 +158,12 @@ public final class TwinlogPlugin implements ActiveMQServerPlugin, Serializable {
         }
     }
 
-    /** The store of the running plugin whose tables have this name. */
+    /** The store of the oldest running plugin whose tables have this name, which knows the logins in use. */
     static Optional<Store> storeOf(String tables) {
         return RUNNING.stream()
                 .filter(plugin ->
                         plugin.settings != null && plugin.settings.name().equals(tables))
                 .flatMap(plugin -> Optional.ofNullable(plugin.store).stream())
-                .findAny();
+                .findFirst();
     }
 }

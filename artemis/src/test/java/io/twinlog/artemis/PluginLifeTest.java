@@ -3,6 +3,8 @@ package io.twinlog.artemis;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.launcher.FreePorts;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import org.apache.activemq.artemis.core.config.Configuration;
 import org.apache.activemq.artemis.core.config.impl.ConfigurationImpl;
@@ -22,12 +24,35 @@ class PluginLifeTest {
         assertRunsWithItsBroker(withPlugin("copied").copy(), "copied");
     }
 
-    private static Configuration withPlugin(String tables) {
+    @Test
+    void aLaterPluginDoesNotTakeOverTheLogins() {
+        ActiveMQServer broker =
+                ActiveMQServers.newActiveMQServer(new ConfigurationImpl().setJMXManagementEnabled(false), false);
+        List<TwinlogPlugin> plugins = new ArrayList<>();
+        List<Store> asked = new ArrayList<>();
+        try {
+            for (int i = 0; i < 12; i++) {
+                TwinlogPlugin plugin = plugin("colocated");
+                plugins.add(plugin);
+                plugin.registered(broker);
+                asked.add(TwinlogPlugin.storeOf("colocated").orElseThrow());
+            }
+            assertThat(asked).containsOnly(asked.get(0));
+        } finally {
+            plugins.forEach(plugin -> plugin.unregistered(broker));
+        }
+    }
+
+    private static TwinlogPlugin plugin(String tables) {
         TwinlogPlugin plugin = new TwinlogPlugin();
         plugin.init(Map.of("connect", "127.0.0.1:" + FreePorts.find(1), "tables", tables));
+        return plugin;
+    }
+
+    private static Configuration withPlugin(String tables) {
         Configuration configuration =
                 new ConfigurationImpl().setJMXManagementEnabled(false).setSecurityEnabled(false);
-        configuration.registerBrokerPlugin(plugin);
+        configuration.registerBrokerPlugin(plugin(tables));
         return configuration;
     }
 
