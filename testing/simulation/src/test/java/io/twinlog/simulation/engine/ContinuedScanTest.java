@@ -9,6 +9,7 @@ import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Arguments;
 import io.twinlog.client.Prepared;
 import io.twinlog.client.Result;
@@ -134,5 +135,39 @@ class ContinuedScanTest extends EngineScenario {
         assertThat(unaware.tables().lastKnownSchema().table(SALES).slotCount()).isEqualTo(3);
         assertFails(scanAndWrite(unaware, next, into), ErrorCode.NO_SUCH_TABLE);
         assertThat(count(into, "pages")).isOne();
+    }
+
+    private Scan secondPageOfAReplacedTable() {
+        createSales(diskTable(SALES));
+        Scan next = secondPage(Scan.of(SALES).limit(3));
+        await(db.tables().dropAsync(SALES));
+        createSales(diskTable(SALES));
+        return next;
+    }
+
+    @Test
+    @KnownBug(journal = "s6-a-bare-program-scans-a-replaced-table", failsWith = "writes beside the scan")
+    void aBareProgramCommitsNothingInAReplacedTable() {
+        Scan next = secondPageOfAReplacedTable();
+        Prepared bare = Prepared.of(steps(steps -> {
+                    steps.scan(next);
+                    steps.put(DISK, row("pages", 1));
+                })
+                .toProgram());
+        await(db.runAsync(bare, Arguments.none()).handle((_, _) -> 0));
+        assertThat(count(DISK, "pages")).as("writes beside the scan").isZero();
+    }
+
+    @Test
+    @KnownBug(journal = "s6-a-caught-scan-error-commits", failsWith = "writes beside the scan")
+    void aTransactionThatCatchesTheErrorOfAReplacedTableCommitsNothing() {
+        Scan next = secondPageOfAReplacedTable();
+        assertFails(db.transactAsync(tx -> tx.scanAsync(next)), ErrorCode.NO_SUCH_TABLE);
+        await(db.transactAsync(tx -> {
+                    tx.put(DISK, row("pages", 1));
+                    return tx.scanAsync(next).handle((_, _) -> 0);
+                })
+                .handle((_, _) -> 0));
+        assertThat(count(DISK, "pages")).as("writes beside the scan").isZero();
     }
 }
