@@ -8,4 +8,4 @@
 
 **Fix.** None was tried. Leave brokers `admin` on their tables. `Presence` could go on trying while the table is missing.
 
-**Test.** None. The simulator checks no rights.
+**Test.** `SecuredClusterTest.aRegistryThatMayNotCreateItsDroppedTableWaitsForIt`, which is expected to fail. It shows that the registry ends with `forbidden` while the table is missing. It runs no broker.

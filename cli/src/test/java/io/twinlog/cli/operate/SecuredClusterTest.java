@@ -8,6 +8,7 @@ import static io.twinlog.cli.operate.Fixtures.run;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Arguments;
 import io.twinlog.client.Authority;
 import io.twinlog.client.Columns;
@@ -336,6 +337,25 @@ class SecuredClusterTest {
             List<String> rest = new ArrayList<>();
             lines.forEachRemaining(rest::add);
             assertThat(rest.getLast()).contains("\"error\"").doesNotContain("retryable");
+        }
+    }
+
+    @Test
+    @KnownBug(journal = "b3-dropped-table-ends-a-narrowed-broker", failsWith = "the registry ended with FORBIDDEN")
+    void aRegistryThatMayNotCreateItsDroppedTableWaitsForIt() throws IOException {
+        String token = credentials("add narrowed write:*");
+        awaitEveryNode(token, "clients", 200);
+        try (Twinlog root = connect(Files.readString(files.rootToken()).strip());
+                Twinlog db = connect(token)) {
+            Registry.of(root, "first").name("narrowed").open().close();
+            try (Registry registry = Registry.of(db, "east").name("narrowed").open()) {
+                var ended = registry.ended().toCompletableFuture();
+                root.tables().drop(registry.clientsTable());
+                if (Waiting.until(ended::isDone, PATIENCE)) {
+                    throw new AssertionError(
+                            "the registry ended with " + ended.join().code().name());
+                }
+            }
         }
     }
 }
