@@ -1,9 +1,6 @@
 package io.twinlog.simulation.checks;
 
 import io.twinlog.core.cluster.Seat;
-import io.twinlog.core.cluster.messages.PeerCodec;
-import io.twinlog.core.cluster.messages.PeerMessage.Pulled;
-import io.twinlog.core.cluster.messages.RaftCodec;
 import io.twinlog.core.cluster.roles.Cluster;
 import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.core.port.LifelineEnd;
@@ -18,6 +15,7 @@ import io.twinlog.simulation.SimulatedNode;
 import io.twinlog.simulation.SimulatedNode.Life;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Nothing that an earlier release cannot read is sent, logged or stored at its feature level; and the level does not rise
@@ -33,6 +31,8 @@ public final class NothingNewEarly implements SimulatedNode.Observer {
     private static final int CONSENSUS = 0;
     private static final int LAST_CONSENSUS_KIND = 13;
     private static final int ENGINE_NOTE = 2;
+    private static final int PULLED = 4;
+    private static final int STRIPED_PULLED = 18;
     private static final int CHECKSUM_NOTE = 0xFF;
     private static final int LAST_COPY_FLAG = 1;
     private static final int LAST_RECORD_KIND = 6;
@@ -125,7 +125,7 @@ public final class NothingNewEarly implements SimulatedNode.Observer {
                 .subMap(checked, false, ENTRIES_END, false)
                 .forEach((key, value) -> {
                     lastCheckedOnDisk.put(life, key);
-                    byte[] payload = RaftCodec.readEntry(new ByteSource(value)).payload();
+                    byte[] payload = readPayload(new ByteSource(value));
                     if (payload != null) {
                         checkDiskEntry(new ByteSource(payload));
                     }
@@ -163,9 +163,46 @@ public final class NothingNewEarly implements SimulatedNode.Observer {
             message.readVarLong();
             int question = message.readByte();
             expect(question <= release.lastQuestion() || question == CHECKSUM_NOTE, "a new kind of question was asked");
-        } else if (PeerCodec.decode(new ByteSource(bytes), FeatureLevel.HIGHEST).message() instanceof Pulled pulled
-                && pulled.part() != null) {
-            expect(pulled.part().content()[0] <= LAST_COPY_FLAG, "a new form of a copy's part was sent");
+        } else if (kind == PULLED || kind == STRIPED_PULLED) {
+            checkPulled(message, kind == STRIPED_PULLED);
+        }
+    }
+
+    private static void checkPulled(ByteSource message, boolean striped) {
+        message.readVarLong();
+        message.readLong();
+        message.readOptionalBytes();
+        message.skip(striped ? 2 : 0);
+        skipTwoNumbers(message);
+        message.readString();
+        message.readList(ByteSource::readString);
+        for (int entries = message.readVarInt(); entries > 0; entries--) {
+            readPayload(message);
+        }
+        if (message.readBoolean()) {
+            skipTwoNumbers(message);
+            skipConfiguration(message);
+            message.readVarInt();
+            expect((byte) message.readByte() <= LAST_COPY_FLAG, "a new form of a copy's part was sent");
+        }
+    }
+
+    private static byte @Nullable [] readPayload(ByteSource entry) {
+        skipTwoNumbers(entry);
+        if (entry.readBoolean()) {
+            skipConfiguration(entry);
+        }
+        return entry.readOptionalBytes();
+    }
+
+    private static void skipTwoNumbers(ByteSource in) {
+        in.readVarLong();
+        in.readVarLong();
+    }
+
+    private static void skipConfiguration(ByteSource in) {
+        for (int list = 0; list < 2; list++) {
+            in.readList(member -> Map.entry(member.readString(), member.readLong()));
         }
     }
 

@@ -54,7 +54,7 @@ final class Model {
     }
 
     boolean mayHaveFailed() {
-        return hadDuplicates || (tablesMayFill && !onDisk);
+        return hadDuplicates || (tablesMayFill && !onDisk && !ready);
     }
 
     void enter(long newEpoch) {
