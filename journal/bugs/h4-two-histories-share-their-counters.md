@@ -19,7 +19,10 @@ The era is in the term because Raft already stores and spreads that. A field bes
 
 **Cost.** After `seats lost` ends a wait for rebooted disks, the epoch is a number of 13 digits. The status shows the term within its era, and the log shows all of it.
 
-**What is left.** Below level 4 only `--disk-restored` begins an era, and only the term, the epoch and the registration jump. A node of 0.4.0 skips a roster whose revision jumps, and as the leader would not reset for an era.
-So during an upgrade, `seats lost` with an old disk is as it was in 0.4.0. `duringAnUpgradeTheEpochRisesPastThatOfALostSeat` is expected to fail.
+An era [raises the level](h6-folders-from-before-level-4.md) if it must, so `seats lost` begins one during an upgrade too, once the running seats are upgraded.
+
+**What is left.** No era begins while a running seat cannot follow level 4. A node of 0.4.0 skips a roster whose revision jumps, and as the leader would not reset for an era, and its code cannot be changed.
+Upgraded nodes then take the next epoch from the clock, which helps only if one of them leads. Nothing else jumps.
+In `RestoredInAnUpgradeTest`, `aRunningClientForgetsTheSchemaThoughASeatRunsTheOldRelease` is expected to fail.
 
 If the lost history had begun an era of its own, [only the clocks](h3-one-slow-clock-after-a-restore.md) rank the two.

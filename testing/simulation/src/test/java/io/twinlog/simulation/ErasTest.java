@@ -14,9 +14,6 @@ import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.TableBuilder;
 import io.twinlog.client.Twinlog;
 import io.twinlog.core.cluster.ClusterStatus;
-import io.twinlog.core.manager.EngineSettings;
-import io.twinlog.core.node.NodeSettings;
-import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.protocol.TableChange;
 import io.twinlog.protocol.Value;
 import io.twinlog.simulation.checks.Agreement;
@@ -241,33 +238,6 @@ class ErasTest {
         all.getFirst().host().jumpWallClock(-3_600_000);
         restore.run();
         assertThat(status(all.getFirst()).epoch()).as("the second epoch").isGreaterThan(seen);
-    }
-
-    @Test
-    @KnownBug(journal = "h4-two-histories-share-their-counters", failsWith = "the epoch after the declaration")
-    void duringAnUpgradeTheEpochRisesPastThatOfALostSeat() {
-        cluster = SimulatedCluster.start(
-                1,
-                3,
-                settings ->
-                        new NodeSettings(settings.withHighestLevel(FeatureLevel.RELEASE_0_4), EngineSettings.DEFAULT));
-        all = cluster.nodes();
-        List<SimulatedNode> left = all.subList(0, 2);
-        all.getFirst().kill();
-        Runnable snapshot = OldCopies.take(all.get(1));
-        restart(all.subList(1, 3));
-        long lostEpoch = status(all.getLast()).epoch();
-
-        all.forEach(SimulatedNode::cutPower);
-        snapshot.run();
-        cluster.runFor(SECOND);
-        left.forEach(SimulatedNode::start);
-        cluster.runFor(5 * SECOND);
-        cluster.await(cluster.declareLost(all.getFirst(), List.of(all.getLast())));
-        cluster.awaitReady(left);
-        assertThat(status(all.getFirst()).epoch())
-                .as("the epoch after the declaration")
-                .isGreaterThan(lostEpoch);
     }
 
     @Test

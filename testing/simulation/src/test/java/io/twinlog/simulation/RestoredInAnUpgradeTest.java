@@ -1,45 +1,152 @@
 package io.twinlog.simulation;
 
+import static io.twinlog.protocol.ColumnType.INT64;
+import static io.twinlog.simulation.Scripts.DISK;
+import static io.twinlog.simulation.Scripts.connectAndCreateTables;
+import static io.twinlog.simulation.Scripts.count;
+import static io.twinlog.simulation.Scripts.increment;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.bugs.KnownBug;
+import io.twinlog.client.Twinlog;
 import io.twinlog.core.cluster.ClusterStatus;
 import io.twinlog.core.manager.EngineSettings;
 import io.twinlog.core.node.NodeSettings;
 import io.twinlog.core.port.FeatureLevel;
+import io.twinlog.protocol.TableChange;
+import io.twinlog.protocol.Value;
 import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
+/** Histories that go back to a time before the feature level that has eras. */
 class RestoredInAnUpgradeTest {
+    private SimulatedCluster cluster;
+    private List<SimulatedNode> all;
+    private Twinlog db;
+
+    @BeforeEach
+    void startAtTheOldLevel() {
+        cluster = SimulatedCluster.start(
+                1,
+                3,
+                settings ->
+                        new NodeSettings(settings.withHighestLevel(FeatureLevel.RELEASE_0_4), EngineSettings.DEFAULT));
+        all = cluster.nodes();
+        db = connectAndCreateTables(cluster);
+        cluster.await(increment(db, "a", DISK));
+        cluster.runFor(SECOND);
+    }
+
+    @AfterEach
+    void stop() {
+        cluster.close();
+    }
+
     /** The simulated old node knows eras, where a real one does not. So this looks for the era itself. */
     @Test
     void noEraBeginsWhileASeatRunsAReleaseThatKnowsNone() {
-        try (SimulatedCluster cluster = SimulatedCluster.start(
-                1,
-                3,
-                settings -> new NodeSettings(
-                        settings.name().equals("n3") ? settings.withHighestLevel(FeatureLevel.RELEASE_0_4) : settings,
-                        EngineSettings.DEFAULT))) {
-            List<SimulatedNode> all = cluster.nodes();
-            cluster.runFor(SECOND);
-            List<Runnable> snapshots = all.stream().map(OldCopies::take).toList();
-            restart(cluster);
-            long seen = all.getFirst().node().cluster().status().epoch();
+        upgrade(all.subList(0, 2));
+        Runnable restore = snapshotAll();
+        restart(all);
+        long seen = status(all.getFirst()).epoch();
 
-            all.forEach(SimulatedNode::kill);
-            snapshots.forEach(Runnable::run);
-            all.forEach(node -> OldCopies.flag(node, true));
-            restart(cluster);
+        restore.run();
 
-            ClusterStatus status = all.getFirst().node().cluster().status();
-            assertThat(status.resetCause()).contains("lost its majority");
-            assertThat(status.epoch()).isGreaterThan(seen);
+        assertThat(status(all.getFirst()).resetCause()).contains("lost its majority");
+        assertThat(status(all.getFirst()).epoch()).isGreaterThan(seen);
+    }
+
+    @Test
+    void aRunningClientForgetsTheSchemaThoughTheFoldersAreFromBeforeTheUpgrade() {
+        Runnable restore = snapshotAll();
+        upgrade(all);
+        restart(all);
+        replaceTheColumn();
+
+        restore.run();
+
+        assertThat(cluster.await(count(db, "a", DISK))).isEqualTo(1);
+    }
+
+    @Test
+    @KnownBug(journal = "h4-two-histories-share-their-counters", failsWith = "the restored count")
+    void aRunningClientForgetsTheSchemaThoughASeatRunsTheOldRelease() {
+        Runnable restore = snapshotAll();
+        replaceTheColumn();
+
+        restore.run();
+
+        assertThat(cluster.await(count(db, "a", DISK))).as("the restored count").isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void theEpochRisesPastThatOfALostSeat(boolean theOthersAreUpgraded) {
+        List<SimulatedNode> left = all.subList(0, 2);
+        all.getFirst().kill();
+        Runnable snapshot = OldCopies.take(all.get(1));
+        restart(all.subList(1, 3));
+        long lostEpoch = status(all.getLast()).epoch();
+
+        all.forEach(SimulatedNode::cutPower);
+        snapshot.run();
+        cluster.runFor(SECOND);
+        if (theOthersAreUpgraded) {
+            upgrade(left);
+        }
+        left.forEach(SimulatedNode::start);
+        cluster.runFor(5 * SECOND);
+        cluster.await(cluster.declareLost(all.getFirst(), List.of(all.getLast())));
+        cluster.awaitReady(left);
+
+        long epoch = status(all.getFirst()).epoch();
+        assertThat(epoch).isGreaterThan(lostEpoch);
+        if (theOthersAreUpgraded) {
+            all.getLast().start();
+            cluster.runFor(5 * SECOND);
+            upgrade(List.of(all.getLast()));
+            restart(List.of(all.getLast()));
+            assertThat(all).allMatch(node -> status(node).epoch() == epoch);
         }
     }
 
-    private static void restart(SimulatedCluster cluster) {
-        cluster.nodes().forEach(SimulatedNode::kill);
-        cluster.nodes().forEach(SimulatedNode::start);
-        cluster.awaitReady(cluster.nodes());
+    private void replaceTheColumn() {
+        cluster.await(db.tables().changeAsync(DISK, TableChange.NONE.drop("count")));
+        cluster.await(db.tables().changeAsync(DISK, TableChange.NONE.add("count", INT64, Value.of(0L))));
+        assertThat(cluster.await(count(db, "a", DISK))).isZero();
+    }
+
+    /** Returns what restores every folder as the manual says. */
+    private Runnable snapshotAll() {
+        List<Runnable> snapshots = all.stream().map(OldCopies::take).toList();
+        return () -> {
+            all.forEach(SimulatedNode::kill);
+            snapshots.forEach(Runnable::run);
+            all.forEach(node -> OldCopies.flag(node, true));
+            restart(all);
+        };
+    }
+
+    /** It takes effect at their next start. */
+    private static void upgrade(List<SimulatedNode> nodes) {
+        for (SimulatedNode node : nodes) {
+            node.setSettings(new NodeSettings(
+                    node.settings().cluster().withHighestLevel(FeatureLevel.HIGHEST), EngineSettings.DEFAULT));
+        }
+    }
+
+    private void restart(List<SimulatedNode> nodes) {
+        nodes.forEach(SimulatedNode::kill);
+        nodes.forEach(SimulatedNode::start);
+        cluster.awaitReady(nodes);
+    }
+
+    private static ClusterStatus status(SimulatedNode node) {
+        return node.node().cluster().status();
     }
 }

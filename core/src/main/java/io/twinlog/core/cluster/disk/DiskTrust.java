@@ -6,7 +6,6 @@ import io.twinlog.core.cluster.membership.Peers;
 import io.twinlog.core.cluster.messages.DiskTestimony;
 import io.twinlog.core.cluster.messages.DiskTestimony.Trust;
 import io.twinlog.core.cluster.messages.Report;
-import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.core.port.NodeLog;
 import io.twinlog.raft.Position;
 import io.twinlog.raft.Raft;
@@ -176,11 +175,7 @@ public final class DiskTrust {
      * the term that it must store first.
      */
     long resume(BootCheck boot, RaftLog log, long term) {
-        if (allKnowEras()) {
-            beginEra(hear(boot, log), term);
-        } else {
-            context.skipEpochsBelow(peers.wallMillis());
-        }
+        leaveTheLostHistory(hear(boot, log), term);
         LOG.warn("Too few disks are current, so the cluster goes on from the newest. Any later commits are lost");
         bar = "";
         declaredOld = false;
@@ -188,10 +183,13 @@ public final class DiskTrust {
         return eraTerm;
     }
 
-    /** A leader of release 0.4 would serve in an epoch below the era, and its successor would then reset the memory tables. */
-    private boolean allKnowEras() {
-        return context.levels.highest() >= FeatureLevel.RELEASE_0_5
-                && peers.present().stream().allMatch(peer -> peer.highestLevel() >= FeatureLevel.RELEASE_0_5);
+    /** A leader of release 0.4 would serve in an epoch below an era, and its successor would then reset the memory tables. */
+    private void leaveTheLostHistory(Hearing hearing, long term) {
+        if (peers.allKnowEras()) {
+            beginEra(hearing, term);
+        } else {
+            context.skipEpochsBelow(peers.wallMillis());
+        }
     }
 
     /** Disks that go on together share one era, so that the memory tables are reset once. */
@@ -217,16 +215,14 @@ public final class DiskTrust {
             Hearing hearing = hear(boot, raft.log());
             doubt.review(hearing, raft);
             awaited = doubt.awaited();
-            // Nothing says that this disk is old, but only the seats that were declared lost could rule it out. A
-            // memory
-            // log that still has a leader is not given up for that: its members have been watching the disks all along.
+            // Nothing says that this disk is old, but only the seats that were declared lost could rule it out.
+            // A memory log that still has a leader is not given up for that: its members have watched the disks.
             if (doubt.restsOnOperatorsWord()
                     && !pardoned
                     && trust == Trust.SOUND
                     && !hearing.goesOnWithoutUs()
-                    && !hearing.anyoneLed()
-                    && context.levels.current() >= FeatureLevel.RELEASE_0_5) {
-                beginEra(hearing, raft.term());
+                    && !hearing.anyoneLed()) {
+                leaveTheLostHistory(hearing, raft.term());
                 raft.advanceTerm(eraTerm);
             }
             pardoned = doubt.restsOnOperatorsWord();

@@ -2,6 +2,7 @@ package io.twinlog.core.cluster.membership;
 
 import io.twinlog.core.cluster.Seat;
 import io.twinlog.core.cluster.messages.Roster;
+import io.twinlog.core.port.FeatureLevel;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -73,6 +74,12 @@ public final class Peers {
         return seated().stream()
                 .filter(peer -> peer.heard() && peer.inOurCluster())
                 .toList();
+    }
+
+    /** Whether this node, and every seat that answers, can follow the feature level that has eras. */
+    public boolean allKnowEras() {
+        return context.levels.highest() >= FeatureLevel.RELEASE_0_5
+                && present().stream().allMatch(peer -> peer.highestLevel() >= FeatureLevel.RELEASE_0_5);
     }
 
     /** When a cut heals, the seats are heard again one by one. Meanwhile silence says nothing about the rest. */

@@ -15,6 +15,8 @@ import java.util.stream.Stream;
  * The disk leader's decision to raise the feature level. Every seat must answer, and every seat, joiner and read replica
  * must be able to follow. Replicas are known only by their pulls, so this must hold for long enough that one whose source
  * has just restarted has found another.
+ *
+ * <p>An era cannot wait for that. Its first entry needs the level, and a node that knows no eras must not come back into one.
  */
 final class LevelRaiser {
     private static final int SETTLING_PATIENCES = 3;
@@ -34,6 +36,9 @@ final class LevelRaiser {
     void review() {
         DiskMember member = disk.member();
         Levels levels = context.levels;
+        if (member != null && member.inCharge() && member.awaitsEra() && peers.allKnowEras()) {
+            raiseTo(FeatureLevel.RELEASE_0_5);
+        }
         int possible = member != null && member.inCharge() && levels.current() < levels.highest()
                 ? others().mapToInt(LevelRaiser::levelBehind).reduce(levels.highestWithPullers(), Math::min)
                 : FeatureLevel.LOWEST;
@@ -43,8 +48,12 @@ final class LevelRaiser {
         }
         boolean settled = context.now() - candidateSince >= SETTLING_PATIENCES * context.pace.patience();
         if (settled && possible > levels.current()) {
-            disk.storeLevel(possible, () -> levels.adopt(possible));
+            raiseTo(possible);
         }
+    }
+
+    private void raiseTo(int level) {
+        disk.storeLevel(level, () -> context.levels.adopt(level));
     }
 
     List<String> heldBackBy() {

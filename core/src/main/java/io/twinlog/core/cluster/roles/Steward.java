@@ -277,7 +277,7 @@ final class Steward {
             long revision =
                     Math.max(first, Math.max(next.revision(), context.roster().revision() + 1));
             propose(disk, DiskTables.firstRosterOfEra(next.atRevision(revision)));
-        } else if (next != null) {
+        } else if (next != null && !peers.allKnowEras()) {
             amend(disk, next);
         }
     }
