@@ -1,8 +1,10 @@
 # A node forgot that it differed
 
-- **Found by** an independent test of repairs.
-- **How it showed.** A node that was found to differ, and was killed or refused a write just then, came back and served the wrong row.
-- **Cause.** Giving up takes several writes, and nothing recorded the verdict before them.
-- **Fix.** The disk's id is noted as condemned in memory and in both stores, and each reading of the disk checks all three. The count of flushes is spoiled too, in case neither store takes the note. Only a reboot while both stores refuse writes still loses the verdict, until the next comparison.
-- **Test.** `FailingDisksTest.aDiskThatWasFoundToDifferDoesNotForgetIt`
-- **Cost.** Nothing.
+- **Found by** an independent test of repairs. A review found the other two ways.
+- **How it showed.** `verify` said that a node "is being rebuilt", and the node later served the wrong row. That happened if it was killed or refused a write just then,
+  if it rebooted while both stores refused writes, or if it or the lock manager restarted before it had fetched its verdict.
+- **Cause.** Only the node itself kept the verdict, and giving up takes several writes.
+- **Fix.** The node notes its disk's id in memory and in both stores, and spoils its count of flushes. The other seats remember it too, as a sighting that no log can match (`Sighting.OUTVOTED`).
+  Both the node and the lock manager start that sighting, and each seat flushes it. A disk that starts against it is barred, and one that is in use is convicted.
+- **Tests.** In `FailingDisksTest`: `aDiskThatWasFoundToDifferDoesNotForgetIt` and `theOtherSeatsRememberAVerdictThatNeverReachedItsDisk`. Also `DivergenceTest.aNodeThatMissesItsVerdictIsRebuiltAllTheSame`.
+- **Cost.** No new format. Below feature level 4 the lock manager starts no such sighting, since a running node of 0.4.0 would keep the rows that it had cached.

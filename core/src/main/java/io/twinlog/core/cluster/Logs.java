@@ -3,6 +3,7 @@ package io.twinlog.core.cluster;
 import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.core.port.Lane;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The two logs, as the transaction engine sees them. */
@@ -81,6 +82,15 @@ public interface Logs {
 
     /** Gives up this disk's vote, sets its files aside and rejoins as a stranger. Not from within a call of a machine. */
     void rebuildDisk(String reason);
+
+    /** The id of the disk that each seat in reach has now, by the seat's name. */
+    Map<String, Long> diskIds();
+
+    /** Has the seats remember that this disk's tables differ from a majority's, until it has been rebuilt. */
+    void noteOutvoted(String seat, long diskId);
+
+    /** Whether the seats remember that of the disk which this node is using. */
+    boolean diskOutvoted();
 
     /** It is too costly to ask for in each pass. */
     ClusterStatus status();

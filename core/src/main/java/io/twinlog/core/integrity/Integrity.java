@@ -22,6 +22,7 @@ import org.slf4j.Logger;
 /** One node's part in finding divergence. It passes marks, notes and time to the classes that act on them. */
 public final class Integrity {
     private static final Logger LOG = NodeLog.of(Integrity.class);
+    private static final String FULL_COMPARISON = "a full comparison";
     private static final long REPORT_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     /**
@@ -157,6 +158,9 @@ public final class Integrity {
         report(now);
         verdicts.forEach(this::obey);
         verdicts.clear();
+        if (logs.diskOutvoted()) {
+            judge.convict(Storage.DISK, FULL_COMPARISON);
+        }
         Marker current = currentMarker(now);
         boolean marked = current != null && current.poll(now);
         if (verification != null && verification.isRunning()) {
@@ -197,7 +201,7 @@ public final class Integrity {
         }
         if (survey.stands() && !verdict.differing().isEmpty()) {
             boolean onDisk = verdict.differing().stream().anyMatch(TableRef::onDisk);
-            judge.convict(onDisk ? Storage.DISK : Storage.MEMORY, "a full comparison");
+            judge.convict(onDisk ? Storage.DISK : Storage.MEMORY, FULL_COMPARISON);
         }
         survey.end(Note.Stage.SPOILED);
     }

@@ -40,6 +40,9 @@ final class Verification {
     private final Marker marker;
     private final Survey own;
     private final long begunAt;
+    /** Those that are compared. A seat may have another by the end. */
+    private final Map<String, Long> disks;
+
     private final Map<Integer, String> names =
             new HashMap<>(Map.of(TableRef.LEASES.id(), "(leases)", TableRef.NOTES.id(), "(notes)"));
     private final Map<String, Note.Findings> findings = new TreeMap<>();
@@ -56,6 +59,7 @@ final class Verification {
         this.marker = marker;
         this.own = own;
         this.begunAt = now;
+        this.disks = logs.diskIds();
         this.stepAt = now;
         for (Table table : schema.tables()) {
             names.put(table.id(), table.name());
@@ -131,8 +135,17 @@ final class Verification {
     }
 
     private void finish(String unfinished) {
-        result = new Comparison(logs.seats().stream().map(Seat::name).toList(), findings, names);
-        VerifyReport report = result.report(unfinished);
+        List<String> seats = Seat.names(logs.seats());
+        Comparison compared = new Comparison(seats, findings, names);
+        result = compared;
+        // A node that has restarted, or whose lock manager has, never gets the verdict that it was waiting for.
+        for (String seat : seats) {
+            Long disk = disks.get(seat);
+            if (disk != null && compared.outvotedIn(seat).stream().anyMatch(TableRef::onDisk)) {
+                logs.noteOutvoted(seat, disk);
+            }
+        }
+        VerifyReport report = compared.report(unfinished);
         callers.forEach(caller -> caller.accept(report));
     }
 }

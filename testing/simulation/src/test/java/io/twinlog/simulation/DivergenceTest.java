@@ -34,11 +34,13 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tables are changed behind their node's back. Each has an index, and is many slices or pages long. */
 class DivergenceTest {
@@ -157,6 +159,36 @@ class DivergenceTest {
                 .extracting(VerifyReport.TableResult::table)
                 .containsExactly(DISK, DISK + " (by_count)");
         expectRebuildOf(victim);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"it is killed", "the lock manager is killed"})
+    void aNodeThatMissesItsVerdictIsRebuiltAllTheSame(String how) {
+        SimulatedNode victim = follower();
+        SimulatedNode leader = cluster.awaitLeader();
+        Map.Entry<byte[], byte[]> row = lastDiskRow(victim, table(DISK).id());
+        byte[] right = row.getValue();
+        victim.tableDisk().tamper(row.getKey(), changed(right));
+        SimulatedNode.Life judge = leader.life();
+        CompletableFuture<VerifyReport> report = new CompletableFuture<>();
+        judge.task()
+                .deliver(() -> judge.node().integrity().verify(found -> {
+                    victim.pause();
+                    report.complete(found);
+                }));
+        expectOnlyDiffering(cluster.await(report), victim);
+        cluster.runFor(SECOND);
+
+        SimulatedNode killed = how.startsWith("it") ? victim : leader;
+        killed.kill();
+        killed.start();
+        if (killed != victim) {
+            victim.resume();
+        }
+        cluster.runFor(2 * SECOND);
+        cluster.awaitReady(cluster.nodes());
+        assertThat(victim.tableDisk().rows().get(row.getKey())).isEqualTo(right);
+        assertThat(victim.tableDisk().kept()).hasSize(1);
     }
 
     @ParameterizedTest

@@ -60,7 +60,7 @@ final class BootCheck {
                 continue;
             }
             for (Sighting seen : peer.report().disk().sightings()) {
-                if (!seen.disk().equals(disk) || Boots.eraOf(seen.bootCount()) < Boots.eraOf(boots.count())) {
+                if (!concernsUs(seen) || seen.outvoted()) {
                     continue;
                 }
                 if (boots.lacks(seen.bootCount(), seen.bootId())) {
@@ -73,6 +73,17 @@ final class BootCheck {
             }
         }
         return null;
+    }
+
+    /** Whether a seat remembers that this disk's tables differed from a majority's. */
+    boolean outvoted() {
+        return witnesses().stream()
+                .flatMap(peer -> peer.report().disk().sightings().stream())
+                .anyMatch(seen -> seen.outvoted() && concernsUs(seen));
+    }
+
+    private boolean concernsUs(Sighting seen) {
+        return seen.disk().equals(disk) && Boots.eraOf(seen.bootCount()) >= Boots.eraOf(boots.count());
     }
 
     /**

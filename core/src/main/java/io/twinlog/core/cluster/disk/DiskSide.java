@@ -13,6 +13,7 @@ import io.twinlog.core.cluster.messages.PeerMessage.CheckpointPart;
 import io.twinlog.core.cluster.messages.PeerMessage.CheckpointPull;
 import io.twinlog.core.cluster.messages.RaftCodec;
 import io.twinlog.core.cluster.messages.Vouching;
+import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.core.port.NodeLog;
 import io.twinlog.core.port.Store;
 import io.twinlog.core.port.WriteBatch;
@@ -26,7 +27,9 @@ import io.twinlog.raft.Progress;
 import io.twinlog.raft.Raft;
 import io.twinlog.raft.RaftLog;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
@@ -36,6 +39,7 @@ import org.slf4j.Logger;
  */
 public final class DiskSide {
     private static final Logger LOG = NodeLog.of(DiskSide.class);
+    private static final String OUTVOTED = "its tables were found to differ from a majority's";
 
     private final Context context;
     private final Peers peers;
@@ -161,7 +165,7 @@ public final class DiskSide {
     public DiskReport report() {
         RaftLog log = log();
         if (identity == null) {
-            return DiskReport.NONE;
+            return DiskReport.withoutDisk(witness.verdicts());
         }
         if (log != null) {
             witness.follow(log.last());
@@ -197,12 +201,13 @@ public final class DiskSide {
     }
 
     /**
-     * The tables differ from those of a majority. Giving up takes several writes, so the verdict is first noted here and in
-     * both stores, either of which may be failing.
+     * The tables differ from those of a majority. Giving up takes several writes, so the verdict is first noted here, in
+     * both stores, either of which may be failing, and for the other seats.
      */
     public void distrust(String reason) {
         if (member != null) {
             condemnedDisk = member.group.raft.self().id();
+            witness.noteOutvoted(member.group.raft.self());
             // If neither store takes the note, the next process at least takes the disk for an old copy.
             trust.tally.condemn(Objects.requireNonNull(identity));
             byte[] verdict = new ByteSink().writeLong(condemnedDisk).toByteArray();
@@ -210,6 +215,25 @@ public final class DiskSide {
             context.ports.tableStore().write(new WriteBatch().put(DiskTables.CONDEMNED, verdict), true, () -> {});
             giveUpKeepingFiles(reason);
         }
+    }
+
+    public Map<String, Long> diskIds() {
+        Map<String, Long> ids = new TreeMap<>();
+        peers.heard().forEach(peer -> ids.put(peer.seat, peer.disk().id()));
+        ids.put(context.name(), identity == null ? 0 : identity.diskId());
+        return ids;
+    }
+
+    /** A running node of release 0.4 would give up its disk for this, and keep the rows that it has cached from it. */
+    public void noteOutvoted(String seat, long diskId) {
+        if (context.levels.current() >= FeatureLevel.RELEASE_0_5) {
+            witness.noteOutvoted(new Member(seat, diskId));
+        }
+    }
+
+    /** Whether the disk is in use although another seat remembers a verdict against it. */
+    public boolean outvoted() {
+        return member != null && bootCheck != null && bootCheck.outvoted();
     }
 
     public void onCheckpointPull(String from, CheckpointPull pull) {
@@ -294,6 +318,9 @@ public final class DiskSide {
         String exposure = bootCheck.exposure(log.last());
         if (trust.barred()) {
             reviewBarred(own, bootCheck, log);
+        } else if (member == null && bootCheck.outvoted()) {
+            trust.barAsOld(own, OUTVOTED);
+            context.requestReview();
         } else if (exposure != null && !trust.pardoned()) {
             trust.barAsOld(own, "it is an old copy: " + exposure);
             context.requestReview();
@@ -362,7 +389,7 @@ public final class DiskSide {
         switch (trust.reviewBarred(check, log)) {
             case WAIT -> {}
             case REBUILD -> {
-                if (trust.forked()) {
+                if (trust.forked() || check.outvoted()) {
                     giveUpKeepingFiles(trust.bar());
                 } else {
                     giveUp(trust.bar());
@@ -446,7 +473,7 @@ public final class DiskSide {
             peers.forgetOtherClusters();
             String mismatch = loaded.mismatch(charter);
             if (found.diskId() == condemnedDisk || found.diskId() == loaded.condemnedDisk()) {
-                giveUpKeepingFiles("its tables were found to differ from a majority's");
+                giveUpKeepingFiles(OUTVOTED);
             } else if (mismatch != null) {
                 giveUpKeepingFiles(mismatch);
             } else if (loaded.tailIsPartial() && loaded.tail() != null) {

@@ -19,7 +19,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 
-/** Remembers the boots and acknowledgements of the other disks, so that an old copy of one is exposed. */
+/**
+ * Remembers the boots and acknowledgements of the other disks, so that an old copy of one is exposed. It also remembers
+ * those that were outvoted, since they may have been unable to.
+ */
 public final class Witness {
     private final Context context;
     private final Peers peers;
@@ -51,7 +54,9 @@ public final class Witness {
     /** What was seen in one era says nothing of the logs of the next. */
     void follow(Position last) {
         if (era >= 0 && Era.of(last.term()) > era) {
+            List<Sighting> verdicts = verdicts();
             forget();
+            verdicts.forEach(this::put);
         }
         era = Era.of(last.term());
     }
@@ -91,6 +96,15 @@ public final class Witness {
         return List.copyOf(sightings.values());
     }
 
+    List<Sighting> verdicts() {
+        return sightings.values().stream().filter(Sighting::outvoted).toList();
+    }
+
+    void noteOutvoted(Member disk) {
+        noteAcknowledged(disk, Sighting.OUTVOTED);
+        context.requestReview();
+    }
+
     /** The id of the peer's boot that is safely on our disk, or zero. */
     public long flushedBootOf(Peer peer) {
         Sighting sighting = peer.lastBeacon() == null ? null : flushed.get(peer.disk());
@@ -110,7 +124,7 @@ public final class Witness {
         List<Peer> heard = peers.heard().stream().filter(Peer::inOurCluster).toList();
         for (Peer peer : heard) {
             for (Sighting told : peer.report().disk().sightings()) {
-                if (told.accepted() && voters.contains(told.disk()) && speaksFor(peer, era)) {
+                if (told.accepted() && voters.contains(told.disk()) && (told.outvoted() || speaksFor(peer, era))) {
                     merge(told);
                 }
             }
@@ -159,7 +173,10 @@ public final class Witness {
     }
 
     private void put(Sighting sighting) {
-        changed |= !sighting.equals(sightings.put(sighting.disk(), sighting));
+        if (!sighting.equals(sightings.put(sighting.disk(), sighting))) {
+            changed = true;
+            bootsChanged |= sighting.outvoted();
+        }
     }
 
     private void write() {

@@ -21,8 +21,11 @@ public record DiskReport(
         long acknowledged,
         long applied,
         List<Sighting> sightings) {
-    public static final DiskReport NONE =
-            new DiskReport(0, 0, Boots.NONE, Position.START, Configuration.UNKNOWN, 0, 0, List.of());
+    public static final DiskReport NONE = withoutDisk(List.of());
+
+    public static DiskReport withoutDisk(List<Sighting> sightings) {
+        return new DiskReport(0, 0, Boots.NONE, Position.START, Configuration.UNKNOWN, 0, 0, sightings);
+    }
 
     void write(ByteSink out) {
         boots.write(out.writeLong(diskId).writeLong(restoredFrom));

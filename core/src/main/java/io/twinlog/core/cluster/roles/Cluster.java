@@ -37,6 +37,7 @@ import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.MalformedException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -139,6 +140,23 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
         if (participant instanceof SeatedNode node) {
             node.disk.distrust(reason);
         }
+    }
+
+    @Override
+    public Map<String, Long> diskIds() {
+        return participant instanceof SeatedNode node ? node.disk.diskIds() : Map.of();
+    }
+
+    @Override
+    public void noteOutvoted(String seat, long diskId) {
+        if (participant instanceof SeatedNode node) {
+            node.disk.noteOutvoted(seat, diskId);
+        }
+    }
+
+    @Override
+    public boolean diskOutvoted() {
+        return participant instanceof SeatedNode node && node.disk.outvoted();
     }
 
     /** Whether this node is up and caught up in both groups, and knows a lock manager. */

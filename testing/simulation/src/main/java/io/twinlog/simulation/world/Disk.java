@@ -150,6 +150,7 @@ public final class Disk {
     /** Changes a row, or deletes it if the value is null, in a way that no checksum of the store notices. */
     public void tamper(byte[] key, byte @Nullable [] value) {
         write(value == null ? new WriteBatch().delete(key) : new WriteBatch().put(key, value));
+        sync();
     }
 
     /** What a read would see now. */

@@ -166,6 +166,20 @@ class FailingDisksTest {
     }
 
     @Test
+    void theOtherSeatsRememberAVerdictThatNeverReachedItsDisk() {
+        ToyCluster all = ToyCluster.running(1, 3);
+        ToyNode node = all.followers().getFirst();
+        List.of(node.logDisk, node.tableDisk).forEach(disk -> disk.hang(2 * SECOND, false));
+        node.task.deliver(() -> node.cluster.rebuildDisk("it differs"));
+        all.world.runFor(SECOND);
+        all.nodes.forEach(ToyNode::cutPower);
+        all.nodes.forEach(ToyNode::start);
+        all.expectAgreement(all.nodes);
+        assertThat(all.logged("gives up its vote")).isPositive();
+        assertThat(node.tableDisk.kept()).hasSize(1);
+    }
+
+    @Test
     void aDiskThatIsFarBehindIsNoSpare() {
         ToyCluster all = withLongLog(3);
         ToyNode leader = all.leader();
