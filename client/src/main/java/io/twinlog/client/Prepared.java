@@ -21,28 +21,28 @@ public final class Prepared {
     /** Set once, by its first keyed call. */
     volatile RequestRecord.@Nullable Keeping keeping;
 
-    private Prepared(Program program, boolean reused) {
-        this(TwinlogException.translating(() -> new Statement(program, reused)), null);
-    }
-
     private Prepared(Statement statement, @Nullable SchemaGuard guard) {
         this.statement = statement;
         this.guard = guard;
     }
 
     static Prepared of(Steps steps, boolean reused) {
-        Program program = steps.toProgram();
-        return new Prepared(TwinlogException.translating(() -> new Statement(program, reused, true)), null);
+        return of(steps.toProgram(), reused, true);
+    }
+
+    private static Prepared of(Program program, boolean reused, boolean hasHandles) {
+        Statement statement = TwinlogException.translating(() -> new Statement(program, reused, hasHandles));
+        return new Prepared(statement, null).continuing(Scan.Origin.allIn(program));
     }
 
     /** Sent once on each connection that runs it. Throws a {@link TwinlogException} if it is past a limit. */
     public static Prepared of(Program program) {
-        return new Prepared(program, true);
+        return of(program, true, false);
     }
 
     /** Sent whole with each call, so that a program which runs only once takes no room on the node. */
     public static Prepared once(Program program) {
-        return new Prepared(program, false);
+        return of(program, false, false);
     }
 
     /**
@@ -53,7 +53,12 @@ public final class Prepared {
      * @param test throws a {@link io.twinlog.protocol.Failure}, which becomes the call's error
      */
     public Prepared assuming(String table, Consumer<Schema> test) {
-        return new Prepared(statement, new SchemaGuard(statement, table, 0, test));
+        return assuming(table, 0, test);
+    }
+
+    private Prepared assuming(String table, long epoch, Consumer<Schema> test) {
+        return new Prepared(
+                statement, guard == null ? new SchemaGuard(statement, table, epoch, test) : guard.and(epoch, test));
     }
 
     /** The same program, with what another one assumes. */
@@ -73,7 +78,7 @@ public final class Prepared {
                 .min()
                 .orElse(0);
         Consumer<Schema> test = schema -> all.forEach(origin -> origin.check(schema));
-        return new Prepared(statement, new SchemaGuard(statement, all.get(0).table(), epoch, test));
+        return assuming(all.get(0).table(), epoch, test);
     }
 
     public Program program() {

@@ -6,8 +6,10 @@ import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.Storage;
 import io.twinlog.protocol.Table;
 import io.twinlog.protocol.Value;
+import io.twinlog.protocol.program.Program;
 import io.twinlog.protocol.program.Step;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +44,18 @@ public record Scan(
         public static Origin of(Table table, @Nullable String index, long epoch) {
             boolean inMemory = table.definition().storage() == Storage.MEMORY;
             return new Origin(table.name(), index, table.id(), orderOf(table, index), inMemory ? epoch : 0);
+        }
+
+        /** Those of the program's scans and counts. */
+        static List<Origin> allIn(Program program) {
+            List<Origin> origins = new ArrayList<>(0);
+            for (Step step : program.allSteps()) {
+                Step read = step instanceof Step.Count count ? count.scan() : step;
+                if (read instanceof Step.Scan scan && scan.origin() instanceof Origin origin) {
+                    origins.add(origin);
+                }
+            }
+            return origins;
         }
 
         private static long orderOf(Table table, @Nullable String index) {
@@ -162,6 +176,7 @@ public record Scan(
     }
 
     Step.Scan toStep(boolean quiet) {
-        return new Step.Scan(table, index, prefix.values(), from.values(), to.values(), after.values(), limit, quiet);
+        return new Step.Scan(
+                table, index, prefix.values(), from.values(), to.values(), after.values(), limit, quiet, origin);
     }
 }

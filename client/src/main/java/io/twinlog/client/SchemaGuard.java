@@ -49,6 +49,11 @@ final class SchemaGuard {
         return new SchemaGuard(other, tableName, epoch, test);
     }
 
+    SchemaGuard and(long neededEpoch, Consumer<Schema> further) {
+        long oldest = epoch == 0 || neededEpoch == 0 ? Math.max(epoch, neededEpoch) : Math.min(epoch, neededEpoch);
+        return new SchemaGuard(statement, tableName, oldest, test.andThen(further));
+    }
+
     /** For a program that has only read, or has run under locks and has yet to commit. */
     Result check(Result result, Schema newest) {
         if (epoch != 0 && result.epoch() != epoch) {

@@ -23,7 +23,6 @@ public final class Steps {
     /** What its handles know it by. */
     private final Object identity = new Object();
 
-    private final List<Scan.Origin> continued = new ArrayList<>(0);
     private int count;
 
     /** How many of the outermost steps came from a finished program. */
@@ -137,11 +136,11 @@ public final class Steps {
 
     /** For a program that runs many times: it is sent once, and each call then carries only its arguments. */
     public Prepared prepare() {
-        return Prepared.of(this, true).continuing(continued);
+        return Prepared.of(this, true);
     }
 
     Prepared once() {
-        return Prepared.of(this, false).continuing(continued);
+        return Prepared.of(this, false);
     }
 
     public Program toProgram() {
@@ -161,9 +160,6 @@ public final class Steps {
     }
 
     private RangeStep range(Function<Boolean, Step> stepIfQuiet, Scan.@Nullable Origin origin) {
-        if (origin != null) {
-            continued.add(origin);
-        }
         RangeStep step = new RangeStep(identity, count, stepIfQuiet, origin);
         append(step::toStep);
         return step;

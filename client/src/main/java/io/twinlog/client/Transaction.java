@@ -54,7 +54,7 @@ public final class Transaction {
 
     public CompletableFuture<Page> scanAsync(Scan scan) {
         open().scan(scan);
-        return fetch().thenApply(result -> result.pageOf(result.checked(resultOfRead(result), scan.origin())));
+        return fetchPage(scan).thenApply(result -> result.pageOf(resultOfRead(result)));
     }
 
     /** All the rows within a scan's bounds, whatever its limit. They are guarded as a scan's are. */
@@ -64,7 +64,7 @@ public final class Transaction {
 
     public CompletableFuture<Long> countAsync(Scan scan) {
         open().count(scan);
-        return fetch().thenApply(result -> result.countOf(result.checked(resultOfRead(result), scan.origin())));
+        return fetchPage(scan).thenApply(result -> result.countOf(resultOfRead(result)));
     }
 
     public RowStep put(String table, Columns row) {
@@ -147,6 +147,21 @@ public final class Transaction {
 
     private CompletableFuture<Optional<Row>> fetchRow() {
         return fetch().thenApply(result -> result.rowOf(resultOfRead(result)));
+    }
+
+    private CompletableFuture<Result> fetchPage(Scan scan) {
+        CompletableFuture<Result> page = fetch();
+        return scan.origin() == null ? page : inTurn(() -> page.thenCompose(result -> ifItContinues(result, scan)));
+    }
+
+    /** A node that is behind may have served the page, so an error stands only once the attempt's reads are confirmed. */
+    private CompletableFuture<Result> ifItContinues(Result page, Scan scan) {
+        try {
+            var unused = page.checked(resultOfRead(page), scan.origin());
+            return CompletableFuture.completedFuture(page);
+        } catch (TwinlogException error) {
+            return attempt.rollBack().thenCompose(confirmed -> CompletableFuture.failedFuture(error));
+        }
     }
 
     /** The writes before it are quiet. */

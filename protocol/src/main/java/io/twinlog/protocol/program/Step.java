@@ -60,6 +60,7 @@ public sealed interface Step {
      * @param from only rows at or above these values
      * @param to only rows below these values
      * @param after continues an earlier page: all the ordering columns of its last row
+     * @param origin the client's note of where that page came from. It is not sent
      */
     record Scan(
             String table,
@@ -69,8 +70,21 @@ public sealed interface Step {
             Map<String, Expression> to,
             Map<String, Expression> after,
             int limit,
-            boolean quiet)
+            boolean quiet,
+            @Nullable Object origin)
             implements OnTable {
+        public Scan(
+                String table,
+                @Nullable String index,
+                Map<String, Expression> prefix,
+                Map<String, Expression> from,
+                Map<String, Expression> to,
+                Map<String, Expression> after,
+                int limit,
+                boolean quiet) {
+            this(table, index, prefix, from, to, after, limit, quiet, null);
+        }
+
         @Override
         public boolean writes() {
             return false;

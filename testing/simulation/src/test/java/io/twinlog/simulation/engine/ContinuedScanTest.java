@@ -9,7 +9,6 @@ import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Arguments;
 import io.twinlog.client.Prepared;
 import io.twinlog.client.Result;
@@ -62,6 +61,19 @@ class ContinuedScanTest extends EngineScenario {
                 })
                 .prepare();
         assertFails(db.transactAsync(tx -> tx.runAsync(both, Arguments.none()).handle((_, _) -> 0)), code);
+        assertFails(db.runAsync(Prepared.once(both.program()), Arguments.none()), code);
+        assertFails(db.runAsync(both.assuming(DISK, _ -> {}), Arguments.none()), code);
+        for (boolean locks : List.of(false, true)) {
+            assertFails(
+                    db.transactAsync(tx -> {
+                        if (locks) {
+                            tx.takeLocks();
+                        }
+                        tx.put(DISK, row("pages", 1));
+                        return tx.countAsync(scan).handle((_, _) -> 0);
+                    }),
+                    code);
+        }
         assertFails(
                 db.transactAsync(tx -> {
                     tx.runAtCommit(both, Arguments.none());
@@ -146,7 +158,6 @@ class ContinuedScanTest extends EngineScenario {
     }
 
     @Test
-    @KnownBug(journal = "s6-a-bare-program-scans-a-replaced-table", failsWith = "writes beside the scan")
     void aBareProgramCommitsNothingInAReplacedTable() {
         Scan next = secondPageOfAReplacedTable();
         Prepared bare = Prepared.of(steps(steps -> {
@@ -159,7 +170,6 @@ class ContinuedScanTest extends EngineScenario {
     }
 
     @Test
-    @KnownBug(journal = "s6-a-caught-scan-error-commits", failsWith = "writes beside the scan")
     void aTransactionThatCatchesTheErrorOfAReplacedTableCommitsNothing() {
         Scan next = secondPageOfAReplacedTable();
         assertFails(db.transactAsync(tx -> tx.scanAsync(next)), ErrorCode.NO_SUCH_TABLE);
