@@ -5,7 +5,6 @@ import static io.twinlog.client.ScriptedCluster.B;
 import static io.twinlog.client.ScriptedCluster.C;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.bugs.KnownBug;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;
 import java.util.ArrayList;
@@ -70,7 +69,6 @@ class RefusalTest extends ScriptedTest {
 
     /** A cluster that was restored to two of the old seats and a new one. Only the end of its watch tells a broker to connect anew. */
     @Test
-    @KnownBug(journal = "b7-restore-with-another-seat", failsWith = "news of the restore")
     void aWatchHearsOfARestoreThatLeftASeatBehind() {
         cluster.dead.add(C);
         cluster.ofAnotherCluster.addAll(List.of(A, B));
@@ -78,5 +76,23 @@ class RefusalTest extends ScriptedTest {
         cluster.pass(120_000);
         assertThat(failure(write(db))).hasMessageContaining("another cluster");
         assertThat(events).as("news of the restore").isNotEmpty();
+        assertThat(failure(write(db)).code()).isEqualTo(ErrorCode.INCOMPATIBLE);
+    }
+
+    @Test
+    void aSeatThatRunsOnAloneAfterTheRestoreDoesNotKeepTheClient() {
+        cluster.ofAnotherCluster.addAll(List.of(A, B));
+        breakConnections();
+        cluster.pass(20_000);
+        assertThat(failure(write(db)).code()).isEqualTo(ErrorCode.INCOMPATIBLE);
+    }
+
+    @Test
+    void aWatchOutlastsAnyOutageWhileStrangersAreAMinority() {
+        cluster.dead.addAll(List.of(B, C));
+        cluster.ofAnotherCluster.add(A);
+        breakConnections();
+        cluster.pass(120_000);
+        assertThat(events).isEmpty();
     }
 }

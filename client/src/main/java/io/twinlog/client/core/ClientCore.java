@@ -202,6 +202,7 @@ public final class ClientCore {
             busy |= tend(connection, now);
         }
         locator.tick(now);
+        nodes.countStrangers(locator.manager() != null, now);
         busy |= watches.tick(now);
         if (now >= earliestDeadline) {
             expire(now);

@@ -27,6 +27,10 @@ final class Nodes {
     private final List<Node> detours = new ArrayList<>();
     private volatile List<String> seats = List.of();
     private long clusterId;
+    /** Since when there has been no lock manager, and most seats have been strangers. */
+    private long outnumberedSince = Timing.NEVER;
+    /** The refusal of one of those, once that has lasted. */
+    private Reply.@Nullable Rejected supplanted;
 
     Nodes(Driver driver, Timing timing, Settings settings, Connection.Listener listener) {
         this.driver = driver;
@@ -183,12 +187,34 @@ final class Nodes {
         }
     }
 
+    /** After a restore to other seats, those that were left behind stay dead, or run on as a minority. */
+    void countStrangers(boolean hasManager, long now) {
+        List<Node> strangers = hasManager
+                ? List.of()
+                : seats.stream().map(this::at).filter(this::isStranger).toList();
+        outnumberedSince = 2 * strangers.size() > seats.size() ? Math.min(outnumberedSince, now) : Timing.NEVER;
+        supplanted = now - outnumberedSince >= Timing.SUPPLANTED ? refusalOf(strangers.get(0)) : null;
+    }
+
+    private boolean isStranger(Node node) {
+        return clusterId != 0 && node.rejection != null && node.rejection.code() == ErrorCode.INCOMPATIBLE;
+    }
+
+    private static Reply.Rejected refusalOf(Node node) {
+        Reply.Rejected rejection = Objects.requireNonNull(node.rejection);
+        return new Reply.Rejected(rejection.code(), node.address + ": " + rejection.message());
+    }
+
     /**
      * Set if no node is left to try, and enough of them turned this client away that waiting is of no use. One node may not have
      * heard of a new token, so that takes a majority of the seats, or of the addresses before the seats are known. A stranger
-     * says nothing of the cluster that the client has met, so strangers count only if no seat is merely out of reach.
+     * says nothing of the cluster that the client has met, so strangers count only if no seat is merely out of reach, or if they
+     * have long held a majority of the seats.
      */
     Reply.@Nullable Rejected finalRejection() {
+        if (supplanted != null) {
+            return supplanted;
+        }
         Reply.Rejected found = null;
         int asked = 0;
         int refusing = 0;
@@ -201,9 +227,9 @@ final class Nodes {
             }
             asked++;
             if (node.rejection != null && !node.rejection.code().retryable()) {
-                found = new Reply.Rejected(node.rejection.code(), node.address + ": " + node.rejection.message());
+                found = refusalOf(node);
                 refusing++;
-                strangers += clusterId != 0 && found.code() == ErrorCode.INCOMPATIBLE ? 1 : 0;
+                strangers += isStranger(node) ? 1 : 0;
             }
         }
         return refusing == asked || 2 * (refusing - strangers) > asked ? found : null;

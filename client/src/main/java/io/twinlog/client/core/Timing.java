@@ -36,6 +36,9 @@ public final class Timing {
     /** How often a client whose calls need a newer protocol asks whether the cluster speaks it by now. */
     static final long ASK_VERSION = 1000 * MS;
 
+    /** How long most seats may belong to another cluster, with no lock manager, before the client gives up on its own. */
+    static final long SUPPLANTED = 20_000 * MS;
+
     static final long CLOSE_UNUSED = 10_000 * MS;
     /** A watch whose node has said nothing for this long, not even to a ping, is no longer taken to be following. */
     static final long WATCH_SILENCE = 1500 * MS;
