@@ -34,6 +34,7 @@ public final class TwinlogServer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(TwinlogServer.class);
     private static final long STATUS_SECONDS = 5;
     private static final long LOOK_MILLIS = 10;
+    private static final long LINGER_AFTER_MILLIS = 2000;
 
     private final ServerSettings settings;
     private final CompletableFuture<Server> started = new CompletableFuture<>();
@@ -42,6 +43,7 @@ public final class TwinlogServer implements AutoCloseable {
     /** Its thread starts with the first client, and so outside the node's group: a callback's error halts nothing. */
     private final EventLoopGroup clientThread = Sockets.threads("twinlog-client", 1);
 
+    private final Neighbours neighbours;
     private final List<Twinlog> clients = new ArrayList<>();
     private final Teardown teardown = new Teardown();
     // Made in advance, since the heap may be full when they are needed.
@@ -53,6 +55,7 @@ public final class TwinlogServer implements AutoCloseable {
 
     private TwinlogServer(ServerSettings settings) {
         this.settings = settings;
+        this.neighbours = new Neighbours(settings.cluster().self().address(), verdict, ended);
     }
 
     /** @param seats the seats to found a cluster with, or to ask for it, as {@code n1=HOST:PORT,...} */
@@ -60,9 +63,13 @@ public final class TwinlogServer implements AutoCloseable {
         return new SettingsBuilder(name, seats);
     }
 
-    /** Returns once the node listens, which is before it is ready. Its threads keep the JVM alive until it is closed. */
+    /**
+     * Returns once the node listens, which is before it is ready. Its threads keep the JVM alive until it is closed. If a
+     * {@linkplain #close closed} node still serves at the same address, it first waits for that one to end.
+     */
     public static TwinlogServer start(ServerSettings settings) throws IOException {
         TwinlogServer node = new TwinlogServer(settings);
+        node.neighbours.awaitPredecessor();
         // A thread joins the group of the one that starts it, so this group hears of a bug on any of the node's
         // threads.
         ThreadGroup threads = new ThreadGroup("twinlog-" + settings.cluster().name()) {
@@ -86,6 +93,7 @@ public final class TwinlogServer implements AutoCloseable {
     /** The node's whole life, on a thread of its own, since none of its other threads could wait for itself to end. */
     private void live() {
         try (Server server = Server.start(settings, this::onBug)) {
+            neighbours.enter();
             started.complete(server);
             if (!settings.cluster().replica() && settings.cluster().seats().size() > 1) {
                 Thread.ofPlatform().name("twinlog-rehearsal").daemon().start(Rehearsal::warmUp);
@@ -93,7 +101,10 @@ public final class TwinlogServer implements AutoCloseable {
             if (verdict.awaitWhetherPlanned()) {
                 closeClients();
                 server.askToLeave(verdict::noteSpare);
-                if (verdict.awaitSpare()) {
+                while (verdict.stillWaitsAfter(LINGER_AFTER_MILLIS)) {
+                    var _ = server.status().thenAccept(this::lingerIfStuck);
+                }
+                if (verdict.awaitWhetherPlanned()) {
                     server.leave();
                 }
             }
@@ -109,6 +120,14 @@ public final class TwinlogServer implements AutoCloseable {
             teardown.close(clientsThread);
             teardown.close(freedMemory);
             teardown.close(news);
+        }
+    }
+
+    private void lingerIfStuck(NodeStatus status) {
+        if (verdict.waits() && neighbours.lingerIfStuck(status.seats())) {
+            LOG.warn(
+                    "The node {} is closed, but serves on until another seat is started, or the others in this JVM are closed too",
+                    status.node());
         }
     }
 
@@ -210,16 +229,19 @@ public final class TwinlogServer implements AutoCloseable {
     /**
      * A planned stop. The node hands over any leadership, and frees its threads, sockets, files and memory. If its going
      * would empty the memory tables, it first waits until another seat has rejoined, every running node is closing, or
-     * {@link #kill} is called.
+     * {@link #kill} is called. If every running node is in this JVM, and too few are open to do without this one, the call
+     * returns and the node waits by itself. So the nodes of a cluster can be closed in turn, and the last call frees them all.
      */
     @Override
     public void close() {
         end(true);
+        neighbours.awaitClose();
     }
 
     /** Stops at once, as a crash would, and frees everything. */
     public void kill() {
         end(false);
+        neighbours.awaitEnd();
     }
 
     private void end(boolean planned) {
@@ -227,6 +249,5 @@ public final class TwinlogServer implements AutoCloseable {
             throw new IllegalStateException("a client's callback must not wait for the node to end");
         }
         verdict.end(planned);
-        ended.exceptionally(_ -> null).join();
     }
 }

@@ -41,23 +41,27 @@ final class Verdict {
 
     synchronized boolean awaitWhetherPlanned() {
         while (!given) {
-            pause();
+            pause(0);
         }
         return !sudden;
     }
 
-    /** Returns false if the plan was overruled meanwhile. */
-    synchronized boolean awaitSpare() {
-        while (!spare && !sudden) {
-            pause();
+    /** Waits for the node's turn, for at most this long. */
+    synchronized boolean stillWaitsAfter(long millis) {
+        if (waits()) {
+            pause(millis);
         }
-        return !sudden;
+        return waits();
+    }
+
+    synchronized boolean waits() {
+        return !spare && !sudden;
     }
 
     @SuppressWarnings("WaitNotInLoop")
-    private synchronized void pause() {
+    private synchronized void pause(long millis) {
         try {
-            wait();
+            wait(millis);
         } catch (InterruptedException ignored) {
             // An interrupt is ignored, because only a verdict ends a node.
         }

@@ -222,6 +222,30 @@ class TwinlogServerTest {
     }
 
     @Test
+    void nodesCanBeClosedInTurnAndKeepTheMemoryTablesUntilTheLast() throws Exception {
+        startCluster(3);
+        Twinlog db = connect(2);
+        db.put("rows", with("id", 1));
+        closeInTime(0);
+        closeInTime(1);
+        assertThat(db.get("rows", with("id", 1))).isPresent();
+
+        nodes.set(0, TwinlogServer.start(settings.get(0)));
+        nodes.set(1, TwinlogServer.start(settings.get(1)));
+        nodes.get(1).awaitReady(PATIENCE);
+        assertThat(db.get("rows", with("id", 1))).isPresent();
+
+        IntStream.range(0, 3).forEach(this::closeInTime);
+        assertThat(nodes).allSatisfy(node -> assertThat(node.ended()).isCompleted());
+    }
+
+    private void closeInTime(int node) {
+        assertThat(CompletableFuture.runAsync(nodes.get(node)::close, Thread::startVirtualThread))
+                .as("the close of n" + node)
+                .succeedsWithin(PATIENCE);
+    }
+
+    @Test
     void aKillEndsTheWaitOfAnEarlierClose() throws Exception {
         startCluster(3);
         nodes.getFirst().kill();
@@ -231,7 +255,7 @@ class TwinlogServerTest {
         while (!client.isClosed()) {
             Thread.sleep(10);
         }
-        assertThat(closed).isNotDone();
+        assertThat(node.ended()).isNotDone();
         assertThat(CompletableFuture.runAsync(node::kill, Thread::startVirtualThread))
                 .succeedsWithin(PATIENCE);
         assertThat(closed).succeedsWithin(PATIENCE);

@@ -1,0 +1,74 @@
+package io.twinlog.server.embedded;
+
+import io.twinlog.core.cluster.ClusterStatus.Contact;
+import io.twinlog.core.cluster.ClusterStatus.SeatStatus;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The nodes of this JVM. A program that closes a whole cluster in turn would wait for ever at the first node that the rest
+ * cannot spare. So that node lingers: its {@code close} returns, and it serves on until the others are closed too.
+ */
+final class Neighbours {
+    private static final Map<String, Neighbours> BY_ADDRESS = new ConcurrentHashMap<>();
+
+    private final String address;
+    private final Verdict verdict;
+    private final CompletableFuture<?> ended;
+    /** Has the addresses of the cluster's seats, once this node lingers. */
+    private final CompletableFuture<List<String>> lingering = new CompletableFuture<>();
+
+    Neighbours(String address, Verdict verdict, CompletableFuture<@Nullable Void> ended) {
+        this.address = address;
+        this.verdict = verdict;
+        this.ended = ended.handle((_, _) -> BY_ADDRESS.remove(address, this));
+    }
+
+    /** A node that lingers still has its port and its folder. */
+    void awaitPredecessor() {
+        Neighbours earlier = BY_ADDRESS.get(address);
+        if (earlier != null && earlier.lingering.isDone()) {
+            earlier.ended.join();
+        }
+    }
+
+    void enter() {
+        BY_ADDRESS.put(address, this);
+    }
+
+    /** Begins to linger if every running seat is in this JVM, and only another start or close there can end the wait. */
+    boolean lingerIfStuck(List<SeatStatus> seats) {
+        List<String> addresses = seats.stream().map(SeatStatus::address).toList();
+        long open = countOpen(addresses);
+        return open > 0
+                && 2 * open <= seats.size()
+                && seats.stream()
+                        .allMatch(seat -> seat.contact() != Contact.HEARD || BY_ADDRESS.containsKey(seat.address()))
+                && lingering.complete(addresses);
+    }
+
+    private static long countOpen(List<String> addresses) {
+        return addresses.stream()
+                .map(BY_ADDRESS::get)
+                .filter(node -> node != null && !node.verdict.isGiven())
+                .count();
+    }
+
+    /** The last of a cluster's nodes to be closed also waits for those that linger. */
+    void awaitClose() {
+        CompletableFuture.anyOf(ended, lingering).join();
+        for (Neighbours node : BY_ADDRESS.values()) {
+            List<String> seats = node.lingering.getNow(List.of());
+            if (seats.contains(address) && countOpen(seats) == 0) {
+                node.ended.join();
+            }
+        }
+    }
+
+    void awaitEnd() {
+        ended.join();
+    }
+}
