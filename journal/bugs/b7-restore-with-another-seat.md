@@ -1,11 +1,15 @@
-# After a restore that changes a seat, a broker refuses everyone (open)
+# After a restore that changed a seat, a broker refused everyone
 
 **Found by** an independent test of the clients.
 
 **How it showed.** A backup of n1, n2 and n3 was restored to n1, n2 and n4. 45 s later a running broker still gave CONNACK 3, its old device was live beside the same ID on a restarted broker, and it had logged no warning. With the same three seats it recovered.
 
-**Cause,** from reading the code. `Nodes.finalRejection` gives up on a cluster only if every old seat answers as a stranger, which is [the fix of another bug](j7-one-refusal-ends-a-client.md). With one address dead no watch ends, so the registry never ends and the broker never connects anew.
+**Cause.** `Nodes.finalRejection` gave up on a cluster only if every old seat answered as a stranger, which is [the fix of another bug](j7-one-refusal-ends-a-client.md). With one address dead no watch ended, so the registry never ended and the broker never connected anew.
 
-**Fix.** None was tried. Restart the brokers after such a restore. A client could give up once a majority of its seats have been strangers for some time.
+**Fix.** A client also gives up once it has had no lock manager for 20 s, while a majority of its seats belonged to another cluster. A real broker then admitted devices 22 s after the restore, both with n3 dead and with n3 running on alone.
 
-**Test.** `RefusalTest.aWatchHearsOfARestoreThatLeftASeatBehind`, which is expected to fail. It shows the client's part: after two minutes the watch has had no event. It runs no broker.
+**Test.** `RefusalTest`: `aWatchHearsOfARestoreThatLeftASeatBehind` and `aSeatThatRunsOnAloneAfterTheRestoreDoesNotKeepTheClient`.
+
+**Cost.** If strangers hold most seats' addresses for 20 s and the old cluster then returns, watches have ended that would have gone on.
+
+**What no client can tell.** A restore that keeps half of the addresses or fewer looks exactly like an outage in which a stranger has taken those. There a broker must keep its devices, as `aWatchOutlastsAnyOutageWhileStrangersAreAMinority` demands. So such a cluster counts as one that has moved: its brokers get the new addresses, and a restart.
