@@ -109,6 +109,10 @@ final class StripeFetch {
             // A short pause lets entries gather, so that a busy source is not woken for each.
             restart(place.after() >= first.applied() ? context.pace.notice() : 0);
         }
+        if (!waiting.isEmpty()) {
+            // Nothing is ever taken from an empty reply.
+            dropIfUsed(false);
+        }
     }
 
     boolean isAnsweredBy(Declined declined) {
