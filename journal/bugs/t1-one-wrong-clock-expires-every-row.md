@@ -6,10 +6,11 @@
 
 **Cause.** A new epoch took its time from the lock manager's own wall clock, plus a lead in the schema that had been measured against one wall clock too.
 
-**Fix.** At feature level 4 the lock manager asks every seat for its wall clock four times a second, while any disk table has rows that expire (`WallClocks`). The disk log stores the cluster's time, and its lead over the time on which a majority agree within a minute (`TimeKeeper`, `StoredTime`). A new epoch goes on from the stored time, and adds the time between only if a majority agreed then and agrees now. That is decided once, before any row gets a deadline, since a later jump would make the new rows early.
+**Fix.** At feature level 4 the disk log stores the cluster's time, and a new epoch goes on from it (`TimeKeeper`, `StoredTime`). The time between was first counted by a majority of the wall clocks, and is now
+[counted by the machines' uptimes](t1-most-clocks-come-back-ahead.md). That is decided once, before any row gets a deadline, since a later jump would make the new rows early.
 
-**Test.** `ExpiryTest.oneClockThatComesBackAYearAheadChangesNothing`, `rowsThatWereWrittenUnderASlowClockLastWhenItComesBackRight` and `clocksThatDisagreeMakeRowsLateAndTheTimeLeftOutIsNotCountedLater`.
+**Test.** `ExpiryTest.oneClockThatComesBackAYearAheadChangesNothing`, `rowsThatWereWrittenUnderASlowClockLastWhenItComesBackRight` and `anOutageThatNoMachineSawMakesRowsLateAndIsNotCountedLater`.
 
-**Cost.** A new question between nodes, a new disk entry once a minute, and a new key in the table store. After a reset, writes with a time to live wait one round trip, or up to 3 s if the clocks disagree and a seat is silent. Without agreement, disk rows are late by the outage and up to a minute.
+**Cost.** A new question between nodes, a new disk entry, and a new key in the table store.
 
-**What is left.** Clocks that are [all ahead together](t1-most-clocks-come-back-ahead.md), as the only clock of a cluster of one seat may be, cannot be told from a long outage. A reset below level 4, such as the first start after a full stop and upgrade, still goes by one clock.
+**What is left.** A reset [below level 4](t1-folders-of-0-4-have-no-time.md) still goes by a wall clock.

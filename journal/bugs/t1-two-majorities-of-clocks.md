@@ -6,10 +6,8 @@
 
 **Cause.** The majority after the reset was compared with another majority from before it.
 
-**Fix.** The stored time names the seats whose clocks disagreed, and those have no say in how long the outage was.
+**Fix.** At first, the seats whose clocks had disagreed got no say. Now [no wall clock has one](t1-most-clocks-come-back-ahead.md).
 
-**Test.** `ExpiryTest.oneOfTwoSlowClocksThatComesBackRightChangesNothing`. It fails without the fix if the other slow seat stays away.
+**Test.** `ExpiryTest.oneOfTwoSlowClocksThatComesBackRightChangesNothing`.
 
-**Cost.** Rows are late by the outage if the agreeing majority needs such a seat.
-
-**What is left.** A seat that was down before the reset does have a say, or most staggered outages would go uncounted.
+**Cost.** None of its own.

@@ -15,6 +15,7 @@ import io.twinlog.core.manager.EngineContext;
 import io.twinlog.core.manager.EngineSettings;
 import io.twinlog.core.manager.Link;
 import io.twinlog.core.manager.LockManager;
+import io.twinlog.core.manager.SeatClocks;
 import io.twinlog.core.port.Clock;
 import io.twinlog.core.port.Ports;
 import io.twinlog.core.port.Threads;
@@ -35,7 +36,6 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
 /**
@@ -100,7 +100,7 @@ public final class Engine implements MemoryMachine, Desk, AutoCloseable {
                 counters);
         applier = new Applier(context, this::announce, onMark, watches);
         watchStarts = new WatchStarts(applier, watches, this::whenCurrent);
-        roles = new Roles(logs, disk, applier, links, this::askWallClock);
+        roles = new Roles(logs, disk, applier, links, this::askClocks);
         shares = new MemoryShares(settings, logs, applier, diskRows, watches);
     }
 
@@ -317,8 +317,8 @@ public final class Engine implements MemoryMachine, Desk, AutoCloseable {
         calls.onMessage(fromAddress, message);
     }
 
-    private void askWallClock(String address, LongConsumer onMillis) {
-        calls.ask(address, PeerCalls.Question.WALL_CLOCK, new byte[0], answer -> onMillis.accept(answer.readLong()));
+    private void askClocks(String address, Consumer<ByteSource> onAnswer) {
+        calls.ask(address, PeerCalls.Question.CLOCKS, new byte[0], onAnswer);
     }
 
     private void answerPeer(PeerCalls.Question question, ByteSource argument, Consumer<byte[]> reply) {
@@ -326,8 +326,8 @@ public final class Engine implements MemoryMachine, Desk, AutoCloseable {
             diskSource.answerPeer(argument, reply);
         } else if (question == PeerCalls.Question.CACHED_KEYS) {
             reply.accept(cacheCopier.answerPeer(argument));
-        } else if (question == PeerCalls.Question.WALL_CLOCK) {
-            reply.accept(new ByteSink().writeLong(clock.wallMillis()).toByteArray());
+        } else if (question == PeerCalls.Question.CLOCKS) {
+            reply.accept(SeatClocks.answer(clock));
         } else if (roles.current() instanceof Role.Leading leading) {
             // Answer with the tail's position, since another follower may already have shown a reader more than is
             // applied here.

@@ -28,8 +28,8 @@ final class PeerCalls {
         DISK_ROWS(Lane.BULK),
         /** From an heir, at feature level 3: a page of the keys in the cache of disk rows. */
         CACHED_KEYS(Lane.BULK),
-        /** From the lock manager, at feature level 4: what the node's wall clock says. */
-        WALL_CLOCK(Lane.CONTROL);
+        /** From the lock manager, at feature level 4: what the clocks of the node's machine say. */
+        CLOCKS(Lane.CONTROL);
 
         private final Lane lane;
 

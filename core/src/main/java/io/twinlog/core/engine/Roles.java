@@ -3,7 +3,7 @@ package io.twinlog.core.engine;
 import io.twinlog.core.cluster.Logs;
 import io.twinlog.core.manager.Link;
 import io.twinlog.core.manager.LockManager;
-import io.twinlog.core.manager.WallClocks;
+import io.twinlog.core.manager.SeatClocks;
 import io.twinlog.core.port.NodeLog;
 import io.twinlog.core.state.DiskState;
 import io.twinlog.protocol.Reply;
@@ -18,11 +18,11 @@ final class Roles {
     private final DiskState disk;
     private final Applier applier;
     private final Links links;
-    private final WallClocks.Asker clockAsker;
+    private final SeatClocks.Asker clockAsker;
     private Role role = new Role.Following();
     private String leaderAddressSent = "";
 
-    Roles(Logs logs, DiskState disk, Applier applier, Links links, WallClocks.Asker clockAsker) {
+    Roles(Logs logs, DiskState disk, Applier applier, Links links, SeatClocks.Asker clockAsker) {
         this.logs = logs;
         this.disk = disk;
         this.applier = applier;

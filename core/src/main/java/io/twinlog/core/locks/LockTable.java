@@ -262,6 +262,11 @@ public final class LockTable {
             return holder;
         }
 
+        /** False if the table surely has no lock. */
+        public boolean mayHaveLocks(int tableId) {
+            return isMarked(tableId, 0);
+        }
+
         /** How many locks the last search had to look at. */
         public int searched() {
             return looked;

@@ -93,7 +93,7 @@ final class Expirer {
         }
     }
 
-    /** Wall clocks may have moved the time on at a reset, and the records of keyed requests must not depend on those. */
+    /** Below feature level 4 a wall clock may have moved the time on at a reset, and the records of keyed requests must not depend on those. */
     private boolean isSpared(Table table) {
         return table.name().equals(KeyedRequests.ON_DISK.name())
                 && clock.nowMillis() - clock.startMillis() < Limits.REQUEST_KEY_TTL_MS;

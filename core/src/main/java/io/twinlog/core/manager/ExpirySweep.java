@@ -100,6 +100,8 @@ final class ExpirySweep {
             }
             if (goesOn) {
                 list();
+            } else if (isTooLarge(failure)) {
+                rows = Math.max(1, rows / 8);
             }
         });
     }

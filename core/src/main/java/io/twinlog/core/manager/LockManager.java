@@ -37,7 +37,7 @@ public final class LockManager {
     private final List<Supplier<Runnable>> tailReaders = new ArrayList<>();
 
     /** Publishes what earlier registrations committed on disk and left unpublished, before it grants any lock. */
-    public LockManager(EngineContext context, long registration, WallClocks.Asker clockAsker) {
+    public LockManager(EngineContext context, long registration, SeatClocks.Asker clockAsker) {
         this.context = context;
         this.registration = registration;
         context.gate().shut();

@@ -5,6 +5,7 @@ import io.twinlog.core.port.NodeLog;
 import io.twinlog.core.state.DiskCommand;
 import io.twinlog.core.state.ExpiryClock;
 import io.twinlog.core.state.StoredTime;
+import io.twinlog.core.state.StoredTime.Witness;
 import io.twinlog.core.state.TableRef;
 import io.twinlog.protocol.Table;
 import java.util.List;
@@ -15,7 +16,7 @@ import org.slf4j.Logger;
 
 /**
  * Starts the cluster's time on a new lock manager, and keeps it on disk for as long as disk rows can expire. After a reset it goes on
- * from what was stored, and counts the time between only if a majority of the wall clocks agree on it, and none says that it was shorter.
+ * from what was stored, and counts the time between only by a machine that has stayed up. Wall clocks cannot tell an outage from their own error.
  */
 final class TimeKeeper {
     private static final Logger LOG = NodeLog.of(TimeKeeper.class);
@@ -26,28 +27,27 @@ final class TimeKeeper {
     /** It may make them late by more, since slow answers would otherwise have it corrected all the time. */
     private static final long LATE_TOLERANCE_MILLIS = 1000;
 
-    private static final long STORE_MILLIS = 60_000;
+    private static final long STORE_MILLIS = 10_000;
     private static final long ASK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
-    /** While the clocks that have answered disagree, the others are awaited for this long. */
+    /** While no seat that has answered can tell the time, the others are awaited for this long. */
     private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(3);
 
     private final EngineContext context;
     private final long registration;
     private final ExpiryClock clock;
-    private final WallClocks walls;
+    private final SeatClocks seats;
 
     private @Nullable StoredTime stored;
     private boolean hasAsked;
-    private boolean hasWarned;
     private long patienceEndNanos;
     private long nextAskNanos;
 
-    TimeKeeper(EngineContext context, long registration, WallClocks.Asker asker) {
+    TimeKeeper(EngineContext context, long registration, SeatClocks.Asker asker) {
         this.context = context;
         this.registration = registration;
         clock = context.memory().expiryClock();
-        walls = new WallClocks(context.logs(), context.clock(), asker);
+        seats = new SeatClocks(context.logs(), context.clock(), asker);
         stored = context.disk().time();
         if (!clock.resume(context.clock()) && !isNeeded()) {
             clock.start(context.clock(), context.clock().wallMillis() + leadInSchema());
@@ -82,92 +82,62 @@ final class TimeKeeper {
             patienceEndNanos = hasAsked ? patienceEndNanos : nowNanos + PATIENCE_NANOS;
             hasAsked = true;
             nextAskNanos = nowNanos + ASK_NANOS;
-            walls.askAll();
+            seats.askAll();
         }
-        if ((due || !clock.isRunning()) && hasHeardEnough(nowNanos)) {
-            if (!clock.isRunning()) {
-                clock.start(context.clock(), timeAfterReset());
-                store();
-            } else if (isOutdated()) {
-                store();
-            }
+        if (!clock.isRunning() && (witnessedTime().isPresent() || hasHeardAll(nowNanos))) {
+            clock.start(context.clock(), timeAfterReset());
+            store();
+        } else if (clock.isRunning() && due && isOutdated(hasHeardAll(nowNanos))) {
+            store();
         }
         return nextAskNanos - nowNanos;
     }
 
-    private boolean hasHeardEnough(long nowNanos) {
-        boolean agree = agreedWall().isPresent();
-        boolean enough = (agree && !claimsLongOutage()) || walls.allHaveAnswered() || nowNanos >= patienceEndNanos;
-        if (enough && !agree && !hasWarned) {
-            LOG.warn(
-                    "No majority of the seats' wall clocks agree, so disk rows expire late by the time that a reset takes: {}",
-                    walls);
-        }
-        hasWarned = enough && !agree;
-        return enough;
+    private boolean hasHeardAll(long nowNanos) {
+        return seats.allHaveAnswered() || nowNanos >= patienceEndNanos;
     }
 
-    /** A clock that disagreed before a reset cannot say how long that took. */
-    private OptionalLong agreedWall() {
-        return walls.agreedAtLeast(clock.isRunning() || stored == null ? List.of() : stored.dissenters());
+    private OptionalLong witnessedTime() {
+        return seats.timeBy(stored == null ? List.of() : stored.witnesses());
     }
 
     private long timeAfterReset() {
         if (stored == null) {
-            return agreedWall().orElse(walls.earliest(List.of())) + leadInSchema();
+            // Release 0.4 stored no time.
+            return seats.middleWallMillis() + leadInSchema();
         }
-        long agreed = agreedTime(stored);
-        if (agreed == stored.millis()) {
-            return agreed;
+        OptionalLong witnessed = witnessedTime();
+        if (witnessed.isEmpty()) {
+            LOG.info("No seat's machine stayed up while the cluster was down, so disk rows expire late by that time");
         }
-        long earliest =
-                walls.earliest(stored.dissenters()) + stored.leadMillis().orElseThrow();
-        if (agreed - earliest <= WallClocks.AGREEMENT_MILLIS) {
-            return agreed;
-        }
-        LOG.warn(
-                "The seats' wall clocks differ on how long the cluster was down, so the shortest time counts: {}",
-                walls);
-        return Math.max(stored.millis(), earliest);
+        return Math.max(stored.millis(), witnessed.orElse(stored.millis()));
     }
 
-    /** The cluster's time after a reset, by the word of a majority of the clocks. */
-    private long agreedTime(StoredTime before) {
-        OptionalLong wall = agreedWall();
-        return wall.isEmpty() || before.leadMillis().isEmpty()
-                ? before.millis()
-                : Math.max(
-                        before.millis(), wall.getAsLong() + before.leadMillis().getAsLong());
-    }
-
-    /** Most clocks may have come back ahead together, so the rest are then given time to say otherwise. */
-    private boolean claimsLongOutage() {
-        return !clock.isRunning()
-                && stored != null
-                && agreedTime(stored) - stored.millis() > STORE_MILLIS + WallClocks.AGREEMENT_MILLIS;
-    }
-
-    private boolean isOutdated() {
-        StoredTime now = now();
-        if (stored == null
-                || now.leadMillis().isPresent() != stored.leadMillis().isPresent()) {
+    /** @param heardAll until then, a witness that is missing may only be slow */
+    private boolean isOutdated(boolean heardAll) {
+        if (stored == null) {
             return true;
         }
-        long early = stored.leadMillis().orElse(0) - now.leadMillis().orElse(0);
+        StoredTime now = now();
         long age = now.millis() - stored.millis();
-        return !now.dissenters().equals(stored.dissenters())
-                || early > TOLERANCE_MILLIS
-                || early < -LATE_TOLERANCE_MILLIS
-                || age > STORE_MILLIS
-                || age < -TOLERANCE_MILLIS;
+        List<Witness> before = stored.witnesses();
+        return age > STORE_MILLIS
+                || age < -TOLERANCE_MILLIS
+                || (heardAll && before.size() > now.witnesses().size())
+                || !now.witnesses().stream().allMatch(witness -> before.stream().anyMatch(old -> holds(old, witness)));
+    }
+
+    private static boolean holds(Witness old, Witness fresh) {
+        long early = old.leadMillis() - fresh.leadMillis();
+        return old.seat().equals(fresh.seat())
+                && old.boot() == fresh.boot()
+                && early <= TOLERANCE_MILLIS
+                && early >= -LATE_TOLERANCE_MILLIS;
     }
 
     private StoredTime now() {
         long millis = clock.nowMillis();
-        OptionalLong wall = walls.agreedAtMost();
-        return wall.isEmpty()
-                ? new StoredTime(millis, wall, List.of())
-                : new StoredTime(millis, OptionalLong.of(millis - wall.getAsLong()), walls.farFrom(wall.getAsLong()));
+        return new StoredTime(millis, seats.witnesses(millis));
     }
 
     /** The disk log keeps its order, so no row that is written from now on can be stored without this. */

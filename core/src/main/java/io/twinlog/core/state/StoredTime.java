@@ -3,26 +3,40 @@ package io.twinlog.core.state;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
 import java.util.List;
-import java.util.OptionalLong;
 
 /**
  * What the disks keep of the {@linkplain ExpiryClock cluster's time}, so that it can go on after a reset.
  *
  * @param millis a time that the cluster has reached
- * @param leadMillis how far that time was at least ahead of the seats' wall clocks; empty if no majority of them agreed
- * @param dissenters the seats whose clocks were far from that majority's, so that the lead says nothing of them
  */
-public record StoredTime(long millis, OptionalLong leadMillis, List<String> dissenters) {
+public record StoredTime(long millis, List<Witness> witnesses) {
+    /**
+     * A seat that can tell how much time has passed, until its machine boots again.
+     *
+     * @param leadMillis how far the cluster's time was at least ahead of that machine's uptime
+     */
+    public record Witness(String seat, long boot, long leadMillis) {}
+
     ByteSink write(ByteSink out) {
-        out.writeLong(millis).writeBoolean(leadMillis.isPresent());
-        leadMillis.ifPresent(out::writeLong);
-        return out.writeList(dissenters, (seat, to) -> to.writeString(seat));
+        return out.writeLong(millis)
+                .writeBoolean(false)
+                .writeVarLong(0)
+                .writeList(
+                        witnesses,
+                        (witness, to) -> to.writeString(witness.seat)
+                                .writeLong(witness.boot)
+                                .writeLong(witness.leadMillis));
     }
 
     static StoredTime read(ByteSource in) {
+        long millis = in.readLong();
+        // Some folders have a lead over the wall clocks here, and the seats that it did not hold for.
+        in.skip(in.readBoolean() ? Long.BYTES : 0);
+        in.readList(ByteSource::readString);
         return new StoredTime(
-                in.readLong(),
-                in.readBoolean() ? OptionalLong.of(in.readLong()) : OptionalLong.empty(),
-                in.readList(ByteSource::readString));
+                millis,
+                in.hasRemaining()
+                        ? in.readList(from -> new Witness(from.readString(), from.readLong(), from.readLong()))
+                        : List.of());
     }
 }

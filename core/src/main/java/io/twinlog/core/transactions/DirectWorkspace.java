@@ -126,6 +126,10 @@ public final class DirectWorkspace extends WritingWorkspace {
         countWrite(index, entry.size(), added ? entryLength : Writes.NONE, added ? Writes.NONE : entryLength);
     }
 
+    boolean mayHaveLocks(TableRef table) {
+        return probe.mayHaveLocks(table.id());
+    }
+
     /** Only a hint, since the row is not latched. */
     boolean seemsLocked(TableRef table, byte[] key, int keyLength) {
         LockOwner holder = probe.holderOf(table.id(), key, keyLength);

@@ -43,6 +43,7 @@ public final class ExpireRows {
     private final List<byte[]> locked = new ArrayList<>();
     private final ByteSink lastEntry = new ByteSink(0);
     private final ByteSink rowKey = new ByteSink(0);
+    private final KeyList candidates = new KeyList();
     private int passed;
     private long keyBytes;
     private boolean more;
@@ -66,7 +67,7 @@ public final class ExpireRows {
         return listed;
     }
 
-    /** The keys of the first rows that were passed over, because a transaction has them locked. */
+    /** The keys of the first rows that were passed over, because a transaction has them or their index entries locked. */
     public List<byte[]> locked() {
         return locked;
     }
@@ -81,7 +82,11 @@ public final class ExpireRows {
         return (workspace, _) -> {
             Table table = begin(workspace);
             if (table != null) {
-                KeyList keys = findDue(workspace, table, new byte[0], mostRows);
+                KeyList keys = workspace.foundKeys;
+                findDue(workspace, table, new byte[0], mostRows);
+                while (more && 2 * keys.size() < mostRows && !isSpent()) {
+                    findDue(workspace, table, end(), mostRows);
+                }
                 more &= keys.size() > 0;
                 delete(workspace, table, keys, false, NOTES.getFirst());
             }
@@ -92,7 +97,10 @@ public final class ExpireRows {
     public Operation list(byte[] from, int mostRows) {
         return (workspace, _) -> {
             Table table = begin(workspace);
-            KeyList keys = table == null ? new KeyList() : findDue(workspace, table, from, mostRows);
+            if (table != null) {
+                findDue(workspace, table, from, mostRows);
+            }
+            KeyList keys = workspace.foundKeys;
             for (int key = 0; key < keys.size(); key++) {
                 listed.add(keys.get(key).toByteArray());
             }
@@ -105,7 +113,6 @@ public final class ExpireRows {
             Table table = begin(workspace);
             if (table != null) {
                 KeyList keys = workspace.foundKeys;
-                keys.clear();
                 rowKeys.forEach(key -> keys.add(key, 0, key.length));
                 delete(
                         workspace,
@@ -124,6 +131,7 @@ public final class ExpireRows {
         keyBytes = 0;
         listed.clear();
         locked.clear();
+        workspace.foundKeys.clear();
         return workspace.schema().withId(found.id());
     }
 
@@ -158,16 +166,16 @@ public final class ExpireRows {
         return at >= 0 && row.array()[at] == Values.INT64 && Values.bits(row.array(), at) < dueMillis;
     }
 
-    private KeyList findDue(Workspace workspace, Table table, byte[] from, int mostRows) {
+    /** Adds to the workspace's found keys. */
+    private void findDue(Workspace workspace, Table table, byte[] from, int mostRows) {
         Index index =
                 table.indexes().stream().filter(Index::isForExpiry).findAny().orElseThrow();
         IndexedColumns columns = new IndexedColumns(table, index);
         TableRef rows = TableRef.of(table);
         KeyRange due = KeyRange.ordered(from, Keys.encode(List.of(Value.of(dueMillis))));
-        KeyList keys = workspace.foundKeys;
-        keys.clear();
+        candidates.clear();
         more = !workspace.visit(TableRef.of(table, index), due, mostRows + 1, false, (entry, keyLength, _) -> {
-            if (keys.size() == mostRows || passed == MOST_PASSED || keyBytes >= MOST_BYTES) {
+            if (candidates.size() == mostRows || isSpent()) {
                 return false;
             }
             int start = columns.rowKeyStart(entry, 0);
@@ -175,15 +183,33 @@ public final class ExpireRows {
             lastEntry.writeRaw(entry, 0, keyLength);
             rowKey.truncate(0);
             rowKey.writeRaw(entry, start, keyLength - start);
-            if (!(workspace instanceof DirectWorkspace direct
-                    && direct.seemsLocked(rows, rowKey.array(), rowKey.size()))) {
-                keys.add(entry, start, keyLength);
+            if (workspace instanceof DirectWorkspace direct
+                    && direct.seemsLocked(rows, rowKey.array(), rowKey.size())) {
+                passOver(rowKey.array(), rowKey.size());
+            } else {
+                candidates.add(entry, start, keyLength);
                 keyBytes += keyLength;
-            } else if (passed++ < MOST_LOCKED_KEPT) {
-                locked.add(Arrays.copyOfRange(entry, start, keyLength));
             }
             return true;
         });
-        return keys;
+        Indexes indexes = new Indexes(table);
+        for (int next = 0; next < candidates.size(); next++) {
+            RowKey key = candidates.get(next);
+            if (workspace instanceof DirectWorkspace direct && indexes.seemsLocked(direct, key)) {
+                passOver(key.array(), key.length());
+            } else {
+                workspace.foundKeys.add(key.array(), 0, key.length());
+            }
+        }
+    }
+
+    private boolean isSpent() {
+        return passed >= MOST_PASSED || keyBytes >= MOST_BYTES;
+    }
+
+    private void passOver(byte[] key, int length) {
+        if (passed++ < MOST_LOCKED_KEPT) {
+            locked.add(Arrays.copyOf(key, length));
+        }
     }
 }

@@ -70,6 +70,22 @@ final class Indexes {
         }
     }
 
+    /** A hint that a delete of this row would wait for a lock on one of its entries, such as a count takes. */
+    boolean seemsLocked(DirectWorkspace workspace, RowKey key) {
+        ByteSink row = workspace.foundRow;
+        for (Kept index : kept) {
+            if (!index.index.isForExpiry() && workspace.mayHaveLocks(index.entries)) {
+                row.clear();
+                int length = workspace.get(TableRef.of(table), key, false, row);
+                ByteSink entry = entry(index, key, row.array(), 0, length, workspace.oldEntry);
+                if (entry.size() > 0 && workspace.seemsLocked(index.entries, entry.array(), entry.size())) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
     /** For rows that are older than the index. They may have their entries already. */
     void addExisting(Workspace workspace, int indexId, List<StoredRow> rows) {
         Kept index = Arrays.stream(kept)

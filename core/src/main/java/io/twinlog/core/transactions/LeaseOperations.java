@@ -61,24 +61,15 @@ public final class LeaseOperations {
     public static Operation deleteRows(Map<Table, List<byte[]>> keys, LongPredicate isClosed) {
         return (workspace, _) -> {
             // It waits for a lock only if there is nothing else to delete, so that a locked row holds up no others.
-            keys.forEach(
-                    (table, ofTable) -> deleteRows(workspace, table, unlocked(workspace, table, ofTable), isClosed));
+            keys.forEach((table, ofTable) -> deleteRows(workspace, table, ofTable, isClosed, false));
             if (workspace instanceof DirectWorkspace direct && !direct.hasWritten()) {
-                keys.forEach((table, ofTable) -> deleteRows(workspace, table, ofTable, isClosed));
+                keys.forEach((table, ofTable) -> deleteRows(workspace, table, ofTable, isClosed, true));
             }
         };
     }
 
-    private static List<byte[]> unlocked(Workspace workspace, Table table, List<byte[]> keys) {
-        TableRef rows = TableRef.of(table);
-        return workspace instanceof DirectWorkspace direct
-                ? keys.stream()
-                        .filter(key -> !direct.seemsLocked(rows, key, key.length))
-                        .toList()
-                : keys;
-    }
-
-    private static void deleteRows(Workspace workspace, Table found, List<byte[]> keys, LongPredicate isClosed) {
+    private static void deleteRows(
+            Workspace workspace, Table found, List<byte[]> keys, LongPredicate isClosed, boolean waits) {
         Table table = workspace.schema().find(found.name()).orElse(null);
         if (table == null || table.id() != found.id()) {
             return;
@@ -91,9 +82,15 @@ public final class LeaseOperations {
         workspace.access.prefetch();
         ByteSink value = workspace.foundRow;
         for (RowKey key : rowKeys) {
+            if (WritingWorkspace.hasWrittenABatch(workspace)
+                    || (!waits
+                            && workspace instanceof DirectWorkspace direct
+                            && (direct.seemsLocked(rows, key.array(), key.length())
+                                    || indexes.seemsLocked(direct, key)))) {
+                continue;
+            }
             value.clear();
-            if (!WritingWorkspace.hasWrittenABatch(workspace)
-                    && workspace.get(rows, key, true, value) != Writes.NONE
+            if (workspace.get(rows, key, true, value) != Writes.NONE
                     && isClosed.test(new ByteSource(value.array()).readVarLong())) {
                 value.clear();
                 workspace.write(rows, key, null, value);

@@ -2,11 +2,19 @@ package io.twinlog.server.runtime;
 
 import com.sun.management.OperatingSystemMXBean;
 import io.twinlog.core.port.Clock;
+import io.twinlog.core.port.Uptime;
+import java.io.IOException;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** The machine's clocks. */
 public final class SystemClock implements Clock {
@@ -40,6 +48,23 @@ public final class SystemClock implements Clock {
     @Override
     public long wallMillis() {
         return System.currentTimeMillis();
+    }
+
+    @Override
+    public @Nullable Uptime uptime() {
+        try {
+            // Each namespace of time has an uptime of its own.
+            Path offsets = Path.of("/proc/self/timens_offsets");
+            String boot = Files.readString(Path.of("/proc/sys/kernel/random/boot_id"))
+                    + (Files.notExists(offsets) ? "" : Files.readString(offsets));
+            String seconds = Files.readString(Path.of("/proc/uptime")).split(" ", -1)[0];
+            return new Uptime(
+                    UUID.nameUUIDFromBytes(boot.getBytes(StandardCharsets.UTF_8))
+                            .getLeastSignificantBits(),
+                    new BigDecimal(seconds).movePointRight(3).longValue());
+        } catch (IOException | NumberFormatException unknown) {
+            return null;
+        }
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.twinlog.simulation.world;
 
 import io.twinlog.core.port.TallyStore;
+import io.twinlog.core.port.Uptime;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -20,6 +21,7 @@ public final class Host {
     private double clockRate = 1;
     private long rateSetAt;
     private long lostBefore;
+    private int boots;
     private long wallOffsetMillis = START_OF_RUN_MILLIS;
     private @Nullable Task task;
     private final Map<String, byte[]> tallies = new TreeMap<>();
@@ -92,6 +94,7 @@ public final class Host {
         powered = on;
         if (!on) {
             tallies.clear();
+            boots++;
         }
         if (!on && task != null) {
             task.kill();
@@ -126,7 +129,13 @@ public final class Host {
         return wallOffsetMillis + steadyNanos() / Time.MILLISECOND;
     }
 
-    /** For both of its clocks. At most 1, so that the world's time is that of the fastest clock. */
+    /** Each boot counts from far ahead of the last, so that readings of two boots cannot be compared unnoticed. */
+    Uptime uptime() {
+        long millis = boots * 1_000_000_000L + steadyNanos() / Time.MILLISECOND;
+        return new Uptime((long) number << Integer.SIZE | boots, millis - millis % Uptime.STEP_MILLIS);
+    }
+
+    /** For all of its clocks. At most 1, so that the world's time is that of the fastest clock. */
     public void setClockRate(double rate) {
         lostBefore = lostNanos();
         rateSetAt = world.now();

@@ -1,6 +1,7 @@
 package io.twinlog.simulation.world;
 
 import io.twinlog.core.port.Clock;
+import io.twinlog.core.port.Uptime;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,6 +17,7 @@ public final class Task implements Clock {
     private final World world;
     private final Host host;
     private final long clockOrigin;
+    private final long lostAtStart;
     private final ArrayDeque<Runnable> arrived = new ArrayDeque<>();
     private final List<Runnable> onDeath = new ArrayList<>();
     private LongSupplier poll = () -> LONGEST_SLEEP;
@@ -35,6 +37,7 @@ public final class Task implements Clock {
     Task(World world, Host host) {
         this.world = world;
         this.host = host;
+        this.lostAtStart = host.lostNanos();
         this.clockOrigin = world.dice().spread(1, 1_000_000 * Time.SECOND);
     }
 
@@ -103,6 +106,11 @@ public final class Task implements Clock {
         return host;
     }
 
+    /** How far its clocks have drifted behind the world's time since it started. */
+    public long lostNanos() {
+        return host.lostNanos() - lostAtStart;
+    }
+
     private void wake() {
         if (nextPass == NEVER && !paused) {
             nextPass = world.now() + world.dice().between(Time.MICROSECOND, longestWakeUp);
@@ -154,5 +162,10 @@ public final class Task implements Clock {
     @Override
     public long wallMillis() {
         return host.wallMillis();
+    }
+
+    @Override
+    public Uptime uptime() {
+        return host.uptime();
     }
 }

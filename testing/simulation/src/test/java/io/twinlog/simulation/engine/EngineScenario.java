@@ -24,6 +24,7 @@ import io.twinlog.client.TwinlogException;
 import io.twinlog.core.engine.EngineStatus;
 import io.twinlog.core.manager.EngineSettings;
 import io.twinlog.core.node.NodeSettings;
+import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.simulation.SimulatedClient;
 import io.twinlog.simulation.SimulatedCluster;
@@ -51,7 +52,19 @@ abstract class EngineScenario {
 
     @BeforeEach
     void start() {
-        cluster = SimulatedCluster.start(1, 3, settings -> new NodeSettings(settings, settings()));
+        startWith(3, FeatureLevel.HIGHEST);
+    }
+
+    void restartWith(int seats, int level) {
+        cluster.close();
+        startWith(seats, level);
+    }
+
+    private void startWith(int seats, int level) {
+        cluster = SimulatedCluster.start(
+                Long.getLong("seed", 1),
+                seats,
+                settings -> new NodeSettings(settings.withHighestLevel(level), settings()));
         db = cluster.connect();
         create(counters(memoryTable(MEMORY)));
         create(counters(diskTable(DISK)));

@@ -10,6 +10,7 @@ import io.twinlog.client.Columns;
 import io.twinlog.client.Result;
 import io.twinlog.client.Scan;
 import io.twinlog.client.WatchEvent;
+import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.protocol.DeleteCause;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.IndexDefinition;
@@ -136,11 +137,45 @@ class ExpiryTest extends EngineScenario {
         assertGoesWithinASecondOf(due, DISK, "a");
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void clocksThatAllComeBackAYearAheadChangeNothingWhileOneMachineStaysUp(int rebooted) {
+        long due = putFor(DISK, "a", 30);
+        cluster.runFor(SECOND);
+        cluster.nodes().forEach(SimulatedNode::kill);
+        cluster.nodes().subList(0, rebooted).forEach(SimulatedNode::cutPower);
+        cluster.nodes().forEach(node -> node.host().jumpWallClock(YEAR_MILLIS));
+        cluster.runFor(10 * SECOND);
+        reset();
+        assertGoesWithinASecondOf(due, DISK, "a");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void afterEveryMachineHasBootedAYearAheadARowIsLateByTheOutageAndNotEarly(int seats) {
+        restartWith(seats, FeatureLevel.HIGHEST);
+        long due = putFor(DISK, "a", 40);
+        cluster.runFor(25 * SECOND);
+        long downAt = cluster.world().now();
+        cluster.nodes().forEach(SimulatedNode::cutPower);
+        cluster.nodes().forEach(node -> node.host().jumpWallClock(YEAR_MILLIS));
+        cluster.runFor(5 * SECOND);
+        reset();
+        long outage = cluster.world().now() - downAt;
+
+        cluster.runFor(due - cluster.world().now());
+        assertThat(count(DISK, "a")).isOne();
+        cluster.runFor(outage + 11 * SECOND);
+        assertThat(count(DISK, "a")).isZero();
+    }
+
     @Test
-    @KnownBug(journal = "t1-most-clocks-come-back-ahead", failsWith = "a row with an hour to live")
-    void clocksThatAllComeBackAYearAheadChangeNothing() {
+    @KnownBug(journal = "t1-folders-of-0-4-have-no-time", failsWith = "a row with an hour to live")
+    void clocksThatComeBackAYearAheadChangeNothingBelowLevel4() {
+        restartWith(3, FeatureLevel.RELEASE_0_4);
         putFor(DISK, "a", 3600);
         cluster.runFor(SECOND);
+        cluster.nodes().forEach(SimulatedNode::cutPower);
         cluster.nodes().forEach(node -> node.host().jumpWallClock(YEAR_MILLIS));
         reset();
         cluster.runFor(SECOND);
@@ -163,18 +198,39 @@ class ExpiryTest extends EngineScenario {
         assertThat(count(DISK, "a")).isOne();
     }
 
-    @Test
-    @KnownBug(journal = "t3-locked-index-range-stops-expiry", failsWith = "a row that nobody has locked")
-    void aRowThatIsDueInALockedRangeOfAnIndexHoldsUpNoOther() {
-        await(db.tables().createIndexAsync(MEMORY, new IndexDefinition("by_count", List.of("count"), false)));
-        putFor(MEMORY, "counted", 1);
-        run(steps -> steps.put(MEMORY, row("other", 2)).ttl(Duration.ofSeconds(1)));
+    @ParameterizedTest
+    @ValueSource(strings = {MEMORY, DISK})
+    void rowsThatAreDueInALockedRangeOfAnIndexHoldUpNoOther(String table) {
+        await(db.tables().createIndexAsync(table, new IndexDefinition("by_count", List.of("count"), false)));
+        load(300, (steps, number) -> steps.put(table, row(numbered(number), 1)).ttl(Duration.ofSeconds(1)));
+        run(steps -> steps.put(table, row("other", 2)).ttl(Duration.ofSeconds(1)));
         OpenTransaction holder = begin();
-        for (int turn = 0; turn < 6; turn++) {
-            await(holder.tx().countAsync(Scan.of(MEMORY).index("by_count").prefix(Columns.with("count", 1))));
+        keepCounting(holder, table, 6);
+        assertThat(ids(Scan.of(table))).hasSize(300).doesNotContain("other");
+        await(holder.commit());
+        cluster.runFor(SECOND);
+        assertThat(ids(Scan.of(table))).isEmpty();
+    }
+
+    @Test
+    void aRowOfAnEndedLeaseInALockedRangeOfAnIndexHoldsUpNoOther() {
+        await(db.tables().createIndexAsync(MEMORY, new IndexDefinition("by_count", List.of("count"), false)));
+        LeaseId lease = await(db.leases().grantAsync(Duration.ofMinutes(1)));
+        run(steps -> List.of(row("a", 2), row("counted", 1), row("z", 2))
+                .forEach(row -> steps.put(MEMORY, row).lease(lease)));
+        OpenTransaction holder = begin();
+        keepCounting(holder, MEMORY, 1);
+        await(db.leases().endAsync(lease));
+        keepCounting(holder, MEMORY, 1);
+        assertThat(ids(Scan.of(MEMORY))).containsExactly("counted");
+    }
+
+    /** Locks the index entries of the rows whose count is one, and not those rows. */
+    private void keepCounting(OpenTransaction holder, String table, int halfSeconds) {
+        for (int turn = 0; turn < halfSeconds; turn++) {
+            await(holder.tx().countAsync(Scan.of(table).index("by_count").prefix(Columns.with("count", 1))));
             cluster.runFor(SECOND / 2);
         }
-        assertThat(count(MEMORY, "other")).as("a row that nobody has locked").isZero();
     }
 
     @Test
@@ -189,10 +245,10 @@ class ExpiryTest extends EngineScenario {
     }
 
     @Test
-    void clocksThatDisagreeMakeRowsLateAndTheTimeLeftOutIsNotCountedLater() {
+    void anOutageThatNoMachineSawMakesRowsLateAndIsNotCountedLater() {
         putFor(DISK, "old", 20);
         cluster.runFor(SECOND);
-        cluster.nodes().forEach(SimulatedNode::kill);
+        cluster.nodes().forEach(SimulatedNode::cutPower);
         cluster.runFor(100 * SECOND);
         cluster.nodes().get(0).host().jumpWallClock(YEAR_MILLIS);
         cluster.nodes().get(1).host().jumpWallClock(2 * YEAR_MILLIS);

@@ -1,0 +1,18 @@
+package io.twinlog.core.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinlog.protocol.ByteSink;
+import io.twinlog.protocol.ByteSource;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class StoredTimeTest {
+    @Test
+    void aTimeWithALeadOverTheWallClocksHasNoWitnesses() {
+        ByteSink out = new ByteSink().writeLong(42).writeBoolean(true).writeLong(-7);
+        out.writeList(List.of("n2"), (seat, to) -> to.writeString(seat));
+
+        assertThat(StoredTime.read(new ByteSource(out.toByteArray()))).isEqualTo(new StoredTime(42, List.of()));
+    }
+}
