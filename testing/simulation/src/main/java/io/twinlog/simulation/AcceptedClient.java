@@ -77,7 +77,7 @@ final class AcceptedClient implements Outlet, Socket.Reader {
             if (EncodedCall.comesNext(frame)) {
                 EncodedCall call = new EncodedCall();
                 call.read(frame);
-                observers.forEach(observer -> observer.callArrived(clientId, call.sequence()));
+                observers.forEach(observer -> observer.callArrived(task, clientId, call.sequence()));
             } else if (EncodedProgram.comesNext(frame)) {
                 var _ = EncodedProgram.read(frame);
             } else if (RequestDecoder.read(frame) instanceof Request.Attach attach) {

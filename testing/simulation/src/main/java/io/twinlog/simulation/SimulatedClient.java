@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 public final class SimulatedClient implements Driver {
     /** Sees what passes on the links that a client has asked to attach. */
     public interface Observer {
-        void sent(long clientId, Request.Call call);
+        void sent(Task client, long clientId, Request.Call call);
 
         void done(long clientId, long sequence);
     }
@@ -139,7 +139,7 @@ public final class SimulatedClient implements Driver {
             if (request instanceof Request.Attach attach) {
                 clientId = attach.clientId();
             } else if (request instanceof Request.Call call) {
-                observers.forEach(observer -> observer.sent(clientId, call));
+                observers.forEach(observer -> observer.sent(task, clientId, call));
             }
             writer.add(request);
             flush();

@@ -32,7 +32,7 @@ public final class SimulatedNode {
         void died(Life life);
 
         /** The bytes of a call have reached a node, on a connection that this client has asked to attach. */
-        default void callArrived(long clientId, long sequence) {}
+        default void callArrived(Task node, long clientId, long sequence) {}
     }
 
     private final World world;

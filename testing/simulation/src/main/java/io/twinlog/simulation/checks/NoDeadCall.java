@@ -12,7 +12,7 @@ import io.twinlog.simulation.SimulatedClient;
 import io.twinlog.simulation.SimulatedCluster;
 import io.twinlog.simulation.SimulatedNode;
 import io.twinlog.simulation.SimulatedNode.Life;
-import io.twinlog.simulation.world.Network;
+import io.twinlog.simulation.world.Task;
 import io.twinlog.simulation.world.Time;
 import io.twinlog.simulation.world.World;
 import java.util.HashMap;
@@ -24,18 +24,24 @@ import java.util.TreeMap;
 /**
  * No call takes effect that began to run after its deadline. Times here are the world's, so nothing rests on what clients
  * and nodes tell each other of their clocks. A call of any kind that succeeds must have reached a node in time, and a
- * commit in the memory log must come from a batch that began in time. Only the drift of steady clocks excuses lateness.
+ * commit in the memory log must come from a batch that began in time. Only drift excuses lateness: that of the
+ * client's clock during the call, and that of the one node's clock, which the client may have read long before.
  */
 public final class NoDeadCall implements SimulatedNode.Observer, SimulatedClient.Observer {
     /** Timeouts travel in whole milliseconds, and count from a stamp that may be that old. */
     private static final long ROUNDING = Time.MILLISECOND;
 
-    private static final long NEVER = Long.MAX_VALUE;
+    /** @param lostBefore by the client's clock, when it first sent the call */
+    private record Sent(long deadline, Task client, long lostBefore) {}
+
+    /** @param lost by the node's clock */
+    private record Moment(long time, long lost) {}
+
+    private static final Moment NEVER = new Moment(Long.MAX_VALUE, 0);
 
     private final World world;
-    private final Network network;
-    private final Map<CallId, Long> deadlines = new HashMap<>();
-    private final Map<CallId, Long> arrivals = new HashMap<>();
+    private final Map<CallId, Sent> sent = new HashMap<>();
+    private final Map<CallId, Moment> arrivals = new HashMap<>();
     private final Map<Life, Reign> reigns = new HashMap<>();
 
     /** One registration of a lock manager. */
@@ -56,22 +62,24 @@ public final class NoDeadCall implements SimulatedNode.Observer, SimulatedClient
     }
 
     public NoDeadCall(SimulatedCluster cluster) {
-        this.network = cluster.network();
         this.world = cluster.world();
     }
 
     /** A renewal is left out. It changes no row, and is safe at any time. */
     @Override
-    public void sent(long clientId, Request.Call call) {
+    public void sent(Task client, long clientId, Request.Call call) {
         if (!(call.command() instanceof Command.Local || call.command() instanceof Command.RenewLease)) {
             long deadline = world.now() + call.timeoutMs() * Time.MILLISECOND + ROUNDING;
-            deadlines.merge(new CallId(clientId, call.sequence()), deadline, Math::min);
+            sent.merge(
+                    new CallId(clientId, call.sequence()),
+                    new Sent(deadline, client, client.lostNanos()),
+                    (first, _) -> new Sent(Math.min(first.deadline, deadline), client, first.lostBefore));
         }
     }
 
     @Override
-    public void callArrived(long clientId, long sequence) {
-        arrivals.putIfAbsent(new CallId(clientId, sequence), world.now());
+    public void callArrived(Task node, long clientId, long sequence) {
+        arrivals.putIfAbsent(new CallId(clientId, sequence), new Moment(world.now(), node.lostNanos()));
     }
 
     @Override
@@ -101,7 +109,7 @@ public final class NoDeadCall implements SimulatedNode.Observer, SimulatedClient
             // An entry can be read only once it has been applied.
             byte[] entry = node.memoryEntry(index);
             if (entry != null) {
-                checkCommits(new MemoryEntry(entry), reign);
+                checkCommits(new MemoryEntry(entry), reign, life.task());
                 reign.checkedIndex = index;
             }
         }
@@ -121,20 +129,23 @@ public final class NoDeadCall implements SimulatedNode.Observer, SimulatedClient
         }
     }
 
-    private void checkCommits(MemoryEntry record, Reign reign) {
+    private void checkCommits(MemoryEntry record, Reign reign, Task node) {
         while (record.next()) {
             Map.Entry<Long, Long> begun = reign.begun.lowerEntry(record.position());
             if (record.kind() == MemoryEntry.Kind.COMMIT && begun != null) {
-                expectInTime(new CallId(record.clientId(), record.sequence()), begun.getValue(), "began to run");
+                expectInTime(
+                        new CallId(record.clientId(), record.sequence()),
+                        new Moment(begun.getValue(), node.lostNanos()),
+                        "began to run");
             }
         }
     }
 
-    private void expectInTime(CallId call, long time, String what) {
-        long deadline = deadlines.getOrDefault(call, NEVER);
-        if (time > deadline && time - network.greatestDrift() > deadline) {
-            throw new AssertionError(
-                    "dead call: " + call + " " + what + " " + (time - deadline) + " ns after its deadline");
+    private void expectInTime(CallId call, Moment moment, String what) {
+        Sent first = sent.get(call);
+        if (first != null && moment.time - first.deadline > moment.lost + first.client.lostNanos() - first.lostBefore) {
+            throw new AssertionError("dead call: " + call + " " + what + " " + (moment.time - first.deadline)
+                    + " ns after its deadline");
         }
     }
 

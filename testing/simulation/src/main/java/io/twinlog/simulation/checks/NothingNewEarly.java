@@ -183,7 +183,7 @@ public final class NothingNewEarly implements SimulatedNode.Observer {
             skipTwoNumbers(message);
             skipConfiguration(message);
             message.readVarInt();
-            expect((byte) message.readByte() <= LAST_COPY_FLAG, "a new form of a copy's part was sent");
+            expect(message.readByte() <= LAST_COPY_FLAG, "a new form of a copy's part was sent");
         }
     }
 

@@ -24,6 +24,10 @@ public final class Upgrades {
         old.forEach(node -> install(level, node));
     }
 
+    public boolean hasOldNodes() {
+        return !old.isEmpty();
+    }
+
     /** Upgrades most of the old nodes within this time. */
     public void spreadOver(long duration) {
         for (SimulatedNode node : old) {

@@ -13,6 +13,7 @@ import io.twinlog.simulation.SimulatedNode;
 import io.twinlog.simulation.brokers.Brokers;
 import io.twinlog.simulation.checks.Agreement;
 import io.twinlog.simulation.checks.Epochs;
+import io.twinlog.simulation.checks.Fullness;
 import io.twinlog.simulation.checks.NoDeadCall;
 import io.twinlog.simulation.checks.NoFalseAlarm;
 import io.twinlog.simulation.checks.NothingNewEarly;
@@ -83,6 +84,8 @@ public final class SeededRun {
         cluster.observe(new Agreement());
         cluster.observe(new NothingNewEarly(cluster));
         cluster.observe(new NoFalseAlarm());
+        Fullness fullness = new Fullness();
+        cluster.observe(fullness);
         NoDeadCall noDeadCall = new NoDeadCall(cluster);
         cluster.observe(noDeadCall);
         cluster.observeClients(noDeadCall);
@@ -96,10 +99,10 @@ public final class SeededRun {
                 "t_", dice.pick(2, 4, 4, 8, 8, 16), Duration.ofNanos(commit / 4), Set.copyOf(setup.features()));
         workload = new Workload(connectClients(), bursts, history, load, dice.nextLong());
         churn = new SchemaChurn(
-                world, cluster.connect(), bursts, setup.dropsSessions(), setup.fillsTables(), this::isUpgraded);
+                world, cluster.connect(), bursts, setup.dropsSessions(), fullness::takeSeen, this::isUpgraded);
         brokers = hasBrokers(seed) ? new Brokers(cluster, dice.fork(), bursts) : null;
-        boolean clocksJump = setup.faults().contains(FaultKind.CLOCK_JUMP);
-        expiringRows = hasExpiry(seed) ? new ExpiringRows(cluster, bursts, dice.fork(), clocksJump) : null;
+        boolean jumpsCount = setup.faults().contains(FaultKind.CLOCK_JUMP) && upgrades.hasOldNodes();
+        expiringRows = hasExpiry(seed) ? new ExpiringRows(cluster, bursts, dice.fork(), jumpsCount) : null;
         keyedWrites = hasExpiry(seed) ? new KeyedWrites(cluster, bursts, dice.fork()) : null;
     }
 

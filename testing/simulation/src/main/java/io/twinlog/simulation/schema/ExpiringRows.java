@@ -41,21 +41,21 @@ public final class ExpiringRows {
     private final Scheduler scheduler;
     private final Dice dice;
     private final boolean onDisk;
-    private final boolean clocksJump;
+    private final boolean jumpsCount;
     private final List<Write> known = new ArrayList<>();
     private final CompletableFuture<Boolean> stopped = new CompletableFuture<>();
     private int writes;
     private boolean stopping;
 
-    /** @param clocksJump if so, a disk row's time is not judged across a reset, after which it goes by a wall clock */
-    public ExpiringRows(SimulatedCluster cluster, Scheduler scheduler, Dice dice, boolean clocksJump) {
+    /** @param jumpsCount whether wall clocks jump below feature level 4, where a disk row's time goes by one after a reset */
+    public ExpiringRows(SimulatedCluster cluster, Scheduler scheduler, Dice dice, boolean jumpsCount) {
         this.cluster = cluster;
         this.world = cluster.world();
         this.db = cluster.connect();
         this.scheduler = scheduler;
         this.dice = dice;
         this.onDisk = dice.nextBoolean();
-        this.clocksJump = clocksJump;
+        this.jumpsCount = jumpsCount;
         create();
     }
 
@@ -119,7 +119,7 @@ public final class ExpiringRows {
 
     private boolean isJudged(Write write, Page page) {
         return write.version().epoch() == page.version().epoch()
-                || (onDisk && (!clocksJump || write.lastsUntil() == NEVER));
+                || (onDisk && (!jumpsCount || write.lastsUntil() == NEVER));
     }
 
     private static Set<Long> keysOf(Page page) {

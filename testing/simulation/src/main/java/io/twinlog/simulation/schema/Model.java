@@ -19,7 +19,6 @@ final class Model {
     /** By key, the rows that have another value than its default in the column that comes and goes. */
     private final Map<Long, Long> extras = new HashMap<>();
 
-    private final boolean tablesMayFill;
     private @Nullable Long extraDefault;
     private long epoch;
     private boolean exists;
@@ -30,10 +29,8 @@ final class Model {
     private boolean ready;
 
     private boolean hadDuplicates;
-
-    Model(boolean tablesMayFill) {
-        this.tablesMayFill = tablesMayFill;
-    }
+    private boolean wereFull;
+    private boolean wereFullInBuild;
 
     static void expect(@Nullable Object found, @Nullable Object expected, String what) {
         if (!Objects.equals(found, expected)) {
@@ -54,7 +51,13 @@ final class Model {
     }
 
     boolean mayHaveFailed() {
-        return hadDuplicates || (tablesMayFill && !onDisk && !ready);
+        return hadDuplicates || (wereFullInBuild && !onDisk && !ready);
+    }
+
+    /** Says whether the memory tables were nearly full during the calls that are replayed next, or since those before. */
+    void noteFullness(boolean full) {
+        wereFull = full;
+        wereFullInBuild |= full && indexed;
     }
 
     void enter(long newEpoch) {
@@ -99,11 +102,12 @@ final class Model {
     void createIndex(boolean isUnique) {
         indexed = true;
         unique = isUnique;
+        wereFullInBuild = wereFull;
         noteDuplicates();
     }
 
     void dropIndex() {
-        indexed = unique = ready = hadDuplicates = false;
+        indexed = unique = ready = hadDuplicates = wereFullInBuild = false;
     }
 
     void sawIndex(Index.@Nullable State state) {

@@ -34,7 +34,7 @@ public final class SchemaChurn {
     private final Scheduler scheduler;
     private final Dice dice;
     private final boolean recordsMayBeDropped;
-    private final boolean tablesMayFill;
+    private final BooleanSupplier wereFull;
     private final BooleanSupplier upgraded;
     private final boolean dawdles;
     private final boolean loadsInBulk;
@@ -45,13 +45,16 @@ public final class SchemaChurn {
     private int tables;
     private boolean running;
 
-    /** @param recordsMayBeDropped whether sessions end so soon that an unknown outcome is a fair answer */
+    /**
+     * @param recordsMayBeDropped whether sessions end so soon that an unknown outcome is a fair answer
+     * @param wereFull whether the memory tables have been nearly full since it was last asked
+     */
     public SchemaChurn(
             World world,
             Twinlog db,
             Scheduler scheduler,
             boolean recordsMayBeDropped,
-            boolean tablesMayFill,
+            BooleanSupplier wereFull,
             BooleanSupplier upgraded) {
         this.upgraded = upgraded;
         this.world = world;
@@ -59,8 +62,8 @@ public final class SchemaChurn {
         this.scheduler = scheduler;
         this.dice = world.dice().fork();
         this.recordsMayBeDropped = recordsMayBeDropped;
-        this.tablesMayFill = tablesMayFill;
-        this.model = new Model(tablesMayFill);
+        this.wereFull = wereFull;
+        this.model = new Model();
         this.dawdles = dice.chance(0.2);
         this.loadsInBulk = dice.chance(0.05);
         this.moves = new Moves(this.db, dice, "churn");
@@ -95,6 +98,7 @@ public final class SchemaChurn {
     private void describe() {
         var _ = moves.describe()
                 .whenComplete((check, error) -> world.after(0, () -> {
+                    model.noteFullness(wereFull.getAsBoolean());
                     if (error == null) {
                         check.accept(model);
                     }
@@ -160,11 +164,12 @@ public final class SchemaChurn {
                         "churn: {}: {}",
                         move.name(),
                         succeeded(move) ? move.answer().join().version() : error(move)));
+        model.noteFullness(wereFull.getAsBoolean());
         if (round.stream().filter(this::leavesDoubt).toList().isEmpty()) {
             replay(round);
         } else {
             moves = new Moves(db, dice, "churn" + ++tables);
-            model = new Model(tablesMayFill);
+            model = new Model();
         }
         rest();
     }

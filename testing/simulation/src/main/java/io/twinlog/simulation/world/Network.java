@@ -54,11 +54,6 @@ public final class Network {
         point(address, host);
     }
 
-    /** The most by which two steady clocks can have disagreed about any span of time so far. */
-    public long greatestDrift() {
-        return hostsByAddress.values().stream().mapToLong(Host::lostNanos).max().orElse(0);
-    }
-
     public void setWeather(Weather newWeather) {
         weather = newWeather;
     }

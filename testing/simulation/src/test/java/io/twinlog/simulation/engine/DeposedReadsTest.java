@@ -52,7 +52,7 @@ class DeposedReadsTest extends EngineScenario {
             long count = await(on(manager).staleReads().getAsync(DISK, id(numbered(writer))))
                     .orElseThrow()
                     .getLong("count");
-            assertThat(count).isBetween(acknowledged[writer], acknowledged[writer] + 1);
+            assertThat(count).isEqualTo(acknowledged[writer]);
         }
     }
 

@@ -11,6 +11,7 @@ import io.twinlog.client.Scan;
 import io.twinlog.client.Steps;
 import io.twinlog.client.Terms;
 import io.twinlog.client.Twinlog;
+import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.core.port.HeapGauge;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.LeaseId;
@@ -65,12 +66,16 @@ class HeapGuardsTest extends EngineScenario {
     }
 
     private static Steps writes(int megabytes) {
+        return writes(MEMORY, megabytes);
+    }
+
+    private static Steps writes(String table, int megabytes) {
         return steps(steps -> {
             many(
                     megabytes,
-                    number -> steps.put(MEMORY, id(numbered(number)).and("data", new byte[1 << 20]))
+                    number -> steps.put(table, id(numbered(number)).and("data", new byte[1 << 20]))
                             .quiet());
-            steps.add(MEMORY, id("a"), "count", Terms.value(1));
+            steps.add(table, id("a"), "count", Terms.value(1));
         });
     }
 
@@ -177,6 +182,21 @@ class HeapGuardsTest extends EngineScenario {
 
         await(db.runAsync(reads(1000)));
         assertThat(count(MEMORY, "a")).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aHeavyCallDoesNotWaitWhereNoNodeCanEverBeSpare(int seats) {
+        restartWith(seats, FeatureLevel.HIGHEST);
+        SimulatedNode old = manager();
+        old.pause();
+        CompletableFuture<Result> heavy = db.runAsync(writes(DISK, 5));
+        killSoon(old);
+        old.start();
+
+        await(heavy);
+
+        assertThat(count(DISK, "a")).isEqualTo(1);
     }
 
     @Test
