@@ -16,7 +16,7 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Finds out whether every seat has put a change of the credentials into effect. */
+/** Tells every seat of a change of a credential, and finds out whether they have all put it into effect. */
 final class Confirmations {
     private static final Duration PATIENCE = Duration.ofMillis(3L * CredentialReader.GRACE_MILLIS);
 
@@ -32,10 +32,10 @@ final class Confirmations {
     private Confirmations() {}
 
     /** Throws an {@link IllegalStateException} that names the seats which have not. */
-    static void await(Twinlog db, List<SeatStatus> seats, Version change) throws InterruptedException {
+    static void await(Twinlog db, List<SeatStatus> seats, String name, Version change) throws InterruptedException {
         Operator operator = new Operator(db.withTimeout(Duration.ofMillis(CredentialReader.GRACE_MILLIS)));
         Map<String, String> addresses = seats.stream().collect(Collectors.toMap(SeatStatus::name, SeatStatus::address));
-        await(addresses, address -> operator.obeysCredentials(address, change), PATIENCE);
+        await(addresses, address -> operator.obeyCredentials(address, name, change), PATIENCE);
     }
 
     static void await(
@@ -78,7 +78,7 @@ final class Confirmations {
 
     private static IllegalStateException unconfirmed(String seats) {
         return new IllegalStateException("the change is committed, but not confirmed by " + seats
-                + ". A node that is stopped obeys it when it starts. One that is cut off still serves stale reads under the old"
-                + " credentials, until it is stopped or back in touch");
+                + ". A node that is stopped obeys it when it starts. One that is out of this command's reach, and cut off from the others,"
+                + " still serves stale reads under the old credentials, until it is stopped or back in touch");
     }
 }

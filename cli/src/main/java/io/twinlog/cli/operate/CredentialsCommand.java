@@ -72,7 +72,7 @@ public final class CredentialsCommand {
         try (Twinlog db = open(client)) {
             CredentialRows.checkRoomBeside(db.reads().list(Scan.of(TABLE)).map(Row::stored));
         }
-        change(client, false, add, () -> handOut(client, token, file));
+        change(client, null, add, () -> handOut(client, token, file));
     }
 
     @Command(description = "Replace a credential's rights. Its clients reconnect, and keep their leases.")
@@ -82,7 +82,7 @@ public final class CredentialsCommand {
             @Mixin ClientOptions client)
             throws InterruptedException {
         String granted = Rights.parse(rights).toString();
-        takeAway(client, tx -> {
+        takeAway(client, name, tx -> {
             find(tx, name);
             tx.update(TABLE, key(name).and("rights", granted));
         });
@@ -113,7 +113,7 @@ public final class CredentialsCommand {
             }
             tx.update(TABLE, key(name).and("hash", Tokens.hash(token)));
         };
-        change(client, retire, rotate, () -> handOut(client, token, file));
+        change(client, retire ? name : null, rotate, () -> handOut(client, token, file));
         if (!retire) {
             spec.commandLine()
                     .getErr()
@@ -123,7 +123,7 @@ public final class CredentialsCommand {
 
     @Command(description = "End every token of a credential but the newest, and the connections that use them.")
     void retire(@Parameters(paramLabel = "NAME") String name, @Mixin ClientOptions client) throws InterruptedException {
-        takeAway(client, tx -> {
+        takeAway(client, name, tx -> {
             find(tx, name);
             oldTokens(tx, name).forEach(old -> tx.delete(TABLE, old));
         });
@@ -131,7 +131,7 @@ public final class CredentialsCommand {
 
     @Command(description = "Remove a credential with all its tokens, and end its connections.")
     void revoke(@Parameters(paramLabel = "NAME") String name, @Mixin ClientOptions client) throws InterruptedException {
-        takeAway(client, tx -> {
+        takeAway(client, name, tx -> {
             find(tx, name);
             oldTokens(tx, name).forEach(old -> tx.delete(TABLE, old));
             tx.delete(TABLE, key(name));
@@ -140,9 +140,9 @@ public final class CredentialsCommand {
 
     @Command(
             description =
-                    "Let the credentials that a restore brought back work again. First revoke any that should not.")
+                    "Let the credentials that a restore or old disks brought back work again. First revoke any that should not.")
     void confirm(@Mixin ClientOptions client) throws InterruptedException {
-        change(client, false, tx -> oldTokens(tx, "").forEach(mark -> tx.delete(TABLE, mark)), () -> {});
+        change(client, null, tx -> oldTokens(tx, "").forEach(mark -> tx.delete(TABLE, mark)), () -> {});
     }
 
     @Command(description = "Show each credential's name and rights, and how many of its old tokens still work.")
@@ -202,22 +202,23 @@ public final class CredentialsCommand {
                 .toList();
     }
 
-    private static void takeAway(ClientOptions client, Consumer<Transaction> write) throws InterruptedException {
-        change(client, true, write, () -> {});
+    private static void takeAway(ClientOptions client, String name, Consumer<Transaction> write)
+            throws InterruptedException {
+        change(client, name, write, () -> {});
     }
 
     /**
      * Returns once every node that follows the log has had time to read the change.
      *
-     * @param takesAway if so, it fails unless every seat confirms the change
+     * @param loser the credential that loses something, if any. Then it fails unless every seat confirms the change
      */
     private static void change(
-            ClientOptions client, boolean takesAway, Consumer<Transaction> write, Runnable onCommitted)
+            ClientOptions client, @Nullable String loser, Consumer<Transaction> write, Runnable onCommitted)
             throws InterruptedException {
         try (Twinlog db = open(client)) {
             // The change may end the right to ask for them.
             List<SeatStatus> seats =
-                    takesAway ? new Operator(db).lockManagerStatus().join().seats() : List.of();
+                    loser != null ? new Operator(db).lockManagerStatus().join().seats() : List.of();
             Version version = db.transact(tx -> {
                         write.accept(tx);
                         return true;
@@ -225,7 +226,9 @@ public final class CredentialsCommand {
                     .version();
             onCommitted.run();
             Thread.sleep(3L * CredentialReader.REFRESH_MILLIS);
-            Confirmations.await(db, seats, version);
+            if (loser != null) {
+                Confirmations.await(db, seats, loser, version);
+            }
         }
     }
 

@@ -14,6 +14,7 @@ import io.twinlog.core.cluster.Seat;
 import io.twinlog.launcher.LocalCluster;
 import io.twinlog.launcher.NodeSpec;
 import io.twinlog.launcher.Waiting;
+import io.twinlog.protocol.Version;
 import io.twinlog.server.admin.Operator;
 import io.twinlog.server.json.Json;
 import io.twinlog.server.json.Records;
@@ -93,15 +94,21 @@ class RevocationTest {
         return cluster.node(manager.equals("n3") ? "n2" : "n3");
     }
 
+    private record Answer(int status, String body) {}
+
     private int staleRead(NodeSpec node, String token) {
+        return ask(node, token).status();
+    }
+
+    private Answer ask(NodeSpec node, String token) {
         String body = """
                 {"read": "stale", "steps": [{"op": "get", "table": "clients", "key": {"k": "a"}}]}""";
         HttpRequest request = HttpRequest.newBuilder(URI.create("http://" + node.http() + "/v1/tx"))
                 .header("Authorization", "Bearer " + token)
                 .POST(HttpRequest.BodyPublishers.ofString(body))
                 .build();
-        return http.sendAsync(request, HttpResponse.BodyHandlers.discarding())
-                .handle((response, _) -> response == null ? 0 : response.statusCode())
+        return http.sendAsync(request, HttpResponse.BodyHandlers.ofString())
+                .handle((got, _) -> got == null ? new Answer(0, "") : new Answer(got.statusCode(), got.body()))
                 .join();
     }
 
@@ -136,7 +143,7 @@ class RevocationTest {
 
     @Test
     @Order(3)
-    void theCommandFailsAndNamesASeatThatHasNotConfirmed() {
+    void theCommandFailsAndNamesASeatThatHasNotConfirmedAndThatSeatShowsNoLaterRow() {
         NodeSpec silent = follower();
         String token = credentials("add unheard read:*");
         await(silent, token, 200);
@@ -144,11 +151,38 @@ class RevocationTest {
         try {
             assertThatThrownBy(() -> credentials("revoke unheard"))
                     .hasMessageContaining("not confirmed by " + silent.name());
+            root.put("clients", Columns.with("k", "a").and("v", "after the revocation"));
         } finally {
             cluster.resume(silent.name());
         }
-        await(silent, token, 401);
+        long end = System.nanoTime() + PATIENCE.toNanos();
+        for (Answer answer = ask(silent, token); answer.status() != 401; answer = ask(silent, token)) {
+            assertThat(answer.body()).doesNotContain("after the revocation");
+            assertThat(System.nanoTime() - end).as("the token is refused").isNegative();
+        }
         cluster.awaitReady();
+    }
+
+    @Test
+    @Order(3)
+    void aNodeThatIsToldOfAChangeThatItLacksRefusesThatCredentialUntilItHasCaughtUp() {
+        NodeSpec behind = follower();
+        String named = credentials("add named read:*");
+        String bystander = credentials("add bystander read:*");
+        await(behind, bystander, 200);
+        Steps write = new Steps();
+        write.put("clients", row("a"));
+        Version now = root.run(write).version();
+        Version lacked = new Version(now.epoch(), now.position() + 100);
+
+        assertThat(new Operator(root)
+                        .obeyCredentials(behind.seat(), "named", lacked)
+                        .join())
+                .isTrue();
+        assertThat(staleRead(behind, named)).isEqualTo(503);
+        assertThat(staleRead(behind, bystander)).isEqualTo(200);
+        IntStream.range(0, 100).forEach(_ -> root.put("clients", row("a")));
+        await(behind, named, 200);
     }
 
     @Test

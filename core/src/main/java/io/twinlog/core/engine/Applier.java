@@ -136,7 +136,9 @@ final class Applier implements Backlog.Listener, AutoCloseable {
 
     void clear(long epoch, long hashSeed) {
         retired.add(memory().tables());
-        context = context.with(new MemoryState(context.gate(), epoch, hashSeed, context.diskRows()));
+        MemoryState empty = new MemoryState(context.gate(), epoch, hashSeed, context.diskRows());
+        memory().credentialChanges().passListenerTo(empty.credentialChanges());
+        context = context.with(empty);
         backlog = newBacklog();
         appliedIndex = 0;
         copying = false;

@@ -12,6 +12,17 @@ public final class CredentialChanges {
     private Schema knownSchema = Schema.EMPTY;
     private @Nullable Table table;
     private Object latest = new Object();
+    private Runnable listener = () -> {};
+
+    /** The listener runs at each change, before any caller can see a row that was written after it. */
+    public void listen(Runnable newListener) {
+        listener = newListener;
+    }
+
+    /** For the tables that replace these. */
+    public void passListenerTo(CredentialChanges successor) {
+        successor.listener = listener;
+    }
 
     /** Stands for the last change. It equals no other, of this or any other copy of the tables. */
     public Object latest() {
@@ -22,7 +33,9 @@ public final class CredentialChanges {
     void onSchema(Schema schema) {
         if (schema != knownSchema) {
             Table now = schema.find(TABLE).orElse(null);
-            latest = now == table ? latest : new Object();
+            if (now != table) {
+                onChange();
+            }
             table = now;
             knownSchema = schema;
         }
@@ -31,9 +44,14 @@ public final class CredentialChanges {
     void onWrites(ByteSource writes) {
         for (Writes write = new Writes(writes); table != null && write.next(); ) {
             if (write.tableId() == table.id()) {
-                latest = new Object();
+                onChange();
                 return;
             }
         }
+    }
+
+    void onChange() {
+        latest = new Object();
+        listener.run();
     }
 }

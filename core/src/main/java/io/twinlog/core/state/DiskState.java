@@ -242,6 +242,11 @@ public final class DiskState implements DiskMachine {
                 Math.max(before.nextId() + SKIPPED_IDS, Math.clamp(number / 1000 - START_OF_2025, 0, HIGHEST_JUMP));
         SchemaEdit jump = new SchemaEdit(before.revision(), revision, nextId, List.of(), List.of());
         schema.apply(new SchemaChange.Edit(jump, ""), effects);
+        if (CredentialHold.put(before, "era-" + number, effects)) {
+            // It counts as a commit, so that no node reads the credentials from a store that lacks the row.
+            settledThrough = index;
+            writeHead(effects);
+        }
     }
 
     @Override

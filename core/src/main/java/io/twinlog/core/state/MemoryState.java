@@ -143,6 +143,8 @@ public final class MemoryState {
     }
 
     void startAt(Gate.Shut shut, Cut start) {
+        // Nothing says what became of the credentials before this cut.
+        credentialChanges.onChange();
         committed = start;
         pastTables.startAt(start.position());
         moveTailToCommitted();

@@ -24,6 +24,7 @@ final class Outbox {
     private long schemaRevision;
     private boolean awaitsFlush;
     private boolean closed;
+    private volatile boolean silenced;
     private long unsentBytes;
     private long chargedBytes;
 
@@ -118,8 +119,13 @@ final class Outbox {
         return first;
     }
 
+    /** From any thread, ahead of a close. No reply that is made after this leaves. */
+    void silence() {
+        silenced = true;
+    }
+
     void write(byte[] bytes, int length) {
-        if (!closed) {
+        if (!closed && !silenced) {
             queue.write(bytes, length);
             charge(length);
         }

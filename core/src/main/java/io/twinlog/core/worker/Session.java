@@ -202,12 +202,18 @@ public final class Session {
             throw new MalformedException("a connection must begin with a hello, alone in its frame");
         }
         try {
-            link = new LoopLink(this, authenticator.admit(hello.token(), () -> worker.execute(() -> close(false))));
+            link = new LoopLink(this, authenticator.admit(hello.token(), this::onRevoked));
             link.hand(hello, 0);
         } catch (Failure failure) {
             outbox.send(new Reply.Rejected(failure.code(), failure.getMessage()));
             close(true);
         }
+    }
+
+    /** Runs on any thread. */
+    private void onRevoked() {
+        outbox.silence();
+        worker.execute(() -> close(false));
     }
 
     /** The node's steady clock, from which a client tells it when each call was made. */

@@ -114,9 +114,10 @@ public final class AdminActions implements AdminHandler {
                         asLockManager().leases(),
                         node.engine().inspect().leases(LISTED))));
             case OBEYS_CREDENTIALS -> {
-                Version change = Json.parse(command.argument()).checkText(Version::parse);
-                answer.accept(Records.json(new Obeyed(
-                        credentials == null || credentials.safeThrough().compareTo(change) >= 0)));
+                Input change = Json.parse(command.argument());
+                Version version = change.field("version").checkText(Version::parse);
+                answer.accept(Records.json(new Obeyed(credentials == null
+                        || credentials.obey(change.field("name").text(), version))));
             }
             case VERIFY -> node.integrity().verify(report -> answer.accept(Records.json(report)));
             case DECLARE_LOST -> node.cluster().declareLost(seats(command).list(this::knownSeat), ordered);

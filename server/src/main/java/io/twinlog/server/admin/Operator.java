@@ -62,12 +62,12 @@ public final class Operator {
                         : CompletableFuture.failedFuture(error));
     }
 
-    /** Whether the node at this address has put into effect every change of the credentials up to this version. */
-    public CompletableFuture<Boolean> obeysCredentials(String address, Version change) {
+    /** Tells the node at this address that a credential changed at this version. Gives whether that is now in effect there. */
+    public CompletableFuture<Boolean> obeyCredentials(String address, String name, Version change) {
         return ask(
                         client.onNode(address),
                         AdminActions.OBEYS_CREDENTIALS,
-                        "\"" + change + "\"",
+                        Json.text(Records.json(Map.of("name", name, "version", change.toString()))),
                         AdminActions.Obeyed.class)
                 .thenApply(AdminActions.Obeyed::obeyed);
     }

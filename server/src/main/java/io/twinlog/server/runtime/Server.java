@@ -112,7 +112,7 @@ public final class Server implements NodeHandle, AutoCloseable {
         own(loop);
         peers.deliverTo(node.peers());
         Credentials credentials = new Credentials(security.rootHashes());
-        CredentialReader reader = settings.rootHashes() == null ? null : follow(credentials);
+        CredentialReader reader = settings.rootHashes() == null ? null : follow(credentials, clock);
         authenticator = reader == null ? Authenticator.OPEN : credentials;
         node.onAdmin(new AdminActions(
                 node, this::statusNow, loop, tableStore instanceof RocksStore tables ? tables : null, reader));
@@ -162,9 +162,9 @@ public final class Server implements NodeHandle, AutoCloseable {
                 settings.cluster(), EngineSettings.sharing(memory.sharedBytes(), memory.memoryTableBytes()));
     }
 
-    private CredentialReader follow(Credentials credentials) {
-        CredentialReader reader = new CredentialReader(node.workers().getFirst(), credentials, settings.data() == null);
-        workers.repeatOnFirst(() -> loop.execute(() -> reader.refresh(node)), CredentialReader.REFRESH_MILLIS);
+    private CredentialReader follow(Credentials credentials, Clock clock) {
+        CredentialReader reader = new CredentialReader(node, clock, credentials, settings.data() == null);
+        workers.repeatOnFirst(() -> loop.execute(reader::refresh), CredentialReader.REFRESH_MILLIS);
         return reader;
     }
 

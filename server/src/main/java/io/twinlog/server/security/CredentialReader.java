@@ -2,6 +2,7 @@ package io.twinlog.server.security;
 
 import io.twinlog.core.cluster.Seat;
 import io.twinlog.core.node.Node;
+import io.twinlog.core.port.Clock;
 import io.twinlog.core.state.CredentialChanges;
 import io.twinlog.core.state.MemoryState;
 import io.twinlog.core.worker.LocalCaller;
@@ -19,13 +20,15 @@ import io.twinlog.protocol.program.Program;
 import io.twinlog.protocol.program.Step;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Reads the table of credentials from the node's own copy, as a client inside the process. It lives on a worker's thread. A node that
- * cannot read them goes on with those that it has, unless it knows that they have changed.
+ * cannot read them goes on with those that it has, unless it knows that they have changed. One that has been away may
+ * learn of a change long after it was made, together with newer rows, and so gives that change no time at all.
  */
 public final class CredentialReader {
     /** How often to call {@link #refresh}, and so about how soon a change takes effect. */
@@ -37,13 +40,24 @@ public final class CredentialReader {
     private static final Logger LOG = LoggerFactory.getLogger(CredentialReader.class);
     private static final int TIMEOUT_MILLIS = 5_000;
 
+    /** A longer gap between two refreshes means that the process was paused. */
+    private static final long PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(2 * REFRESH_MILLIS);
+
+    /** For this long after a node is back, what it applies may be old. */
+    private static final long RETURN_NANOS = TimeUnit.MILLISECONDS.toNanos(GRACE_MILLIS);
+
+    private static final String UNREAD = "the credentials have changed, and this node cannot read them yet";
+
     /**
      * How the node stands at one moment.
      *
      * @param change see {@link CredentialChanges#latest}
+     * @param lateChanges how many changes it has learned of late
      */
-    private record Standing(Version applied, Object change, boolean follows, boolean removed) {}
+    private record Standing(Version applied, Object change, long lateChanges, boolean follows, boolean removed) {}
 
+    private final Node running;
+    private final Clock clock;
     private final Worker worker;
     private final Credentials credentials;
     private final boolean isReplica;
@@ -52,31 +66,54 @@ public final class CredentialReader {
     private long sequence;
     private int refreshesWaited;
     private boolean reading;
-    private Standing standing = new Standing(new Version(0, 0), new Object(), false, false);
-    private @Nullable Object changeBeingRead;
+    private Standing standing = new Standing(new Version(0, 0), new Object(), 0, false, false);
+    private Standing beingRead = standing;
     private @Nullable Object changeRead;
     private int unreadMillis;
     private volatile Version safeThrough = new Version(0, 0);
 
-    public CredentialReader(Worker worker, Credentials credentials, boolean isReplica) {
-        this.worker = worker;
+    // Only the loop writes these.
+    private long refreshedAt;
+    private long awayAt;
+    private long lateChanges;
+
+    public CredentialReader(Node running, Clock clock, Credentials credentials, boolean isReplica) {
+        this.running = running;
+        this.clock = clock;
+        refreshedAt = awayAt = clock.nowNanos();
+        this.worker = running.workers().getFirst();
         this.credentials = credentials;
         this.isReplica = isReplica;
         found = new CredentialRows(credentials::shared);
+        running.engine().memory().credentialChanges().listen(this::onChange);
     }
 
-    /** This node takes no token that was ended at or before this version. Any thread may ask. */
-    public Version safeThrough() {
-        return safeThrough;
+    /** Returns true once this node takes no token of that credential as it was before the version. Any thread may call it. */
+    public boolean obey(String name, Version change) {
+        return safeThrough.compareTo(change) >= 0 || credentials.withhold(name, change);
+    }
+
+    private synchronized void onChange() {
+        long now = clock.nowNanos();
+        if (now - refreshedAt > PAUSE_NANOS || now - awayAt < RETURN_NANOS) {
+            lateChanges++;
+            credentials.bar(UNREAD);
+        }
     }
 
     /** Runs on the loop. */
-    public void refresh(Node running) {
+    public void refresh() {
+        long time = clock.nowNanos();
+        if (time - refreshedAt > PAUSE_NANOS || !running.cluster().ready()) {
+            awayAt = time;
+        }
+        refreshedAt = time;
         MemoryState memory = running.engine().memory();
         List<String> seats = Seat.names(running.cluster().seats());
         Standing now = new Standing(
                 new Version(memory.epoch(), memory.committed().position()),
                 memory.credentialChanges().latest(),
+                lateChanges,
                 running.engine().isWhole(),
                 !isReplica
                         && !seats.isEmpty()
@@ -88,21 +125,19 @@ public final class CredentialReader {
         standing = now;
         if (now.change.equals(changeRead)) {
             safeThrough = now.applied;
+            credentials.onReadThrough(now.applied);
         } else if (now.follows || unreadMillis > 0) {
             unreadMillis = Math.min(unreadMillis, GRACE_MILLIS) + REFRESH_MILLIS;
         }
         if (isBarred()) {
-            credentials.bar(
-                    now.removed
-                            ? "this node has no seat in the cluster"
-                            : "the credentials have changed, and this node cannot read them");
+            credentials.bar(now.removed ? "this node has no seat in the cluster" : UNREAD);
             safeThrough = now.applied;
             // They must be read again even if nothing changes, for the case that the node gets a seat.
             changeRead = null;
         }
         if (reading ? ++refreshesWaited * REFRESH_MILLIS > TIMEOUT_MILLIS : !now.change.equals(changeRead)) {
             found = new CredentialRows(credentials::shared);
-            changeBeingRead = now.change;
+            beingRead = now;
             readPage(Map.of());
         }
     }
@@ -112,7 +147,7 @@ public final class CredentialReader {
     }
 
     private void onRead(CredentialRows rows) {
-        changeRead = changeBeingRead;
+        changeRead = beingRead.change;
         // Each change has the whole grace, or a stream of them would bar a node that keeps up.
         unreadMillis = unreadMillis > GRACE_MILLIS && !standing.change.equals(changeRead) ? unreadMillis : 0;
         if (rows.isOverfull()) {
@@ -121,9 +156,17 @@ public final class CredentialReader {
                     CredentialRows.MOST_BYTES);
         }
         if (rows.awaitConfirmation()) {
+            LOG.warn("This node takes only the root token, because {}", CredentialRows.AWAITING_CONFIRMATION);
             credentials.bar(CredentialRows.AWAITING_CONFIRMATION);
         } else if (!isBarred()) {
-            credentials.replace(rows.accepted());
+            replaceUnlessOvertaken(rows.accepted());
+        }
+        credentials.onReadThrough(beingRead.applied);
+    }
+
+    private synchronized void replaceUnlessOvertaken(List<Credential> read) {
+        if (beingRead.lateChanges == lateChanges) {
+            credentials.replace(read);
         }
     }
 

@@ -1,5 +1,6 @@
 package io.twinlog.server.security;
 
+import io.twinlog.core.state.CredentialHold;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.StoredRow;
 import io.twinlog.protocol.Value;
@@ -12,14 +13,14 @@ import java.util.stream.Stream;
 
 /**
  * Gives meaning to the rows of the table of credentials. A token that has been replaced but not yet retired has a row
- * of its own, named {@code NAME/HASH}, and has whatever rights its credential has now. Such a row with no name is the mark
- * of a restore, and no token works while there is one.
+ * of its own, named {@code NAME/HASH}, and has whatever rights its credential has now. Such a row with no name is a
+ * {@link CredentialHold}, and no token works while there is one.
  */
 public final class CredentialRows {
-    public static final char OLD_TOKEN_MARK = '/';
+    public static final char OLD_TOKEN_MARK = CredentialHold.MARK;
 
     public static final String AWAITING_CONFIRMATION =
-            "the credentials were restored from a backup, and may include some that"
+            "the credentials come from a backup or from disks that may be old, and may include some that"
                     + " were revoked since; with the root token, check them and run 'twinlog credentials confirm'";
 
     /** Every node has all credentials on its heap. Rows past this are left out, and their tokens do not work. */

@@ -3,16 +3,25 @@ package io.twinlog.server.security;
 import io.twinlog.core.port.Access;
 import io.twinlog.core.port.Authenticator;
 import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Version;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BinaryOperator;
+import java.util.function.Predicate;
 
 /**
  * A node's copy of the cluster's credentials. The root credential is not among those: it comes from each node's
  * settings, so it works while the cluster does not.
  */
 public final class Credentials implements Authenticator {
+    private static final int MOST_WITHHELD = 256;
+
     private final Map<GrantedAccess, Runnable> revocations = new HashMap<>();
+    /** For each credential that has changed unknown to this node's log, the version of that change. */
+    private final Map<String, Version> withheld = new HashMap<>();
+
     private List<String> rootHashes = List.of();
     private List<Credential> stored = List.of();
     private Map<String, Credential> byHash = Map.of();
@@ -36,6 +45,9 @@ public final class Credentials implements Authenticator {
                 throw barred.isEmpty()
                         ? ErrorCode.UNAUTHENTICATED.failure("the token is unknown, or has been revoked")
                         : ErrorCode.UNAVAILABLE.failure(barred);
+            }
+            if (withheld.containsKey(credential.name())) {
+                throw ErrorCode.UNAVAILABLE.failure("this node has yet to read a change of the credential");
             }
             GrantedAccess access = new GrantedAccess(credential, this::forget);
             revocations.put(access, onRevoked);
@@ -65,6 +77,20 @@ public final class Credentials implements Authenticator {
         update();
     }
 
+    /** Sends a credential's tokens to other nodes until {@link #onReadThrough} that version. False if too many are waiting so. */
+    synchronized boolean withhold(String name, Version change) {
+        if (name.equals(Credential.ROOT) || (withheld.size() >= MOST_WITHHELD && !withheld.containsKey(name))) {
+            return false;
+        }
+        withheld.merge(name, change, BinaryOperator.maxBy(Comparator.naturalOrder()));
+        revokeIf(credential -> credential.name().equals(name));
+        return true;
+    }
+
+    synchronized void onReadThrough(Version read) {
+        withheld.values().removeIf(change -> change.compareTo(read) <= 0);
+    }
+
     public synchronized void replaceRoot(List<String> hashes) {
         rootHashes = hashes;
         update();
@@ -81,8 +107,12 @@ public final class Credentials implements Authenticator {
             return;
         }
         byHash = next;
+        revokeIf(credential -> !credential.equals(next.get(credential.hash())));
+    }
+
+    private void revokeIf(Predicate<Credential> ended) {
         Map.copyOf(revocations).forEach((access, revoke) -> {
-            if (!access.credential().equals(next.get(access.credential().hash()))) {
+            if (ended.test(access.credential())) {
                 revoke.run();
             }
         });

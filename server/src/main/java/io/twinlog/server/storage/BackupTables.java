@@ -4,19 +4,15 @@ import io.twinlog.core.cluster.disk.RestoreMark;
 import io.twinlog.core.port.Store;
 import io.twinlog.core.port.StoreKeys;
 import io.twinlog.core.port.WriteBatch;
-import io.twinlog.core.state.CredentialChanges;
+import io.twinlog.core.state.CredentialHold;
 import io.twinlog.core.state.DiskKeys;
 import io.twinlog.core.state.StoredState;
 import io.twinlog.core.state.TableRef;
-import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.Keys;
 import io.twinlog.protocol.Redaction;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.StoredRow;
 import io.twinlog.protocol.Table;
-import io.twinlog.protocol.Value;
-import io.twinlog.protocol.Values;
-import io.twinlog.server.security.CredentialRows;
 import java.io.IOException;
 import java.nio.file.FileStore;
 import java.util.Arrays;
@@ -74,16 +70,10 @@ final class BackupTables {
 
     /** Adds the row that bars them until they are confirmed. It is the same on every seat. Returns false if there are none. */
     boolean holdCredentials() throws IOException {
-        Table table = state.schema().find(CredentialChanges.TABLE).orElse(null);
-        if (table == null) {
+        WriteBatch hold = new WriteBatch();
+        if (!CredentialHold.put(state.schema(), "restored-from-epoch-" + state.epoch(), hold)) {
             return false;
         }
-        // The backup may hold the unsettled delete of an earlier restore's row, so each has a name of its own.
-        byte[] key =
-                Keys.encode(List.of(Value.of(CredentialRows.OLD_TOKEN_MARK + "restored-from-epoch-" + state.epoch())));
-        byte[] value =
-                new ByteSink().writeVarLong(0).toByteArrayWith(Values.encode(List.of(Value.of(""), Value.of(""))));
-        WriteBatch hold = new WriteBatch().put(DiskKeys.row(table.id(), key), value);
         // Release 0.4 restores the same backup without that row, and such folders must not found one cluster with
         // these.
         byte[] header = RestoreMark.headerKey();

@@ -1,0 +1,167 @@
+package io.twinlog.tools;
+
+import static io.twinlog.client.Columns.with;
+import static io.twinlog.simulation.world.Time.MILLISECOND;
+import static io.twinlog.simulation.world.Time.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinlog.bugs.KnownBug;
+import io.twinlog.client.Steps;
+import io.twinlog.client.Twinlog;
+import io.twinlog.protocol.Failure;
+import io.twinlog.protocol.Version;
+import io.twinlog.server.security.Credential;
+import io.twinlog.server.security.CredentialReader;
+import io.twinlog.server.security.Credentials;
+import io.twinlog.server.security.Tokens;
+import io.twinlog.simulation.OldCopies;
+import io.twinlog.simulation.SimulatedCluster;
+import io.twinlog.simulation.SimulatedNode;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The server's reader of credentials on simulated nodes, which can be cut off and put back. A token is its credential's name. */
+class RevokedTokensTest {
+    private static final String TABLE = Credential.TABLE.name();
+
+    private final Map<SimulatedNode, Credentials> credentials = new HashMap<>();
+    private SimulatedCluster cluster;
+    private List<SimulatedNode> seats;
+    private SimulatedNode replica;
+    private Twinlog db;
+
+    @BeforeEach
+    void start() {
+        cluster = SimulatedCluster.start(1, 3);
+        seats = List.copyOf(cluster.nodes());
+        replica = cluster.addReplica();
+        replica.start();
+        cluster.nodes().forEach(this::followCredentials);
+        db = cluster.connect();
+        cluster.await(db.tables().createAsync(Credential.TABLE));
+        Steps steps = new Steps();
+        for (String name : List.of("leaked", "good")) {
+            steps.put(TABLE, with("name", name).and("hash", Tokens.hash(name)).and("rights", "read:*"));
+        }
+        cluster.await(db.runAsync(steps));
+        cluster.runFor(5 * SECOND);
+        assertThat(cluster.nodes()).allMatch(node -> takes(node, "leaked"));
+    }
+
+    @AfterEach
+    void stop() {
+        cluster.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a cut-off seat", "a paused seat", "a cut-off replica", "a paused replica"})
+    void aNodeThatReturnsRefusesTheTokenBeforeItHasAnyLaterRow(String who) {
+        SimulatedNode away = who.endsWith("replica") ? replica : follower();
+        if (who.contains("paused")) {
+            away.pause();
+        } else {
+            cluster.isolate(List.of(away));
+        }
+        cluster.runFor(2 * SECOND);
+        Version revoked = delete("leaked");
+        cluster.heal();
+        away.resume();
+
+        cluster.await(
+                "it has the revocation",
+                () -> away.node().engine().status().applied().compareTo(revoked) >= 0);
+        assertThat(takes(away, "leaked")).isFalse();
+        cluster.await("it takes other tokens again", () -> takes(away, "good"));
+        assertThat(takes(away, "leaked")).isFalse();
+    }
+
+    @Test
+    void aChangeClosesNoOtherConnectionsOnNodesThatKeepUp() {
+        List<SimulatedNode> closed = new ArrayList<>();
+        credentials.forEach((node, known) -> known.admit("good", () -> closed.add(node)));
+        delete("leaked");
+        cluster.runFor(SECOND);
+        assertThat(cluster.nodes()).noneMatch(node -> takes(node, "leaked"));
+        assertThat(closed).isEmpty();
+    }
+
+    @Test
+    @KnownBug(journal = "x2-revoke-succeeds-past-a-cut-off-node", failsWith = "a cut-off replica takes the token")
+    void aReplicaThatIsCutOffRefusesTheToken() {
+        cluster.isolate(List.of(replica));
+        delete("leaked");
+        cluster.runFor(60 * SECOND);
+        assertThat(takes(replica, "leaked"))
+                .as("a cut-off replica takes the token")
+                .isFalse();
+    }
+
+    @Test
+    void foldersThatArePutBackReviveNoTokenUnconfirmed() {
+        List<Runnable> snapshots = seats.stream().map(OldCopies::take).toList();
+        delete("leaked");
+        cluster.runFor(SECOND);
+        seats.forEach(SimulatedNode::kill);
+        snapshots.forEach(Runnable::run);
+        seats.getLast().tableDisk().setSlowness(SECOND / 2);
+        for (SimulatedNode seat : seats) {
+            OldCopies.flag(seat, true);
+            seat.start();
+            followCredentials(seat);
+        }
+
+        boolean revived = cluster.world()
+                .runUntil(() -> cluster.nodes().stream().anyMatch(node -> takes(node, "leaked")), 20 * SECOND);
+        assertThat(revived).isFalse();
+        delete("leaked");
+        delete("/era-" + cluster.awaitLeader().node().cluster().status().epoch());
+        cluster.await("tokens work again", () -> cluster.nodes().stream().allMatch(node -> takes(node, "good")));
+    }
+
+    private SimulatedNode follower() {
+        return seats.stream()
+                .filter(seat -> seat != cluster.awaitLeader())
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private Version delete(String name) {
+        Steps steps = new Steps();
+        steps.delete(TABLE, with("name", name));
+        return cluster.await(db.runAsync(steps)).version();
+    }
+
+    private boolean takes(SimulatedNode node, String token) {
+        try {
+            Objects.requireNonNull(credentials.get(node)).admit(token, () -> {}).close();
+            return true;
+        } catch (Failure refused) {
+            return false;
+        }
+    }
+
+    private void followCredentials(SimulatedNode node) {
+        SimulatedNode.Life life = node.life();
+        Credentials known = new Credentials(List.of());
+        credentials.put(node, known);
+        keepRefreshing(life, new CredentialReader(life.node(), life.task(), known, node.isReplica()));
+    }
+
+    private void keepRefreshing(SimulatedNode.Life life, CredentialReader reader) {
+        cluster.world()
+                .after(
+                        CredentialReader.REFRESH_MILLIS * MILLISECOND,
+                        () -> life.task().deliver(() -> {
+                            reader.refresh();
+                            keepRefreshing(life, reader);
+                        }));
+    }
+}
