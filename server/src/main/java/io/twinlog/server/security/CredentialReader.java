@@ -147,9 +147,10 @@ public final class CredentialReader {
     }
 
     private void onRead(CredentialRows rows) {
-        changeRead = beingRead.change;
         // Each change has the whole grace, or a stream of them would bar a node that keeps up.
-        unreadMillis = unreadMillis > GRACE_MILLIS && !standing.change.equals(changeRead) ? unreadMillis : 0;
+        unreadMillis = unreadMillis > GRACE_MILLIS && !standing.change.equals(beingRead.change) ? unreadMillis : 0;
+        // What a barred node reads takes no effect, so it must be read again.
+        changeRead = isBarred() ? null : beingRead.change;
         if (rows.isOverfull()) {
             LOG.error(
                     "The credentials are past their limit of {} bytes, so the last by name do not work",

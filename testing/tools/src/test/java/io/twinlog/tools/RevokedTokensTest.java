@@ -126,6 +126,20 @@ class RevokedTokensTest {
         cluster.await("tokens work again", () -> cluster.nodes().stream().allMatch(node -> takes(node, "good")));
     }
 
+    @Test
+    void aNodeTakesTokensOnceItGetsASeat() {
+        SimulatedNode joiner = cluster.addJoiner(seats);
+        joiner.start();
+        followCredentials(joiner);
+        cluster.runFor(5 * SECOND);
+        List<SimulatedNode> grown = cluster.nodesExcept(List.of(replica));
+        assertThat(cluster.await(cluster.changeSeats(cluster.awaitLeader(), grown))
+                        .done())
+                .isTrue();
+        cluster.runFor(2 * SECOND);
+        assertThat(takes(joiner, "good")).isTrue();
+    }
+
     private SimulatedNode follower() {
         return seats.stream()
                 .filter(seat -> seat != cluster.awaitLeader())
