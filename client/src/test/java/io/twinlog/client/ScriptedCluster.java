@@ -99,10 +99,15 @@ final class ScriptedCluster implements Driver {
         long end = now + millis * MS;
         while (!events.isEmpty() && events.element().at <= end) {
             Event event = events.remove();
-            now = event.at;
+            now = Math.max(now, event.at);
             event.task.run();
         }
-        now = end;
+        now = Math.max(now, end);
+    }
+
+    /** Keeps the client's thread busy. */
+    void spend(long nanos) {
+        now += nanos;
     }
 
     /** Lets time pass until a node has a call. */

@@ -22,6 +22,8 @@ public final class OpenTransactions {
     /** More than for single calls, because a transaction that ends too late has wasted all its trips. */
     private static final int PARTS_OF_TIMEOUT = 10;
 
+    private static final int FEW_TRIPS = 16;
+
     /** Callers may retry at once, so refusals could otherwise keep the event thread from the transactions that have begun. */
     private static final int REFUSALS_PER_PASS = 256;
 
@@ -63,6 +65,7 @@ public final class OpenTransactions {
 
     private final AtomicInteger trips = new AtomicInteger();
     private final AtomicInteger count = new AtomicInteger();
+    private volatile long lastTripEndedAt;
     private long earliestDeadline = Timing.NEVER;
     private boolean willAdvance;
     private boolean closed;
@@ -86,7 +89,9 @@ public final class OpenTransactions {
 
     /** Call this on the event thread. */
     public void onTripEnded(Ticket ticket) {
-        ticket.tripNanos += timing.now();
+        long now = timing.now();
+        ticket.tripNanos += now;
+        lastTripEndedAt = now;
         trips.decrementAndGet();
     }
 
@@ -119,6 +124,8 @@ public final class OpenTransactions {
     public void leave(Ticket ticket, boolean answered) {
         long now = timing.now();
         ticket.sentAt = now - ticket.tripNanos;
+        // Its later trips have queued behind those of transactions that began after it.
+        ticket.sentAlone &= trips.get() < FEW_TRIPS;
         count.decrementAndGet();
         synchronized (this) {
             open.remove(ticket);
@@ -146,6 +153,8 @@ public final class OpenTransactions {
         List<Ticket> begun = new ArrayList<>();
         synchronized (this) {
             willAdvance = false;
+            // Long transactions are not stuck while their trips are answered, though none of them ends.
+            window.onProgress(lastTripEndedAt);
             if (window.isStuck(now)) {
                 window.passStuck(now);
             }

@@ -59,6 +59,10 @@ final class Window {
         return now >= stuckAt;
     }
 
+    void onProgress(long at) {
+        stuckAt = Math.max(stuckAt, at + LEAST_PATIENCE);
+    }
+
     /** Makes room for one more window of calls beside those that are stuck. */
     void passStuck(long now) {
         taken = sent;

@@ -1,0 +1,75 @@
+package io.twinlog.client;
+
+import static io.twinlog.client.ScriptedCluster.MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinlog.bugs.KnownBug;
+import io.twinlog.protocol.wire.Wire;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Far more callers of {@code transact} than the cluster can serve in time. */
+class CrowdTest extends ScriptedTest {
+    private static final int READS = 300;
+    private static final int CALLS_PER_MS = 10;
+
+    private Twinlog db;
+    private int commits;
+    private long lastEndMs;
+
+    @BeforeEach
+    void connect() {
+        cluster.version = Wire.CHECKS_VERSION;
+        db = cluster.connect().withTimeout(Duration.ofSeconds(10));
+        var first = db.transactAsync(tx -> read(tx, 1));
+        cluster.nextCall().done(1);
+        cluster.outcome(first);
+    }
+
+    private static CompletableFuture<Boolean> read(Transaction tx, int rows) {
+        return rows == 0
+                ? CompletableFuture.completedFuture(true)
+                : tx.getAsync("memory", KEY).thenCompose(row -> read(tx, rows - 1));
+    }
+
+    private void transactAgainAndAgain() {
+        var unused = db.transactAsync(tx -> read(tx, READS).thenApply(all -> tx.put("disk", KEY)))
+                .whenComplete((committed, error) -> {
+                    commits += error == null ? 1 : 0;
+                    cluster.execute(this::transactAgainAndAgain);
+                });
+    }
+
+    @Test
+    void longTransactionsCommitAtNearlyTheRateThatTheClusterCanServe() {
+        int millis = 15_000;
+        for (int caller = 0; caller < 1000; caller++) {
+            transactAgainAndAgain();
+        }
+        for (int elapsed = 0; elapsed < millis; elapsed++) {
+            for (int served = 0; served < CALLS_PER_MS && !cluster.calls.isEmpty(); served++) {
+                cluster.calls.remove().done(1);
+            }
+            cluster.pass(1);
+        }
+        assertThat(commits).isGreaterThan(millis * CALLS_PER_MS / READS * 8 / 10);
+    }
+
+    /** The time that each refusal takes stands for a process whose processors are saturated. */
+    @Test
+    @KnownBug(journal = "f7-a-storm-of-transactions-ends-late", failsWith = "the last call's end")
+    void aStormOfTransactionsEndsByItsDeadline() {
+        long startMs = cluster.millis();
+        Twinlog hasty = db.withTimeout(Duration.ofMillis(300));
+        for (int caller = 0; caller < 5000; caller++) {
+            var unused = hasty.transactAsync(tx -> read(tx, 3)).whenComplete((committed, error) -> {
+                cluster.spend(MS / 20);
+                lastEndMs = cluster.millis() - startMs;
+            });
+        }
+        cluster.pass(2000);
+        assertThat(lastEndMs).isPositive().as("the last call's end, in ms").isLessThan(400);
+    }
+}
