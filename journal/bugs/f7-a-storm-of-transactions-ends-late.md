@@ -14,4 +14,4 @@
 | A blocked caller ends its own wait at the deadline | 1,223 and 628 | 9.9 s |
 | Refusals are not rationed | 0 and 58 | 6.7 s |
 
-**Test.** None, since it shows only when the client's processors are saturated.
+**Test.** `CrowdTest.aStormOfTransactionsEndsByItsDeadline`, which is expected to fail. Each refusal there takes 50 µs of a scripted clock, in place of saturated processors.

@@ -8,6 +8,15 @@
 
 **Fix.** None yet. Another thread cannot end a call, because only its event thread knows whether it has been sent. With 1,200 clients on four cores and nine listeners that closed or ignored every connection, calls ended at most 0.4 s late, so dialling alone does not explain it. The clients of a process could share one search.
 
+It was tried again with 1,200 clients, 6,000 calls a second with timeouts of 500 ms, and five real nodes that were paused for 2 s. No call ended a second late.
+In the worst run the event threads spent most of their busy time in sockets' writes, reads and connects, and about a tenth in decoding schemas.
+
+| tables | the client's cores | the latest call, past its deadline |
+| --- | --- | --- |
+| 2 | 8, shared with the nodes | 84 ms |
+| 102 | the same | 181 ms |
+| 502 | 2 of those | 737 ms |
+
 **Test.** `SharedThreadTest`, which is expected to fail.
 
 **Cost.** Nothing yet.

@@ -6,4 +6,17 @@
 - **Fix:** Such an attempt waits for one of the client's `LongTurns` before its first lock, and the wait fills the window. The number of turns falls with each refusal, and creeps up again. A transaction that was refused after it had grown long under locks waits for a turn in its next attempt.
 - **Test:** `LongTransactionsTest`. On processes, on eight busy cores, 1,000 threads then committed 102 times a second, and 100 threads 288 times.
 - **Cost:** At first only 48 long transactions of a client hold locks at a time.
-- **Not solved, or tried in vain:** That one run is short of the aim of half the rate of 100 threads. Why is not known, and it was not repeated on an idle machine. No test shows what is left, since the simulator's work takes no time.
+
+That run was short of the aim of half the rate of 100 threads. A scripted cluster that serves a fixed number of calls a millisecond showed two more causes:
+
+- The window took long transactions for stuck, since none of them ended for 250 ms. So it let all the others in, and they ran out of time together. An answered trip now counts as progress.
+- It took the time of a transaction that began first for that of one with no queue, though its later trips had queued. So it aimed at seconds. That time now counts only if few trips are out when the transaction ends.
+
+| commits a second, by calls served a millisecond | 10 | 30 |
+| --- | --- | --- |
+| 100 callers | 33 | 99 |
+| 1,000 callers, before | 0 | 5 |
+| With the first change | 24 | 51 |
+| With both | 32 | 99 |
+
+`CrowdTest.longTransactionsCommitAtNearlyTheRateThatTheClusterCanServe` shows it. A client still begins with 256 transactions at once, which all time out if the cluster cannot serve their reads in one timeout.
