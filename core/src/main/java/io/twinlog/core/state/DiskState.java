@@ -233,6 +233,14 @@ public final class DiskState implements DiskMachine {
         writeHead(effects);
     }
 
+    /** Takes a row of the outbox that was not loaded, and settles it as a reset would. No earlier one may be left. */
+    void settleStored(StoredRow row, WriteBatch effects) {
+        long index = new ByteSource(row.key(), 2, Long.BYTES).readLong();
+        enqueue(index, (DiskCommand.Commit) DiskCommand.decode(row.value()));
+        reset(index, epoch, effects);
+        written(index);
+    }
+
     @Override
     public void beginEra(long index, long number, WriteBatch effects) {
         Schema before = schema.get();

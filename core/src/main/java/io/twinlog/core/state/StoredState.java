@@ -1,20 +1,23 @@
 package io.twinlog.core.state;
 
 import io.twinlog.core.port.StoreKeys;
+import io.twinlog.core.port.WriteBatch;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.StoredRow;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The epoch and the schema in a table store that no node is using, such as a backup's. */
 public final class StoredState {
     private final List<StoredRow> rows = new ArrayList<>();
     private final List<SchemaChange> unsettled = new ArrayList<>();
+    private @Nullable DiskState settling;
 
     /** Takes each row under {@link StoreKeys#ENGINE}, in order, and keeps little of them. */
     public void add(StoredRow row) {
-        int kind = new ByteSource(row.key(), 1, row.key().length - 1).readByte();
+        int kind = kindOf(row);
         if (kind == DiskKeys.HEAD || kind == DiskKeys.SCHEMA || kind == DiskKeys.TABLE) {
             rows.add(row);
         } else if (kind == DiskKeys.OUTBOX
@@ -22,6 +25,23 @@ public final class StoredState {
                 && commit.schemaChange() != null) {
             unsettled.add(commit.schemaChange());
         }
+    }
+
+    /**
+     * Takes the same rows a second time, and removes those that quote tables' rows in passing. A commit that waits is
+     * settled, as a restore would do. A result that waits is dropped, since no client follows a backup to its new cluster.
+     */
+    public void finish(StoredRow row, WriteBatch effects) {
+        if (kindOf(row) == DiskKeys.OUTBOX) {
+            settling = settling != null ? settling : loaded();
+            settling.settleStored(row, effects);
+        } else if (kindOf(row) == DiskKeys.OUTCOME) {
+            effects.delete(row.key());
+        }
+    }
+
+    private static int kindOf(StoredRow row) {
+        return new ByteSource(row.key(), 1, row.key().length - 1).readByte();
     }
 
     public long epoch() {

@@ -41,6 +41,9 @@ public final class BackupSource implements AdminHandler {
     private @Nullable Backup backup;
     private @Nullable CompletionStage<String> watchedInterruption;
 
+    /** The backup that the store is working for. That work cannot be broken off, so a later backup waits for its end. */
+    private @Nullable Backup inStore;
+
     /** One backup, from its request until its connection closes or the store fails. */
     private static final class Backup {
         final ClientConnection owner;
@@ -110,12 +113,28 @@ public final class BackupSource implements AdminHandler {
         join(begun, sequence);
         backup = begun;
         endWhenTheStoreFails();
+        if (inStore == null) {
+            verify(begun);
+        }
+    }
+
+    /** It takes long, and the tables may be replaced by older ones meanwhile, so the index is checked again after it. */
+    private void verify(Backup begun) {
         ifStillPossible(
                 begun,
-                index,
-                // Verifying takes long, and the tables may be replaced by older ones meanwhile, so the index is checked
-                // again.
-                () -> tables.verify(() -> ifStillPossible(begun, index, () -> checkpoint(begun))));
+                () -> tables.verify(() -> {
+                    onStoreDone(begun);
+                    ifStillPossible(begun, () -> checkpoint(begun));
+                }));
+    }
+
+    private void onStoreDone(Backup served) {
+        if (served.equals(inStore)) {
+            inStore = null;
+            if (backup != null && !backup.equals(served)) {
+                verify(backup);
+            }
+        }
     }
 
     /** Large tables can take longer than a call may wait, so a caller that asks again goes on waiting for the same work. */
@@ -130,6 +149,7 @@ public final class BackupSource implements AdminHandler {
 
     private void checkpoint(Backup begun) {
         tables.checkpointForBackup(made -> lend(made, begun), why -> {
+            onStoreDone(begun);
             if (begun.equals(backup)) {
                 end("has damaged tables: " + why);
             }
@@ -142,23 +162,28 @@ public final class BackupSource implements AdminHandler {
         if (!interruption.equals(watchedInterruption)
                 || interruption.toCompletableFuture().isDone()) {
             watchedInterruption = interruption;
-            var _ = interruption.thenAccept(why -> end("cannot use its tables: " + why));
+            var _ = interruption.thenAccept(why -> {
+                inStore = null;
+                end("cannot use its tables: " + why);
+            });
         }
     }
 
-    private void ifStillPossible(Backup begun, long index, Runnable next) {
+    private void ifStillPossible(Backup begun, Runnable storeWork) {
         if (!begun.equals(backup)) {
             return;
         }
         ClusterStatus now = status.get();
-        if (now.ready() && now.disk().appliedIndex() >= index) {
-            next.run();
+        if (now.ready() && now.disk().appliedIndex() >= begun.index) {
+            inStore = begun;
+            storeWork.run();
         } else {
             end("has not caught up");
         }
     }
 
     private void lend(Store.Checkpoint made, Backup begun) {
+        onStoreDone(begun);
         if (begun.equals(backup)) {
             begun.checkpoint = made;
             answer(begun, begun.begunBy, Long.toString(made.totalBytes()));

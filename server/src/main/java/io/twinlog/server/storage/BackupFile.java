@@ -17,6 +17,9 @@ import java.util.function.LongConsumer;
  * part carries a checksum, its number and the count of all, so nothing can be changed, moved or cut off unseen.
  */
 public final class BackupFile {
+    /** An empty file in a checkpoint that may still hold dropped values. */
+    static final String UNREDACTED = "UNREDACTED";
+
     private static final int MAX_PART_BYTES = 2 * CheckpointPart.CONTENT_BYTES;
 
     /** Gives the parts by number, and then an empty one. */
@@ -36,16 +39,8 @@ public final class BackupFile {
         Path draft = Files.createTempFile(file.resolveSibling(""), file.getFileName() + ".", ".partial");
         draft.toFile().deleteOnExit();
         try {
-            try (DataOutputStream out = new DataOutputStream(Files.newOutputStream(draft))) {
-                out.writeBytes(firstLine(level));
-                PartSequence sequence = new PartSequence();
-                int number = 0;
-                for (byte[] part = source.part(number); part.length > 0; part = source.part(++number)) {
-                    sequence.next(part);
-                    out.writeInt(part.length);
-                    out.write(part);
-                }
-                sequence.checkWhole();
+            if (writeParts(draft, level, source)) {
+                redact(draft, level);
             }
             Folders.sync(draft);
             if (Folders.exists(file)) {
@@ -54,6 +49,39 @@ public final class BackupFile {
             Folders.rename(draft, file);
         } finally {
             Files.deleteIfExists(draft);
+        }
+    }
+
+    /** Returns whether one of them is {@link #UNREDACTED}. */
+    private static boolean writeParts(Path draft, int level, Source source) throws IOException {
+        boolean unredacted = false;
+        try (DataOutputStream out = new DataOutputStream(Files.newOutputStream(draft))) {
+            out.writeBytes(firstLine(level));
+            PartSequence sequence = new PartSequence();
+            int number = 0;
+            for (byte[] part = source.part(number); part.length > 0; part = source.part(++number)) {
+                unredacted |= sequence.next(part).file().equals(UNREDACTED);
+                out.writeInt(part.length);
+                out.write(part);
+            }
+            sequence.checkWhole();
+        }
+        return unredacted;
+    }
+
+    /** Does beside the draft what the node had no room for. */
+    private static void redact(Path draft, int level) throws IOException {
+        Path work = Files.createTempDirectory(draft.resolveSibling(""), draft.getFileName() + ".");
+        try {
+            StoreFolder folder = new StoreFolder(work, StoreKind.TABLES, 0);
+            CheckpointWriter files = new CheckpointWriter(folder.newScratch());
+            read(draft, files, _ -> {});
+            Path checkpoint = files.finish();
+            Files.write(draft, new byte[0]);
+            Files.delete(checkpoint.resolve(UNREDACTED));
+            writeParts(draft, level, new CheckpointReader(folder.withoutDroppedRows(checkpoint, Long.MAX_VALUE))::read);
+        } finally {
+            Folders.delete(work);
         }
     }
 

@@ -14,17 +14,21 @@ import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.StoredRow;
 import io.twinlog.protocol.Table;
 import java.io.IOException;
-import java.nio.file.FileStore;
 import java.util.Arrays;
 import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Changes rows in a copy of the table store that is on its way into a backup, or out of one. */
 final class BackupTables {
-    private static final Logger LOG = LoggerFactory.getLogger(BackupTables.class);
+    private static final byte[] STATE_START = {StoreKeys.ENGINE};
+    private static final byte[] STATE_END = {StoreKeys.ENGINE + 1};
     private static final int PAGE_ROWS = 10_000;
     private static final int PAGE_BYTES = 1 << 20;
+
+    /** A table is merged piece by piece, so that its old files go as the new ones come. */
+    private static final long MERGE_BYTES = 256 << 20;
+
+    /** The newest files span all keys, so any merge writes them anew. */
+    private static final long UPPER_LEVELS_BYTES = 1 << 30;
 
     private interface PageReader {
         void read(List<StoredRow> rows) throws IOException;
@@ -32,40 +36,69 @@ final class BackupTables {
 
     private final Database copy;
     private final StoredState state = new StoredState();
+    private byte[] mergedThrough = {};
+    private long unmergedBytes;
 
     BackupTables(Database copy) throws IOException {
         this.copy = copy;
-        forEachPage(new byte[] {StoreKeys.ENGINE}, new byte[] {StoreKeys.ENGINE + 1}, rows -> rows.forEach(state::add));
+        forEachPage(STATE_START, STATE_END, rows -> rows.forEach(state::add));
+    }
+
+    /** The most disk that {@link #redact} takes while the files that it replaces stay, as those of a running store do. */
+    long roomToRedact() {
+        long rewritten = copy.fileBytesBetween(STATE_START, STATE_END);
+        for (Table table : toRedact(state.schema())) {
+            rewritten += copy.fileBytesBetween(DiskKeys.tableStart(table.id()), DiskKeys.tableStart(table.id() + 1));
+        }
+        long all = copy.fileBytesBetween(new byte[0], new byte[] {(byte) 0xFF});
+        return 3 * rewritten + Math.min(2 * all, UPPER_LEVELS_BYTES);
     }
 
     /** Leaves nothing in the files that {@link Redaction} would take out, nor any older form of such a row. */
-    void redact(FileStore disk) throws IOException {
+    void redact() throws IOException {
+        forEachPage(STATE_START, STATE_END, rows -> {
+            WriteBatch changed = new WriteBatch();
+            rows.forEach(row -> state.finish(row, changed));
+            copy.write(List.of(changed), false);
+        });
+        copy.merge(STATE_START, STATE_END);
         Schema schema = state.schema();
-        for (Table table : schema.tables()) {
-            byte[] from = DiskKeys.tableStart(table.id());
-            byte[] to = DiskKeys.tableStart(table.id() + 1);
-            if (!TableRef.of(table).onDisk() || !Redaction.isNeededFor(table)) {
-                continue;
-            }
-            // The node's own disk must not fill up, and it is worse to have no backup than one with dropped values.
-            if (disk.getUsableSpace() < 3 * copy.fileBytesBetween(from, to)) {
-                LOG.warn(
-                        "The backup keeps the dropped values in table {}, since the disk lacks room to write it anew",
-                        table.name());
-                continue;
-            }
-            forEachPage(from, to, rows -> {
-                WriteBatch changed = new WriteBatch();
-                for (StoredRow row : rows) {
-                    byte[] value = Redaction.apply(table, row.value(), schema, _ -> true);
-                    if (!Arrays.equals(value, row.value())) {
-                        changed.put(row.key(), value);
-                    }
-                }
-                copy.write(List.of(changed), false);
-            });
-            copy.merge(from, to);
+        for (Table table : toRedact(schema)) {
+            redact(table, schema);
         }
+        copy.reclaim();
+    }
+
+    private static List<Table> toRedact(Schema schema) {
+        return schema.tables().stream()
+                .filter(table -> TableRef.of(table).onDisk() && Redaction.isNeededFor(table))
+                .toList();
+    }
+
+    private void redact(Table table, Schema schema) throws IOException {
+        byte[] to = DiskKeys.tableStart(table.id() + 1);
+        mergedThrough = DiskKeys.tableStart(table.id());
+        forEachPage(mergedThrough, to, rows -> {
+            WriteBatch changed = new WriteBatch();
+            for (StoredRow row : rows) {
+                byte[] value = Redaction.apply(table, row.value(), schema, _ -> true);
+                if (!Arrays.equals(value, row.value())) {
+                    changed.put(row.key(), value);
+                }
+            }
+            copy.write(List.of(changed), false);
+            unmergedBytes += changed.bytes();
+            if (unmergedBytes >= MERGE_BYTES) {
+                mergeThrough(rows.getLast().key());
+            }
+        });
+        mergeThrough(to);
+    }
+
+    private void mergeThrough(byte[] key) throws IOException {
+        copy.merge(mergedThrough, key);
+        mergedThrough = key;
+        unmergedBytes = 0;
     }
 
     /** Adds the row that bars them until they are confirmed. It is the same on every seat. Returns false if there are none. */

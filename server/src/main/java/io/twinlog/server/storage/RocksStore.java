@@ -5,6 +5,7 @@ import io.twinlog.core.port.Store;
 import io.twinlog.core.port.TallyStore;
 import io.twinlog.core.port.WriteBatch;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -267,7 +268,8 @@ public final class RocksStore implements Store, AutoCloseable {
                         damaged.accept(String.valueOf(damage.getMessage()));
                     };
                 }
-                Path files = folder.withoutDroppedRows(made);
+                Path files =
+                        folder.withoutDroppedRows(made, Files.getFileStore(made).getUsableSpace());
                 Checkpoint checkpoint = new FrozenFiles(files, new CheckpointReader(files), stretch);
                 return () -> done.accept(checkpoint);
             });

@@ -166,14 +166,24 @@ final class StoreFolder {
         replaceWith(copy);
     }
 
-    /** Replaces a checkpoint with one that holds nothing of dropped tables and columns. No snapshot of the store can keep them here. */
-    Path withoutDroppedRows(Path checkpoint) throws IOException {
+    /**
+     * Replaces a checkpoint with one that holds nothing of dropped tables and columns. No snapshot of the store can keep them
+     * here. If that takes more room than is given, the checkpoint is only marked, and {@link BackupFile} does the work.
+     */
+    Path withoutDroppedRows(Path checkpoint, long room) throws IOException {
+        try (Database copy = openCopy(checkpoint)) {
+            if (kind == StoreKind.TABLES && new BackupTables(copy).roomToRedact() > room) {
+                LOG.warn(
+                        "This disk lacks the room to take dropped values out of a backup, so that is left to the command");
+                Files.createFile(checkpoint.resolve(BackupFile.UNREDACTED));
+                return checkpoint;
+            }
+        }
         Path cleared = newScratch();
         try (Database copy = Database.open(checkpoint, kind, COPY_BYTES)) {
             if (kind == StoreKind.TABLES) {
-                new BackupTables(copy).redact(Files.getFileStore(checkpoint));
+                new BackupTables(copy).redact();
             }
-            copy.reclaim();
             copy.write(List.of(), true);
         }
         // The list of files names the first and last key of all that it has ever had, until the database is opened

@@ -27,6 +27,7 @@ class BackupSourceTest implements ClientConnection {
     private final List<Reply> replies = new ArrayList<>();
     private long applied = 10;
     private boolean ready = true;
+    private int storeSteps;
 
     @Test
     void tablesThatWentBackWhileTheyWereCheckedGiveNoBackup(@TempDir Path data)
@@ -73,6 +74,21 @@ class BackupSourceTest implements ClientConnection {
         }
     }
 
+    @Test
+    void backupsThatAreBrokenOffDoNotEachReadTheTables(@TempDir Path data) throws IOException, InterruptedException {
+        int brokenOff = 30;
+        try (RocksStore tables = new RocksStore(data, StoreKind.TABLES, 16 << 20, loop::add, (_, _, _) -> {})) {
+            BackupSource source = new BackupSource(tables, this::status);
+            for (int sequence = 1; sequence <= brokenOff; sequence++) {
+                source.handle(this, sequence, new Command.Admin(BackupSource.BEGIN, "10"));
+                source.onClosed(this);
+            }
+            source.handle(this, brokenOff + 1, new Command.Admin(BackupSource.BEGIN, "10"));
+            assertThat(nextReply()).isInstanceOf(Reply.Done.class);
+            assertThat(storeSteps).isLessThan(brokenOff);
+        }
+    }
+
     /** The loop is not run, so the store never calls back. */
     @Test
     void aBackupEndsOnceItsNodeHasLongBeenUnready(@TempDir Path data) throws IOException {
@@ -95,6 +111,7 @@ class BackupSourceTest implements ClientConnection {
     private Reply nextReply() throws InterruptedException {
         while (replies.isEmpty()) {
             loop.take().run();
+            storeSteps++;
         }
         return replies.removeFirst();
     }

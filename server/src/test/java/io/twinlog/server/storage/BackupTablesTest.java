@@ -1,0 +1,111 @@
+package io.twinlog.server.storage;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinlog.client.TableBuilder;
+import io.twinlog.core.port.FeatureLevel;
+import io.twinlog.core.port.WriteBatch;
+import io.twinlog.core.state.CallId;
+import io.twinlog.core.state.DiskCommand;
+import io.twinlog.core.state.DiskKeys;
+import io.twinlog.core.state.DiskState;
+import io.twinlog.core.state.SchemaChange;
+import io.twinlog.core.state.TableRef;
+import io.twinlog.core.state.Writes;
+import io.twinlog.protocol.ByteSink;
+import io.twinlog.protocol.ColumnType;
+import io.twinlog.protocol.Keys;
+import io.twinlog.protocol.Schema;
+import io.twinlog.protocol.SchemaEdit;
+import io.twinlog.protocol.StoredRow;
+import io.twinlog.protocol.Table;
+import io.twinlog.protocol.TableChange;
+import io.twinlog.protocol.Value;
+import io.twinlog.protocol.Values;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A column is dropped while its values are in a row, in a result that waits for its client, and in a commit that is not settled. */
+class BackupTablesTest {
+    private static final long MEMORY_BYTES = 16 << 20;
+
+    // These do not compress, so they would be in the file as they are.
+    private static final String IN_A_ROW = "q8Zr2LxV0mKe";
+    private static final String IN_A_RESULT = "Tn5wB7cYd3Hs";
+    private static final String UNSETTLED = "g1PfU9jOa6Ni";
+
+    private final Table users = new Table(
+            Schema.FIRST_TABLE_ID,
+            TableBuilder.diskTable("users")
+                    .key("k", ColumnType.STRING)
+                    .column("secret", ColumnType.STRING)
+                    .build(),
+            List.of());
+    private final DiskState state = new DiskState();
+    private final WriteBatch effects = new WriteBatch();
+
+    @ParameterizedTest
+    @ValueSource(longs = {Long.MAX_VALUE, 0})
+    void aBackupHasAllRowsAndNoDroppedValueWhateverRoomItsNodeHas(long room, @TempDir Path data) throws IOException {
+        Schema created = new Schema(1, users.id() + 1, List.of(users));
+        Schema changed = new Schema(
+                2, users.id() + 1, List.of(TableChange.NONE.drop("secret").applyTo(users)));
+        state.load(List.of());
+        apply(new DiskCommand.Register(1));
+        changeSchema(Schema.EMPTY, created);
+        put("settled", IN_A_ROW, IN_A_RESULT);
+        apply(new DiskCommand.Settle(1, List.of(1L, 2L), List.of(), List.of()));
+        put("unsettled", UNSETTLED, "");
+        changeSchema(created, changed);
+
+        StoreFolder folder = new StoreFolder(data.resolve("node"), StoreKind.TABLES, MEMORY_BYTES);
+        folder.clean();
+        Path checkpoint = folder.newScratch();
+        try (Database tables = folder.open()) {
+            tables.write(List.of(effects), true);
+            tables.checkpoint(checkpoint);
+        }
+        Path backup = Files.createDirectory(data.resolve("backups")).resolve("backup");
+        BackupFile.write(
+                backup, FeatureLevel.HIGHEST, new CheckpointReader(folder.withoutDroppedRows(checkpoint, room))::read);
+
+        String content = Files.readString(backup, ISO_8859_1);
+        assertThat(List.of(IN_A_ROW, IN_A_RESULT, UNSETTLED)).noneMatch(content::contains);
+        assertThat(Folders.list(backup.getParent())).containsExactly(backup);
+        Restore.fromBackup(backup, data.resolve("restored"), _ -> {});
+        try (Database restored = new StoreFolder(data.resolve("restored"), StoreKind.TABLES, MEMORY_BYTES).open()) {
+            assertThat(restored.scan(DiskKeys.tableStart(users.id()), DiskKeys.tableStart(users.id() + 1), 9, 999, null)
+                            .rows())
+                    .extracting(StoredRow::key)
+                    .containsExactly(
+                            DiskKeys.row(users.id(), key("settled")), DiskKeys.row(users.id(), key("unsettled")));
+        }
+    }
+
+    private static byte[] key(String name) {
+        return Keys.encode(List.of(Value.of(name)));
+    }
+
+    private void put(String name, String secret, String result) {
+        byte[] value = new ByteSink().writeVarLong(0).toByteArrayWith(Values.encode(List.of(Value.of(secret))));
+        ByteSink writes = new ByteSink();
+        Writes.append(writes, TableRef.of(users), key(name), value, null);
+        CallId call = new CallId(1, state.applied());
+        apply(new DiskCommand.Commit(1, call, result.getBytes(ISO_8859_1), null, writes.toByteArray()));
+    }
+
+    private void changeSchema(Schema before, Schema after) {
+        SchemaChange change = new SchemaChange.Edit(SchemaEdit.between(before, after), "");
+        apply(new DiskCommand.Commit(1, new CallId(0, 0), new byte[0], change, new byte[0]));
+    }
+
+    private void apply(DiskCommand command) {
+        state.apply(state.applied() + 1, command.encode(), effects);
+    }
+}
