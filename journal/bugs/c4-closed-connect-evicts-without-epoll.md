@@ -1,7 +1,8 @@
-# Without epoll, a CONNECT whose socket has closed evicts the device's next connection (open)
+# Without epoll, a CONNECT whose socket had closed evicted the device's next connection
 
 - **Found by** an independent test with real brokers.
 - **How it showed.** With `useEpoll=false` and a broker paused for 0.5 s, devices sent a CONNECT and three PUBLISHes, closed, and connected elsewhere. 20 of 20 were evicted, and no ID had an owner. With two PUBLISHes, or with epoll, none was.
-- **Cause.** From reading the code: at three held packets `Turnstile` stops reading, so NIO does not see the close, and the client is admitted.
-- **Fix.** None.
-- **Test.** None was written.
+- **Cause.** At three held packets `Turnstile` stopped reading, so NIO did not see the close, and the client was admitted.
+- **Fix.** Once the user is accepted, `HeldPackets.catchUp` reads until a poll of the socket brings nothing, and only then is the ID asked for. A larger limit on held packets would only have moved the bug. With real brokers, and 3, 50 or 200 packets of up to 4,000 bytes, 20 of 20 were evicted before, and none after.
+- **Test.** `ClusteredBrokersTest.withoutEpollAClientThatHasLeftBehindManyPacketsDisplacesNobody`
+- **Cost.** Each CONNECT takes one more round of its event loop. A client with a right key that sends without a pause can have 32 rounds of reads held, of up to 1 MiB each.

@@ -2,6 +2,6 @@
 
 - **Found by** an independent test with real brokers.
 - **How it showed.** A broker with 10 devices came to host colocated backups. With Twinlog paused, or after a new key, all 10 were dropped at their next PUBLISH (AMQ229031). With no backups, none was.
-- **Cause.** The login module asked any of the JVM's plugins, in the order of their identity hashes. A backup's plugin knows none of the logins in use.
-- **Fix.** It asks the plugin that has run longest. If that one stops while other brokers of the JVM go on, the next may still not know their logins (from reading the code). One repeat of the outage with real brokers lost no message; the new key was not tried again.
-- **Test.** `PluginLifeTest.aLaterPluginDoesNotTakeOverTheLogins`
+- **Cause.** The login module asked any of the JVM's plugins, and each knew only the logins that it had checked.
+- **Fix.** The plugins of a JVM share `LoginsInUse`. A first fix asked the plugin that had run longest, which failed once that one stopped: with two real brokers in one JVM, a STOMP client of the second then got an error in an outage. It now gets its receipt.
+- **Test.** `LoginsTest.aLoginStaysInUseWhenTheBrokerThatCheckedItStops`, `PluginLifeTest.aLaterPluginDoesNotTakeOverTheLogins`

@@ -8,6 +8,7 @@
       <acceptor name="all">tcp://127.0.0.1:${broker.port}?protocols=MQTT,CORE</acceptor>
       <acceptor name="first-wins">tcp://127.0.0.1:${broker.second.port}?protocols=MQTT;allowLinkStealing=false</acceptor>
       <acceptor name="routed">tcp://127.0.0.1:${broker.third.port}?protocols=MQTT;router=by-id</acceptor>
+      <acceptor name="nio">tcp://127.0.0.1:${broker.fourth.port}?protocols=MQTT;useEpoll=false</acceptor>
     </acceptors>
     <connection-routers>
       <connection-router name="by-id">
@@ -43,6 +44,9 @@
     <resource-limit-settings>
       <resource-limit-setting match="limited">
         <max-connections>0</max-connections>
+      </resource-limit-setting>
+      <resource-limit-setting match="pair">
+        <max-connections>2</max-connections>
       </resource-limit-setting>
     </resource-limit-settings>
     <remoting-incoming-interceptors>

@@ -38,6 +38,7 @@ final class ArtemisSide {
     private static final long POLL_MILLIS = 5;
 
     private final ActiveMQServer server;
+    private final SessionLimits limits;
     private final MQTTConnection connection;
     private final ChannelHandlerContext context;
     private final ChannelHandlerContext lifeCycle;
@@ -47,8 +48,9 @@ final class ArtemisSide {
     private volatile CompletableFuture<?> validation = CompletableFuture.completedFuture(false);
 
     @SuppressWarnings("unchecked")
-    ArtemisSide(ActiveMQServer server, MQTTConnection connection, ChannelHandlerContext context) {
+    ArtemisSide(ActiveMQServer server, SessionLimits limits, MQTTConnection connection, ChannelHandlerContext context) {
         this.server = server;
+        this.limits = limits;
         this.connection = connection;
         this.context = context;
         lifeCycle = context.pipeline().context(ActiveMQChannelHandler.class);
@@ -90,7 +92,7 @@ final class ArtemisSide {
 
     /** The CONNACK with which the broker would turn this client away, if it would. */
     CompletableFuture<Optional<MqttMessage>> objection(MqttConnectPayload client, boolean speaksMqtt5) {
-        Vetting vetting = new Vetting(server, manager, connection, (MQTTSession) SESSION.get(handler));
+        Vetting vetting = new Vetting(server, limits, manager, connection, (MQTTSession) SESSION.get(handler));
         var objection =
                 CompletableFuture.supplyAsync(() -> vetting.objection(client, speaksMqtt5), server.getThreadPool());
         validation = objection;
@@ -107,6 +109,11 @@ final class ArtemisSide {
             entry.lastCheck = System.currentTimeMillis();
             queue.act(connect);
         }
+    }
+
+    /** Artemis has answered the CONNECT, and counts the session itself. */
+    void onAnswered() {
+        limits.givePlaceUp(connection);
     }
 
     void read(MqttMessage packet) {
@@ -127,6 +134,7 @@ final class ArtemisSide {
                     });
             return done;
         }
+        limits.givePlaceUp(connection);
         try {
             ChannelInboundHandler listener = (ChannelInboundHandler) lifeCycle.handler();
             if (cause != null) {

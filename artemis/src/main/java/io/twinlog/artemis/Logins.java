@@ -17,15 +17,14 @@ import org.apache.activemq.artemis.spi.core.security.jaas.NoCacheLoginException;
 
 /**
  * The logins that a broker's connections use. Artemis logs each user in again every few seconds, and throws away what it has
- * acknowledged if that fails. So a login that is in use always succeeds, with no wait, and each new connection is checked apart.
+ * acknowledged if that fails. So a login that is in use succeeds with no wait, and each new connection is checked apart.
  */
 final class Logins implements AutoCloseable {
     private static final long PATIENCE_MILLIS = 1000;
     private static final long PROBE_PAUSE_MILLIS = 250;
 
     private final Function<String, CompletableFuture<Optional<Users.User>>> users;
-    private final Cache<Login.Name, Login> inUse =
-            Caffeine.newBuilder().weakValues().build();
+    private final LoginsInUse inUse;
     private final Cache<RemotingConnection, Set<Login>> checked =
             Caffeine.newBuilder().weakKeys().build();
     private final Set<Login> refreshing = ConcurrentHashMap.newKeySet();
@@ -34,7 +33,8 @@ final class Logins implements AutoCloseable {
 
     private volatile boolean closed;
 
-    Logins(Function<String, CompletableFuture<Optional<Users.User>>> users) {
+    Logins(LoginsInUse inUse, Function<String, CompletableFuture<Optional<Users.User>>> users) {
+        this.inUse = inUse;
         this.users = users;
     }
 
@@ -49,11 +49,14 @@ final class Logins implements AutoCloseable {
     }
 
     /** Its roles are read again in the background, for the next time. */
-    Optional<Login> inUse(String user, String password) {
-        Login login = inUse.getIfPresent(nameOf(user, password));
+    Optional<Login> inUse(String user, String password) throws NoCacheLoginException {
+        Login login = inUse.find(nameOf(user, password)).orElse(null);
         if (login != null && !login.isFresh() && refreshing.add(login)) {
             var unused =
                     check(login.name, login.name.keyHash()).whenComplete((found, error) -> refreshing.remove(login));
+        }
+        if (login != null && login.isReplaced()) {
+            throw new NoCacheLoginException("the user was deleted, and its name is another's");
         }
         return Optional.ofNullable(login);
     }
@@ -61,9 +64,7 @@ final class Logins implements AutoCloseable {
     /** Whether a connection of another protocol than MQTT may use a login, which may be in use only by older ones. */
     boolean allows(RemotingConnection connection, Login login) throws NoCacheLoginException {
         Set<Login> own = checked.get(connection, first -> ConcurrentHashMap.newKeySet());
-        boolean allowed = own.contains(login)
-                || login.wasJustAccepted()
-                || checkNow(login.name).isPresent();
+        boolean allowed = own.contains(login) || checkNow(login.name).isPresent();
         if (allowed) {
             own.add(login);
         }
@@ -77,15 +78,10 @@ final class Logins implements AutoCloseable {
     private CompletableFuture<Optional<Login>> check(Login.Name name, String keyHash) {
         long askedAt = System.nanoTime();
         return users.apply(name.user()).thenApply(user -> {
-            boolean accepted = user.filter(found -> found.accepts(keyHash)).isPresent();
-            Optional<Login> login = Optional.ofNullable(inUse.asMap().compute(name, (same, present) -> {
-                Login learning = present == null && accepted ? new Login(name, askedAt) : present;
-                if (learning != null) {
-                    learning.learn(user, askedAt);
-                }
-                return learning;
-            }));
-            return login.filter(found -> accepted);
+            Optional<Login> accepted =
+                    user.filter(found -> found.accepts(keyHash)).map(found -> inUse.findOrAdd(name, found, askedAt));
+            accepted.or(() -> inUse.find(name)).ifPresent(login -> login.learn(user, askedAt));
+            return accepted;
         });
     }
 

@@ -1,17 +1,9 @@
 package io.twinlog.artemis;
 
-import static io.twinlog.client.Columns.with;
-import static io.twinlog.client.Terms.equal;
-import static io.twinlog.client.Terms.value;
-
-import io.twinlog.client.Arguments;
-import io.twinlog.client.RowStep;
-import io.twinlog.client.Steps;
 import io.twinlog.client.Twinlog;
 import io.twinlog.client.TwinlogException;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.registry.Arrival;
-import io.twinlog.registry.Claim;
 import io.twinlog.registry.Registry;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -23,14 +15,12 @@ import org.slf4j.LoggerFactory;
 final class Store implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Store.class);
 
-    /** The reason with which an admission that may displace nobody is aborted. */
-    private static final String TAKEN = "the client ID is in use";
-
     final Logins logins;
 
     private final Settings settings;
     private final String broker;
     private final Users users;
+    private final UserWatch userWatch;
     /** Replaced when the nodes have become another cluster, as after a restore. */
     private volatile Twinlog db;
     /** Replaced after each failure. Devices that connect meanwhile wait for the present attempt. */
@@ -44,7 +34,9 @@ final class Store implements AutoCloseable {
         this.broker = broker;
         this.db = settings.client().connect();
         this.users = new Users(settings.name());
-        this.logins = new Logins(user -> users.find(db, user));
+        LoginsInUse inUse = LoginsInUse.of(settings.name());
+        this.logins = new Logins(inUse, user -> users.find(db, user));
+        this.userWatch = new UserWatch(users, inUse);
         open();
     }
 
@@ -55,8 +47,11 @@ final class Store implements AutoCloseable {
         Registry.Builder builder = Registry.of(db, broker)
                 .name(settings.name())
                 .ttl(settings.ttl())
-                .check(this::check);
-        registry = db.tables().createAsync(users.definition()).thenCompose(created -> builder.openAsync());
+                .check(users::check);
+        registry = db.tables()
+                .createAsync(users.definition())
+                .thenCompose(created -> userWatch.start(db))
+                .thenCompose(watching -> builder.openAsync());
         var unused = registry.thenCompose(opened -> {
                     lastProblem = null;
                     LOG.info("Twinlog admits the MQTT clients of {}", broker);
@@ -86,22 +81,8 @@ final class Store implements AutoCloseable {
         }
     }
 
-    /** It takes the arguments of {@link Users#check}, and whether the admission may displace. */
-    private void check(Steps steps, Claim claim) {
-        users.check(steps, claim);
-        steps.when(equal(claim.arg(2), value(false)), () -> {
-            RowStep owner = steps.get(settings.name() + "_clients", with("id", claim.clientId()))
-                    .quiet();
-            steps.when(owner.found(), () -> steps.abort(TAKEN));
-        });
-    }
-
     CompletableFuture<Arrival> arrive() {
         return registry.thenApply(Registry::arrive);
-    }
-
-    static Arguments arguments(String user, byte[] key, boolean mayDisplace) {
-        return Users.arguments(user, key).add(mayDisplace);
     }
 
     /** It is not, as far as the caller can know, if Twinlog does not answer. */

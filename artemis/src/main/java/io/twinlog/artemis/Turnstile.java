@@ -8,7 +8,6 @@ import io.netty.handler.codec.mqtt.MqttConnectMessage;
 import io.netty.handler.codec.mqtt.MqttConnectPayload;
 import io.netty.handler.codec.mqtt.MqttMessage;
 import io.netty.handler.codec.mqtt.MqttMessageBuilders;
-import io.netty.handler.codec.mqtt.MqttMessageType;
 import io.netty.util.ReferenceCountUtil;
 import io.twinlog.client.Arguments;
 import io.twinlog.protocol.Version;
@@ -16,10 +15,8 @@ import io.twinlog.registry.Admission;
 import io.twinlog.registry.Arrival;
 import io.twinlog.registry.Loss;
 import io.twinlog.registry.Registration;
-import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -31,9 +28,6 @@ import org.jspecify.annotations.Nullable;
  * <p>A client that has sent its packets and left takes no ID, since its next connection may have that by now. They are still delivered.
  */
 final class Turnstile extends ChannelDuplexHandler {
-    /** A client may send packets straight after its CONNECT. Past this many, the socket is not read. */
-    private static final int MOST_HELD = 3;
-
     private static final byte SESSION_TAKEN_OVER = (byte) 0x8E;
     private static final byte SERVER_SHUTTING_DOWN = (byte) 0x8B;
 
@@ -50,7 +44,7 @@ final class Turnstile extends ChannelDuplexHandler {
     private final Store store;
     private final ArtemisSide artemis;
     private final LocalIds ids;
-    private final Queue<MqttMessage> held = new ArrayDeque<>(2);
+    private final HeldPackets held;
     /** Completes once Artemis will do no more for this connection. */
     private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
 
@@ -66,7 +60,8 @@ final class Turnstile extends ChannelDuplexHandler {
     private @Nullable Loss loss;
     private volatile @Nullable ChannelHandlerContext context;
 
-    Turnstile(Store store, ArtemisSide artemis, LocalIds ids) {
+    Turnstile(Store store, ArtemisSide artemis, LocalIds ids, HeldPackets held) {
+        this.held = held;
         this.store = store;
         this.artemis = artemis;
         this.ids = ids;
@@ -101,9 +96,6 @@ final class Turnstile extends ChannelDuplexHandler {
             Connects.flaw(first).ifPresentOrElse(this::refuse, () -> then(store.arrive(), this::checkUser));
         } else if (state == State.ADMITTING && !isConnect) {
             held.add(message);
-            if (held.size() >= MOST_HELD) {
-                context().channel().config().setAutoRead(false);
-            }
         } else if ((state == State.CONNECTING || state == State.OPEN) && !isConnect) {
             artemis.read(message);
         } else {
@@ -111,6 +103,12 @@ final class Turnstile extends ChannelDuplexHandler {
             ReferenceCountUtil.release(message);
             close();
         }
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext unused) {
+        held.onRead();
+        context().fireChannelReadComplete();
     }
 
     /** Goes on with the admission on the connection's thread, unless it has ended meanwhile. */
@@ -147,6 +145,10 @@ final class Turnstile extends ChannelDuplexHandler {
 
     private void onAccepted(Login accepted, Arrival arrival) {
         login = accepted;
+        then(held.catchUp(), unused -> askForId(arrival));
+    }
+
+    private void askForId(Arrival arrival) {
         Optional<LocalIds.Place> owner = artemis.allowsTakeovers() ? Optional.empty() : ids.latest(clientId());
         if (closed) {
             then(store.isFree(clientId()), this::deliverWithoutAdmission);
@@ -161,8 +163,10 @@ final class Turnstile extends ChannelDuplexHandler {
 
     private void admit(Arrival arrival) {
         MqttConnectPayload client = connect().payload();
-        Arguments arguments = Store.arguments(client.userName(), client.passwordInBytes(), artemis.allowsTakeovers());
-        CompletableFuture<Admission> admission = arrival.admitAsync(clientId(), arguments, this::dismiss);
+        Arguments arguments = Users.arguments(client.userName(), client.passwordInBytes());
+        CompletableFuture<Admission> admission = artemis.allowsTakeovers()
+                ? arrival.admitAsync(clientId(), arguments, this::dismiss)
+                : arrival.admitIfFreeAsync(clientId(), arguments, this::dismiss);
         var unusedCancel = ended.thenRun(() -> admission.cancel(false));
         CompletableFuture<Boolean> released = ended.thenCompose(over -> admission)
                 .thenCompose(admitted -> {
@@ -191,14 +195,9 @@ final class Turnstile extends ChannelDuplexHandler {
 
     private void passOn() {
         state = State.CONNECTING;
-        if (held.size() >= MOST_HELD && !closed) {
-            context().channel().config().setAutoRead(true);
-        }
         artemis.connect(connect(), idIsAssigned);
         connect = null;
-        while (!held.isEmpty()) {
-            artemis.read(held.remove());
-        }
+        held.drainTo(artemis::read);
         if (closed) {
             end();
         }
@@ -209,6 +208,7 @@ final class Turnstile extends ChannelDuplexHandler {
         var unusedWrite = context().write(packet, promise);
         if (state == State.CONNECTING && packet instanceof MqttConnAckMessage) {
             state = State.OPEN;
+            artemis.onAnswered();
             if (loss != null) {
                 dismiss(loss);
             }
@@ -232,16 +232,12 @@ final class Turnstile extends ChannelDuplexHandler {
 
     /** A rightful client that has left would never hear of a refusal, so its packets are delivered all the same. */
     private void refuse(Refusal why) {
-        boolean hasLeft = closed || held.stream().anyMatch(Turnstile::isDisconnect);
+        boolean hasLeft = closed || held.hasDisconnect();
         if (hasLeft && login != null && why != Refusal.BAD_USER) {
             deliverWithoutAdmission(false);
         } else {
             closeWith(why.answer(speaksMqtt5));
         }
-    }
-
-    private static boolean isDisconnect(MqttMessage packet) {
-        return packet.decoderResult().isSuccess() && packet.fixedHeader().messageType() == MqttMessageType.DISCONNECT;
     }
 
     /** It does not wait for a client that has stopped reading. */
@@ -276,8 +272,7 @@ final class Turnstile extends ChannelDuplexHandler {
     private void end() {
         if (state != State.OVER) {
             state = State.OVER;
-            held.forEach(ReferenceCountUtil::release);
-            held.clear();
+            held.drainTo(ReferenceCountUtil::release);
             var unused = artemis.hangUp(failure).whenComplete((done, error) -> ended.complete(true));
         }
     }

@@ -4,6 +4,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import java.io.Serializable;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArraySet;
@@ -37,6 +38,7 @@ public final class TwinlogPlugin implements ActiveMQServerPlugin, Serializable {
     private @Nullable Settings settings;
     private volatile @Nullable Store store;
     private volatile @Nullable ActiveMQServer broker;
+    private volatile @Nullable SessionLimits limits;
 
     @Override
     public void init(Map<String, String> given) {
@@ -59,6 +61,7 @@ public final class TwinlogPlugin implements ActiveMQServerPlugin, Serializable {
 
     @Override
     public void registered(ActiveMQServer server) {
+        limits = new SessionLimits(server);
         broker = server;
         server.registerActivateCallback(new ActivateCallback() {
             @Override
@@ -118,7 +121,8 @@ public final class TwinlogPlugin implements ActiveMQServerPlugin, Serializable {
             // No client may get past unchecked.
             connection.getTransportConnection().close();
         } else {
-            Turnstile turnstile = new Turnstile(open, new ArtemisSide(server, mqtt, artemis), ids);
+            ArtemisSide side = new ArtemisSide(server, Objects.requireNonNull(limits), mqtt, artemis);
+            Turnstile turnstile = new Turnstile(open, side, ids, new HeldPackets(artemis.channel()));
             artemis.pipeline().addBefore(artemis.name(), "twinlog", turnstile);
         }
     }
@@ -147,6 +151,10 @@ public final class TwinlogPlugin implements ActiveMQServerPlugin, Serializable {
                 || connection.getSubject() == null) {
             return;
         }
+        if (user != null && Objects.requireNonNull(limits).keepsTheRest(user)) {
+            throw new ActiveMQSecurityException(
+                    "the user's remaining sessions are kept for MQTT clients that are connecting");
+        }
         for (Login login : connection.getSubject().getPrivateCredentials(Login.class)) {
             try {
                 if (login.name.user().equals(user) && !open.logins.allows(connection, login)) {
@@ -158,7 +166,7 @@ public final class TwinlogPlugin implements ActiveMQServerPlugin, Serializable {
         }
     }
 
-    /** The store of the oldest running plugin whose tables have this name, which knows the logins in use. */
+    /** The store of the oldest running plugin whose tables have this name. */
     static Optional<Store> storeOf(String tables) {
         return RUNNING.stream()
                 .filter(plugin ->

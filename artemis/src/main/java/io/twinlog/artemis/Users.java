@@ -29,7 +29,7 @@ final class Users {
         }
     }
 
-    private final String table;
+    final String table;
 
     Users(String name) {
         table = name + "_users";
@@ -65,7 +65,7 @@ final class Users {
                 .thenApply(row -> row.map(Users::read));
     }
 
-    private static User read(Row row) {
+    static User read(Row row) {
         List<String> roles = Arrays.stream(text(row, "roles").split(",", -1))
                 .map(String::strip)
                 .filter(role -> !role.isEmpty())

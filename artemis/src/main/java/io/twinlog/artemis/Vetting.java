@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.netty.handler.codec.mqtt.MqttConnectPayload;
 import io.netty.handler.codec.mqtt.MqttMessage;
 import java.lang.reflect.Field;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
@@ -19,10 +18,8 @@ import org.apache.activemq.artemis.core.remoting.impl.netty.NettyServerConnectio
 import org.apache.activemq.artemis.core.remoting.impl.netty.TransportConstants;
 import org.apache.activemq.artemis.core.security.impl.SecurityStoreImpl;
 import org.apache.activemq.artemis.core.server.ActiveMQServer;
-import org.apache.activemq.artemis.core.server.ServerSession;
 import org.apache.activemq.artemis.core.server.routing.ConnectionRouter;
 import org.apache.activemq.artemis.core.server.routing.targets.TargetResult;
-import org.apache.activemq.artemis.core.settings.impl.ResourceLimitSettings;
 import org.apache.activemq.artemis.spi.core.remoting.Connection;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -32,7 +29,12 @@ import org.slf4j.LoggerFactory;
  * Asks every part of a broker that may turn a client away: its login modules, limits, router and other plugins. Artemis itself
  * asks most of them only after it has closed the connection that has the ID. This blocks.
  */
-record Vetting(ActiveMQServer server, MQTTProtocolManager manager, MQTTConnection connection, MQTTSession session) {
+record Vetting(
+        ActiveMQServer server,
+        SessionLimits limits,
+        MQTTProtocolManager manager,
+        MQTTConnection connection,
+        MQTTSession session) {
     private static final Logger LOG = LoggerFactory.getLogger(Vetting.class);
 
     /** The CONNACK that turns the client away, if any of them would. */
@@ -41,18 +43,18 @@ record Vetting(ActiveMQServer server, MQTTProtocolManager manager, MQTTConnectio
         connection.setClientID(client.clientIdentifier());
         try {
             String user = logIn(client);
-            List<ServerSession> counted = countedSessions(client);
-            long others = counted.stream()
-                    .filter(open -> !client.clientIdentifier()
-                            .equals(open.getRemotingConnection().getClientID()))
-                    .count();
-            if (others >= mostSessions(client)) {
-                return refusal;
+            synchronized (limits.turnOf(client.userName())) {
+                SessionLimits.Room room = limits.keepPlace(connection, client.userName(), client.clientIdentifier());
+                if (!room.forTheClient()) {
+                    return refusal;
+                }
+                Optional<MqttMessage> routed = route(client, user, speaksMqtt5);
+                boolean isRefused = routed.isEmpty() && room.forATrial() && pluginsRefuse(client, user);
+                if (isRefused || routed.isPresent()) {
+                    limits.givePlaceUp(connection);
+                }
+                return isRefused ? refusal : routed;
             }
-            Optional<MqttMessage> routed = route(client, user, speaksMqtt5);
-            // The ID's local owner may hold the user's last session, and then leaves no room for a trial.
-            boolean mayTry = routed.isEmpty() && counted.size() < mostSessions(client);
-            return mayTry && pluginsRefuse(client, user) ? refusal : routed;
         } catch (ActiveMQSecurityException denied) {
             return refusal;
         } catch (Exception e) {
@@ -88,20 +90,6 @@ record Vetting(ActiveMQServer server, MQTTProtocolManager manager, MQTTConnectio
         return server.getSecurityStore() instanceof SecurityStoreImpl security
                 && security.getAuthenticationCache() != null
                 && security.getAuthenticationCache().asMap().values().removeIf(entry -> !entry.getA());
-    }
-
-    private int mostSessions(MqttConnectPayload client) {
-        ResourceLimitSettings limits =
-                server.getConfiguration().getResourceLimitSettings().get(client.userName());
-        return limits == null || limits.getMaxSessions() < 0 ? Integer.MAX_VALUE : limits.getMaxSessions();
-    }
-
-    private List<ServerSession> countedSessions(MqttConnectPayload client) {
-        return mostSessions(client) == Integer.MAX_VALUE
-                ? List.of()
-                : server.getSessions().stream()
-                        .filter(open -> client.userName().equals(open.getUsername()))
-                        .toList();
     }
 
     private Optional<MqttMessage> route(MqttConnectPayload client, @Nullable String user, boolean speaksMqtt5)

@@ -29,7 +29,7 @@ final class BrokerProcess implements AutoCloseable {
         this(folder, name, connect, FreePorts.find(1), 0);
     }
 
-    /** One of two that are set up by {@code clustered.xml}. It also listens on the port after its own. */
+    /** One of two that are set up by {@code clustered.xml}. It also listens on the three ports after its own. */
     static BrokerProcess clustered(Path folder, String name, String connect, int port, int peerPort)
             throws IOException {
         return new BrokerProcess(folder, name, connect, port, peerPort);
@@ -48,6 +48,7 @@ final class BrokerProcess implements AutoCloseable {
                         "-Dbroker.port=" + port,
                         "-Dbroker.second.port=" + (port + 1),
                         "-Dbroker.third.port=" + (port + 2),
+                        "-Dbroker.fourth.port=" + (port + 3),
                         "-Dpeer.port=" + peerPort,
                         "-Dtwinlog.connect=" + (connect.isEmpty() ? "127.0.0.1:1" : connect),
                         "-Djava.security.auth.login.config="

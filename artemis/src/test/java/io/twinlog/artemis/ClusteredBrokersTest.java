@@ -13,6 +13,7 @@ import io.netty.handler.codec.mqtt.MqttMessageType;
 import io.netty.handler.codec.mqtt.MqttProperties;
 import io.netty.handler.codec.mqtt.MqttProperties.MqttPropertyType;
 import io.netty.handler.codec.mqtt.MqttVersion;
+import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Twinlog;
 import io.twinlog.launcher.FreePorts;
 import io.twinlog.launcher.LocalCluster;
@@ -58,12 +59,12 @@ class ClusteredBrokersTest {
         folder = given;
         cluster = BrokerProcess.startTwinlog(folder.resolve("cluster"), 1);
         db = Twinlog.options(cluster.seatAddresses()).timeout(PATIENCE).connect();
-        int ports = FreePorts.find(6);
+        int ports = FreePorts.find(8);
         String connect = String.join(",", cluster.seatAddresses());
-        east = BrokerProcess.clustered(folder, "east", connect, ports, ports + 3);
-        west = BrokerProcess.clustered(folder, "west", connect, ports + 3, ports);
+        east = BrokerProcess.clustered(folder, "east", connect, ports, ports + 4);
+        west = BrokerProcess.clustered(folder, "west", connect, ports + 4, ports);
         List.of(east, west).forEach(broker -> broker.awaitLog("Twinlog admits").awaitLog("AMQ221027"));
-        for (String user : List.of("ada", "slow", "limited", "intercepted", "barred")) {
+        for (String user : List.of("ada", "slow", "limited", "pair", "intercepted", "barred")) {
             putUser(user, KEY, true, "devices");
         }
     }
@@ -148,6 +149,81 @@ class ClusteredBrokersTest {
         }
         assertThat(reader.receive()).isEqualTo("held up");
         assertStays(next, "moved", west);
+    }
+
+    @Test
+    void withoutEpollAClientThatHasLeftBehindManyPacketsDisplacesNobody() throws Exception {
+        BareClient reader = admitted(east.port, as("collector"));
+        assertThat(reader.subscribe("backlog")).isTrue();
+        BareClient next;
+        east.signal("STOP");
+        try {
+            try (BareClient sensor = connect(east.port + 3, as("talkative"))) {
+                for (int i = 0; i < 20; i++) {
+                    sensor.send(BareClient.message("backlog", i + " ".repeat(1000)));
+                }
+            }
+            next = admitted(west.port, as("talkative"));
+        } finally {
+            east.signal("CONT");
+        }
+        for (int i = 0; i < 20; i++) {
+            assertThat(reader.receive().strip()).isEqualTo(Integer.toString(i));
+        }
+        assertStays(next, "talkative", west);
+    }
+
+    @Test
+    void clientsThatPassTheirUsersLimitTogetherDisplaceNobody() throws Exception {
+        List<BareClient> owners = new ArrayList<>();
+        List<BareClient> crowd = new ArrayList<>();
+        for (int i = 0; i < 10; i++) {
+            owners.add(admitted(west.port, as("crowded" + i)));
+        }
+        east.signal("STOP");
+        try {
+            for (int i = 0; i < owners.size(); i++) {
+                crowd.add(connect(east.port, as("crowded" + i).username("pair")));
+            }
+        } finally {
+            east.signal("CONT");
+        }
+        List<Integer> answers = new ArrayList<>();
+        for (BareClient client : crowd) {
+            answers.add(client.answer());
+        }
+        assertThat(answers).isSubsetOf(0, UNAVAILABLE, 5).contains(5);
+        for (int i = 0; i < owners.size(); i++) {
+            if (answers.get(i) != 0) {
+                assertStays(owners.get(i), "crowded" + i, west);
+            }
+        }
+    }
+
+    @Test
+    void anIdleConnectionOfADeletedUserGetsNothingOfALaterUsers() throws Exception {
+        byte[] otherKey = "other".getBytes(UTF_8);
+        putUser("reused", KEY, true, "devices");
+        BareClient old = admitted(east.port, as("old").username("reused"));
+        db.delete("mqtt_users", with("name", "reused"));
+        putUser("reused", otherKey, true, "devices");
+        BareClient later = admitted(east.port, as("later").username("reused").password(otherKey));
+
+        eventually(() -> {
+            assertThat(later.publish("private", "mine")).isTrue();
+            return assertThat(old.publish("private", "not mine")).isFalse();
+        });
+    }
+
+    @Test
+    @KnownBug(journal = "b10-any-user-takes-any-id", failsWith = "the owner of adas")
+    void aUserWithNoRightsCannotTakeAnothersId() throws Exception {
+        putUser("stranger", KEY, true, "");
+        BareClient owner = admitted(east.port, as("adas"));
+        eventually(() -> assertThat(
+                        connect(west.port, as("adas").username("stranger")).answer())
+                .isNotEqualTo(UNAVAILABLE));
+        assertStays(owner, "adas", east);
     }
 
     @Test

@@ -20,15 +20,21 @@ final class Admitting {
 
     private static final long LEAST_PROMPT_NANOS = Duration.ofSeconds(1).toNanos();
 
+    /** The pauses between them add up to between one and two seconds. */
+    private static final int TRIES_WHILE_IN_USE = 15;
+
     private final Registry registry;
     private final String clientId;
     private final Arguments arguments;
     private final Listener listener;
+    private final boolean yields;
+    private final Programs.Admit admit;
     private final long arrivedAt;
     private final long askedAt;
     private final long answerNanos;
     private final CompletableFuture<Admission> outcome;
     private int tries;
+    private int triesInUse;
     private boolean leavesCleanUp;
     /** It may displace only the connections that began before this. */
     private Version seen;
@@ -37,11 +43,22 @@ final class Admitting {
     /** Set if a try may have displaced someone before a reset, so that "not applied" would be untrue. */
     private @Nullable TwinlogException erased;
 
-    /** @param answerNanos how long after this a try may be answered. None begins after the client's timeout */
-    Admitting(Arrival arrival, long answerNanos, String clientId, Arguments arguments, Listener listener) {
+    /**
+     * @param answerNanos how long after this a try may be answered. None begins after the client's timeout
+     * @param yields whether it wants the ID only if that is free
+     */
+    Admitting(
+            Arrival arrival,
+            long answerNanos,
+            boolean yields,
+            String clientId,
+            Arguments arguments,
+            Listener listener) {
         this.registry = arrival.registry;
         this.arrivedAt = arrival.time;
         this.answerNanos = answerNanos;
+        this.yields = yields;
+        this.admit = yields ? registry.programs.admitIfFree : registry.programs.admit;
         this.clientId = clientId;
         this.arguments = arguments.copy();
         this.listener = listener;
@@ -56,7 +73,7 @@ final class Admitting {
     }
 
     private void send() {
-        Registration registration = new Registration(registry, clientId, listener, arguments);
+        Registration registration = new Registration(registry, clientId, yields, listener, arguments);
         TwinlogException end = registry.enrol(registration);
         if (end != null) {
             outcome.completeExceptionally(end);
@@ -72,7 +89,7 @@ final class Admitting {
         Twinlog db = tries++ == 0 && answerNanos == registry.timeoutNanos
                 ? during.db
                 : forTheTimeLeft(during.db, answerNanos);
-        db.run(registry.programs.admit, all, (result, error) -> {
+        db.run(admit.program(), all, (result, error) -> {
             if (result != null) {
                 succeed(registration, result);
             } else if (error != null) {
@@ -91,7 +108,7 @@ final class Admitting {
         Version version = result.version();
         registry.seen = version;
         registration.onAdmitted(version);
-        if (!outcome.complete(new Admission(registration, result, registry.programs.admitted))) {
+        if (!outcome.complete(new Admission(registration, result, admit.claim()))) {
             // The caller has cancelled the future, or let it time out.
             registration.release();
         }
@@ -102,6 +119,9 @@ final class Admitting {
         erased = error instanceof TwinlogException.Erased ? error : erased;
         if (Trouble.isAbort(error, Programs.UNSEEN)) {
             lookAndRetry();
+        } else if (Trouble.isAbort(error, Programs.IN_USE) && ++triesInUse < TRIES_WHILE_IN_USE && isWanted()) {
+            // The owner may be this device, whose release is on its way.
+            registry.retryLater(triesInUse - 1, this::send);
         } else if (error.code() == ErrorCode.TOO_LARGE && !leavesCleanUp) {
             leavesCleanUp = true;
             retryIfWanted("the connection that has the client ID has too many rows to be displaced in time");

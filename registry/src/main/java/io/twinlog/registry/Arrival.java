@@ -24,7 +24,20 @@ public final class Arrival {
      * yet displace the ID's owner, and then neither has it.
      */
     public CompletableFuture<Admission> admitAsync(String clientId, Arguments arguments, Listener listener) {
-        return new Admitting(this, Math.max(ANSWER_NANOS, registry.timeoutNanos), clientId, arguments, listener)
+        return admit(false, clientId, arguments, listener);
+    }
+
+    /**
+     * Like {@link #admitAsync}, but it displaces nobody. It waits a second or two for the ID's release, and then fails as aborted.
+     * If the ID only seemed free, as when its owner's broker was paused, this connection is displaced once that one is back.
+     */
+    public CompletableFuture<Admission> admitIfFreeAsync(String clientId, Arguments arguments, Listener listener) {
+        return admit(true, clientId, arguments, listener);
+    }
+
+    private CompletableFuture<Admission> admit(
+            boolean yields, String clientId, Arguments arguments, Listener listener) {
+        return new Admitting(this, Math.max(ANSWER_NANOS, registry.timeoutNanos), yields, clientId, arguments, listener)
                 .start();
     }
 }

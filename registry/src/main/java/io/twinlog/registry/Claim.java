@@ -18,7 +18,7 @@ public final class Claim {
     /** A position that the log had not passed when the admission began. Only its later tries have one. */
     static final Expression BEGAN_BY = Terms.arg(5);
 
-    /** The version of the connection's admission. It is given only when a row is put back. */
+    /** The connection's {@link Rank}. It is given only when a row is put back. */
     static final Expression ADMITTED_AT = Terms.arg(5);
 
     private Claim() {}

@@ -2,7 +2,7 @@ package io.twinlog.registry;
 
 /** Why a connection no longer has its client ID. */
 public enum Loss {
-    /** A later admission took the ID, on this broker or another. */
+    /** A later admission took the ID, on this broker or another. Or it only {@linkplain Arrival#admitIfFreeAsync seemed free}. */
     DISPLACED,
     /** The registry or its client was closed, or the client's embedded node has ended. */
     CLOSED,

@@ -8,7 +8,9 @@ import io.twinlog.client.TwinlogException;
 import io.twinlog.client.Watch;
 import io.twinlog.client.WatchEvent;
 import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.TableDefinition;
 import io.twinlog.protocol.Value;
+import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,6 +18,7 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A broker's lease and its watches on the two tables. Whenever one of them breaks it mends it, and begins a new term. */
@@ -43,6 +46,7 @@ final class Presence {
     private @Nullable Watches watches;
     private OptionalLong refusedSince = OptionalLong.empty();
     private @Nullable StandingLease leases;
+    private boolean hasWarned;
     private boolean closed;
 
     Presence(Twinlog db, Programs programs, String broker, Events events) {
@@ -54,7 +58,7 @@ final class Presence {
 
     /** Completes once the first term has begun. */
     CompletableFuture<Boolean> open(Duration ttl) {
-        return startWatch()
+        return startWatch(db.tables()::createAsync)
                 .thenCompose(watching -> db.leases().keepAsync(ttl, this::onLease))
                 .thenApply(this::keep)
                 .whenComplete((opened, error) -> {
@@ -79,12 +83,11 @@ final class Presence {
         return true;
     }
 
-    private synchronized CompletableFuture<Boolean> startWatch() {
+    private synchronized CompletableFuture<Boolean> startWatch(Function<TableDefinition, CompletableFuture<?>> create) {
         Watches next = new Watches();
         watches = next;
-        return db.tables()
-                .createAsync(programs.clientsTable())
-                .thenCompose(created -> db.tables().createAsync(programs.noticesTable()))
+        return create.apply(programs.clientsTable())
+                .thenCompose(created -> create.apply(programs.noticesTable()))
                 // The first is only to hear of a drop.
                 .thenCompose(created -> next.add(programs.clients, event -> {}))
                 .thenCompose(watching -> next.add(programs.notices, this::onEvent))
@@ -134,9 +137,9 @@ final class Presence {
         if (closed) {
             return;
         }
-        var unused = startWatch().whenComplete((started, error) -> {
+        var unused = startWatch(this::createIfAllowed).whenComplete((started, error) -> {
             if (error == null) {
-                noteAccepted();
+                noteWatching();
                 db.threads().newListenerQueue().execute(this::afterMissedNotices);
             } else if (TwinlogException.unwrap(error) instanceof TwinlogException failure && isFinal(failure)) {
                 events.onEnded(failure);
@@ -146,8 +149,37 @@ final class Presence {
         });
     }
 
+    /** Somebody else may create it. The watch then tells a missing table from revoked rights. */
+    private CompletableFuture<?> createIfAllowed(TableDefinition table) {
+        return db.tables().createAsync(table).thenApply(created -> true).exceptionallyCompose(error -> {
+            if (TwinlogException.unwrap(error) instanceof TwinlogException failure
+                    && failure.code() == ErrorCode.FORBIDDEN) {
+                warnOnce(table);
+                return CompletableFuture.completedFuture(false);
+            }
+            return CompletableFuture.failedFuture(error);
+        });
+    }
+
+    private synchronized void warnOnce(TableDefinition table) {
+        if (!hasWarned) {
+            hasWarned = true;
+            System.getLogger(Registry.class.getName())
+                    .log(
+                            Level.WARNING,
+                            "{0} admits nobody without the table {1}, which it may not create",
+                            broker,
+                            table.name());
+        }
+    }
+
     private synchronized void noteAccepted() {
         refusedSince = OptionalLong.empty();
+    }
+
+    private synchronized void noteWatching() {
+        hasWarned = false;
+        noteAccepted();
     }
 
     private synchronized boolean isFinal(TwinlogException failure) {

@@ -24,7 +24,6 @@ import io.twinlog.client.TwinlogException;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.TableDefinition;
 import io.twinlog.protocol.Value;
-import io.twinlog.protocol.Version;
 import io.twinlog.protocol.program.Condition;
 import io.twinlog.protocol.program.Expression;
 import io.twinlog.protocol.program.Program;
@@ -39,7 +38,7 @@ import java.util.function.BiConsumer;
  * and {@code seen} is one that it had reached. An admission displaces a row only if its own {@code seen} is after the row's {@code since}.
  * So one that is held up in the network cannot displace a connection that came after it was sent.
  *
- * <p>A row that was put back has its version in {@code admittedAt}, so that of two connections which both come back the later keeps
+ * <p>A row that was put back has its {@link Rank} in {@code admittedAt}, so that of two connections which both come back the right one keeps
  * the ID. An admission cannot know its own version. If it may have been held up, the one that comes back asks its broker to vouch for it.
  *
  * <p>A takeover leaves a notice for the loser's broker, in the same transaction. Only the watch on the notices matters, so
@@ -56,20 +55,28 @@ final class Programs {
     /** The reason with which an admission is aborted if the owner may have come after it was sent. */
     static final String UNSEEN = "the client ID has an owner that this broker has not seen";
 
+    /** The reason with which an admission that wants a free ID is aborted. */
+    static final String IN_USE = "the client ID is in use";
+
+    /** The reason with which putting a row back is aborted if only {@link #overrule} may displace the owner. */
+    static final String YIELDS = "a later connection has found the client ID free";
+
     private static final Expression NULL = value(Value.NULL);
 
-    /** An admission's {@code admittedAt}. It holds the room that the row needs when it is put back. Release 0.4 writes null. */
-    private static final Expression NOT_YET_KNOWN = value(Value.of(new Version(-1, -1).toBytes()));
+    private static final Expression NOT_YET_KNOWN = value(Rank.NOT_YET_KNOWN);
 
     private static final Claim CLAIM = Claim.INSTANCE;
     private static final Columns ID = with("id", CLAIM.clientId());
+
+    /** An admission's transaction, and its step that writes the ID's row. */
+    record Admit(Prepared program, RowStep claim) {}
 
     /** A transaction that may put a connection's row back, or else ask the broker of the row that it found. */
     final class Restoration {
         final Prepared program;
         private final List<RowStep> putAndQuestion = new ArrayList<>();
 
-        Restoration(BiConsumer<Steps, Claim> rows, boolean evenIfPresent) {
+        Restoration(BiConsumer<Steps, Claim> rows, boolean evenIfPresent, boolean overrules) {
             Steps steps = new Steps();
             RowStep present = steps.get(clients, ID).quiet();
             Condition taken = all(present.found(), not(isOwn(present)));
@@ -79,6 +86,11 @@ final class Programs {
                 steps.when(
                         all(taken, any(isAdmission, compare(admittedAt, GE, Claim.ADMITTED_AT))),
                         () -> steps.abort(TAKEN));
+                if (!overrules) {
+                    steps.when(
+                            all(taken, compare(admittedAt, LT, value(Rank.LOWEST_TO_DISPLACE))),
+                            () -> steps.abort(YIELDS));
+                }
                 putAndQuestion.add(0, claim(steps, with("admittedAt", Claim.ADMITTED_AT)));
                 steps.when(taken, () -> displace(steps, present));
                 rows.accept(steps, CLAIM);
@@ -101,11 +113,13 @@ final class Programs {
 
     final String clients;
     final String notices;
-    final Prepared admit;
-    final RowStep admitted;
+    final Admit admit;
+    final Admit admitIfFree;
     final Restoration restore;
     /** Like {@link #restore}, but it writes nothing if the connection still has its row. */
     final Restoration recheck;
+    /** Like {@link #restore}, but it also displaces a connection that found the ID free meanwhile. */
+    final Restoration overrule;
 
     final Prepared release;
     /** A release without the clean-up. */
@@ -131,7 +145,7 @@ final class Programs {
 
         Steps admission = new Steps();
         check.accept(admission, CLAIM);
-        admitted = claim(admission, with("seen", Claim.SEEN).and("admittedAt", NOT_YET_KNOWN));
+        RowStep admitted = claim(admission, with("seen", Claim.SEEN).and("admittedAt", NOT_YET_KNOWN));
         admission.when(admitted.found(), () -> {
             admission.when(compare(admitted.column("since"), GE, Claim.SEEN), () -> admission.abort(UNSEEN));
             // Without this, each of many rivals would be new to all the others, and only one could win in each round.
@@ -144,10 +158,18 @@ final class Programs {
             displace(admission, admitted);
         });
         rows.accept(admission, CLAIM);
-        admit = admission.prepare();
+        admit = new Admit(admission.prepare(), admitted);
 
-        restore = new Restoration(rows, true);
-        recheck = new Restoration(rows, false);
+        Steps ifFree = new Steps();
+        check.accept(ifFree, CLAIM);
+        RowStep first = claim(ifFree, with("seen", Claim.SEEN).and("admittedAt", value(Rank.LOWEST)));
+        ifFree.when(first.found(), () -> ifFree.abort(IN_USE));
+        rows.accept(ifFree, CLAIM);
+        admitIfFree = new Admit(ifFree.prepare(), first);
+
+        restore = new Restoration(rows, true, false);
+        recheck = new Restoration(rows, false, false);
+        overrule = new Restoration(rows, true, true);
 
         Steps releasing = freeing();
         free = freeing().prepare();

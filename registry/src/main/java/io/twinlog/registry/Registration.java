@@ -6,6 +6,7 @@ import io.twinlog.client.TwinlogException;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Version;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import org.jspecify.annotations.Nullable;
@@ -25,8 +26,14 @@ public final class Registration {
         GONE
     }
 
+    /** How long a broker that is back has to notice that a connection has closed, before that displaces a later one. */
+    private static final long OVERRULE_PAUSE_NANOS = Duration.ofSeconds(1).toNanos();
+
     private final Registry registry;
     private final String clientId;
+    /** Whether it wanted its ID only if that was free. */
+    private final boolean yields;
+
     private final Listener listener;
     /** The caller's, if putting its rows back needs them. */
     private final @Nullable Arguments kept;
@@ -59,6 +66,9 @@ public final class Registration {
     /** Set once a write of its rows has had an unknown outcome, and so may still be on its way to the disk. */
     private boolean inDoubt;
 
+    /** Set once it has waited to displace a connection that found its ID free. */
+    private boolean overrules;
+
     /** Set while its rows cannot be put back for want of room or of a lease. */
     private boolean cannotWrite;
     /** The connection that had its ID at the last audit, if it could not write from then on. */
@@ -67,9 +77,10 @@ public final class Registration {
     private boolean rowsAreGone;
     private @Nullable CompletableFuture<Boolean> gone;
 
-    Registration(Registry registry, String clientId, Listener listener, Arguments arguments) {
+    Registration(Registry registry, String clientId, boolean yields, Listener listener, Arguments arguments) {
         this.registry = registry;
         this.clientId = clientId;
+        this.yields = yields;
         this.listener = listener;
         this.kept = registry.keepsArguments ? arguments : null;
         this.term = registry.term();
@@ -278,12 +289,15 @@ public final class Registration {
         Term during = registry.term();
         Value position = Value.of(admittedInEpoch == during.lease.epoch() ? admittedAtPosition : 0);
         Version admittedAt = new Version(admittedInEpoch, admittedAtPosition);
-        Arguments arguments = arguments(during, position, Value.of(admittedAt.toBytes()));
-        // Writing every row again after missed notices could make the watch miss more, and so on for ever.
-        boolean checkOnly = !mustWrite && during.lease.id().equals(term.lease.id());
-        Programs.Restoration restoration = checkOnly ? registry.programs.recheck : registry.programs.restore;
+        Arguments arguments = arguments(during, position, Rank.of(admittedAt, yields));
+        Programs.Restoration restoration = restorationIn(during);
         during.db.run(restoration.program, kept == null ? arguments : arguments.addAll(kept), (result, error) -> {
             noteWritable(error);
+            if (error != null && Trouble.isAbort(error, Programs.YIELDS)) {
+                overruleLater();
+                endRepair(false);
+                return;
+            }
             boolean again = result != null ? restoration.asked(result) : error != null && mayYetRestore(error);
             mustWrite = again && (mustWrite || error instanceof TwinlogException.UnknownOutcome);
             if (!again) {
@@ -291,6 +305,21 @@ public final class Registration {
             }
             endRepair(again);
         });
+    }
+
+    private Programs.Restoration restorationIn(Term during) {
+        if (overrules) {
+            return registry.programs.overrule;
+        }
+        // Writing every row again after missed notices could make the watch miss more, and so on for ever.
+        boolean checkOnly = !mustWrite && during.lease.id().equals(term.lease.id());
+        return checkOnly ? registry.programs.recheck : registry.programs.restore;
+    }
+
+    /** The later connection may be this one's device, which has given it up. */
+    private synchronized void overruleLater() {
+        overrules = true;
+        registry.threads.after(OVERRULE_PAUSE_NANOS, () -> registry.repairs.add(this));
     }
 
     private synchronized void noteWritable(@Nullable TwinlogException error) {
@@ -322,6 +351,7 @@ public final class Registration {
         } else {
             lose(Registry.lossBy(error));
         }
+        overrules = false;
         busy = false;
         next();
     }

@@ -140,7 +140,7 @@ public final class Registry implements AutoCloseable {
 
     /** Completes on the client's event thread, before the listener hears anything. Cancelling it releases the ID. */
     public CompletableFuture<Admission> admitAsync(String clientId, Arguments arguments, Listener listener) {
-        return new Admitting(arrive(), timeoutNanos, clientId, arguments, listener).start();
+        return new Admitting(arrive(), timeoutNanos, false, clientId, arguments, listener).start();
     }
 
     /** Notes that a device has come, for a broker that has more to do before it can admit it. */

@@ -8,7 +8,6 @@ import static io.twinlog.cli.operate.Fixtures.run;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Arguments;
 import io.twinlog.client.Authority;
 import io.twinlog.client.Columns;
@@ -341,7 +340,6 @@ class SecuredClusterTest {
     }
 
     @Test
-    @KnownBug(journal = "b3-dropped-table-ends-a-narrowed-broker", failsWith = "the registry ended with FORBIDDEN")
     void aRegistryThatMayNotCreateItsDroppedTableWaitsForIt() throws IOException {
         String token = credentials("add narrowed write:*");
         awaitEveryNode(token, "clients", 200);
@@ -350,11 +348,19 @@ class SecuredClusterTest {
             Registry.of(root, "first").name("narrowed").open().close();
             try (Registry registry = Registry.of(db, "east").name("narrowed").open()) {
                 var ended = registry.ended().toCompletableFuture();
+                Registration device =
+                        registry.admit("device", Arguments.none(), _ -> {}).registration();
                 root.tables().drop(registry.clientsTable());
-                if (Waiting.until(ended::isDone, PATIENCE)) {
-                    throw new AssertionError(
-                            "the registry ended with " + ended.join().code().name());
-                }
+                assertThat(Waiting.until(ended::isDone, Duration.ofSeconds(1))).isFalse();
+
+                Registry.of(root, "first").name("narrowed").open().close();
+                assertThat(Waiting.until(() -> registry.owner("device").isPresent(), PATIENCE))
+                        .isTrue();
+                assertThat(device.isLive()).isTrue();
+
+                credentials("grant narrowed write:clients");
+                assertThat(Waiting.until(ended::isDone, PATIENCE)).isTrue();
+                assertThat(ended.join().code()).isEqualTo(ErrorCode.FORBIDDEN);
             }
         }
     }

@@ -15,6 +15,7 @@ import io.twinlog.registry.Arrival;
 import io.twinlog.registry.Listener;
 import io.twinlog.registry.Loss;
 import io.twinlog.registry.Owner;
+import io.twinlog.registry.Registration;
 import io.twinlog.registry.Registry;
 import io.twinlog.simulation.world.Task;
 import java.time.Duration;
@@ -133,6 +134,68 @@ class RegistryTest {
 
             assertThat(cluster.await(admission).registration().isLive()).isTrue();
         }
+    }
+
+    @Test
+    void anAdmissionThatWantsAFreeIdWaitsForAReleaseButNotForEver() {
+        try (SimulatedCluster cluster = SimulatedCluster.start(4, 3)) {
+            Registry east = open(cluster, "east", 10);
+            Registry west = open(cluster, "west", 10);
+            Admission first = cluster.await(admitIfFree(east));
+            CompletableFuture<Admission> rival = admitIfFree(west);
+            cluster.runFor(3 * SECOND);
+            assertThat(rival.exceptionNow()).hasMessageContaining("in use");
+
+            CompletableFuture<Admission> moved = admitIfFree(west);
+            cluster.runFor(500 * MILLISECOND);
+            first.registration().release();
+            assertThat(cluster.await(moved).displaced()).isEmpty();
+        }
+    }
+
+    enum Gap {
+        PAUSE,
+        PAUSE_IN_WHICH_THE_FIRST_CLOSED,
+        PAUSE_AND_RESET,
+        PAUSE_AND_TAKEOVER
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void anIdThatOnlySeemedFreeStaysWithItsFirstConnection(Gap gap) {
+        try (SimulatedCluster cluster = SimulatedCluster.start(4, 3)) {
+            Registry other = open(cluster, "other", 10);
+            Registry paused = open(cluster, "paused", 1);
+            Task process = cluster.clients().getLast().task();
+            Registration first = cluster.await(admitIfFree(paused)).registration();
+            process.pause();
+            cluster.runFor(3 * SECOND);
+            Registration second = cluster.await(
+                            gap == Gap.PAUSE_AND_TAKEOVER
+                                    ? other.admitAsync("device", Arguments.none(), _ -> {})
+                                    : admitIfFree(other))
+                    .registration();
+            if (gap == Gap.PAUSE_AND_RESET) {
+                cluster.nodes().forEach(SimulatedNode::kill);
+                cluster.nodes().forEach(SimulatedNode::start);
+                cluster.runFor(10 * SECOND);
+            }
+            process.resume();
+            cluster.runFor(800 * MILLISECOND);
+            if (gap == Gap.PAUSE_IN_WHICH_THE_FIRST_CLOSED) {
+                first.release();
+            }
+            cluster.runFor(10 * SECOND);
+
+            Registration stays = gap == Gap.PAUSE || gap == Gap.PAUSE_AND_RESET ? first : second;
+            assertThat(List.of(first, second)).filteredOn(Registration::isLive).containsExactly(stays);
+            assertThat(cluster.await(other.ownerAsync("device")).map(Owner::connection))
+                    .contains(stays.connection());
+        }
+    }
+
+    private static CompletableFuture<Admission> admitIfFree(Registry broker) {
+        return broker.arrive().admitIfFreeAsync("device", Arguments.none(), _ -> {});
     }
 
     @Test

@@ -1,0 +1,88 @@
+package io.twinlog.artemis;
+
+import io.netty.channel.Channel;
+import io.netty.handler.codec.mqtt.MqttMessage;
+import io.netty.handler.codec.mqtt.MqttMessageType;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** The packets that a client sends between its CONNECT and its admission. They belong to the connection's thread. */
+final class HeldPackets {
+    /** Past this many, the socket is read only to catch up. */
+    private static final int MOST = 3;
+
+    /** Netty reads up to a mebibyte in a round, so these take in more than the two ends of a socket buffer. */
+    private static final int MOST_ROUNDS = 32;
+
+    private final Channel channel;
+    private final Queue<MqttMessage> packets = new ArrayDeque<>(2);
+    private boolean catchingUp;
+    private boolean hasRead;
+    private boolean paused;
+
+    HeldPackets(Channel channel) {
+        this.channel = channel;
+    }
+
+    void add(MqttMessage packet) {
+        packets.add(packet);
+        pauseIfFull();
+    }
+
+    boolean isEmpty() {
+        return packets.isEmpty();
+    }
+
+    boolean hasDisconnect() {
+        return packets.stream()
+                .anyMatch(packet -> packet.decoderResult().isSuccess()
+                        && packet.fixedHeader().messageType() == MqttMessageType.DISCONNECT);
+    }
+
+    /** Bytes have come, though perhaps no whole packet. */
+    void onRead() {
+        hasRead = true;
+    }
+
+    /** Reads all that the client has sent so far. Without epoll, nothing else shows that it has closed its socket. */
+    CompletableFuture<Boolean> catchUp() {
+        CompletableFuture<Boolean> caughtUp = new CompletableFuture<>();
+        catchingUp = true;
+        pauseIfFull();
+        awaitQuietRound(MOST_ROUNDS, caughtUp);
+        return caughtUp;
+    }
+
+    private void awaitQuietRound(int roundsLeft, CompletableFuture<Boolean> caughtUp) {
+        hasRead = false;
+        Runnable afterRound = () -> {
+            if (hasRead && roundsLeft > 1) {
+                awaitQuietRound(roundsLeft - 1, caughtUp);
+            } else {
+                catchingUp = false;
+                pauseIfFull();
+                caughtUp.complete(true);
+            }
+        };
+        // Netty polls its sockets before it runs a task that was scheduled, but not before one that was only queued.
+        var unused = channel.eventLoop().schedule(afterRound, 0, TimeUnit.NANOSECONDS);
+    }
+
+    void drainTo(Consumer<MqttMessage> reader) {
+        while (!packets.isEmpty()) {
+            reader.accept(packets.remove());
+        }
+        pauseIfFull();
+    }
+
+    private void pauseIfFull() {
+        boolean isFull = packets.size() >= MOST && !catchingUp;
+        if (isFull != paused && channel.isOpen()) {
+            paused = isFull;
+            channel.config().setAutoRead(!isFull);
+        }
+    }
+}
