@@ -9,6 +9,7 @@
   - `Probation` lasts from a lock manager's death until a node is spare. A resent call that passes 4 MiB, or allocates 64, is undone and waits. It has been looked up by then, so its `timed_out` is true.
 - **Test:** `HeapGuardsTest`, with a scripted gauge. It also runs seeded random programs twice, and checks that no amount of allocation changes an outcome. `TwinlogServerTest.aHeapIsFoundNearlyFullBeforeItRunsOutAndNotForItsGarbage` fills a real heap. `ChargesTest` compares what random programs keep with what they are charged, and takes `-Dseeds`.
 - **Cost:** One reading of the gauge for each batch, and for each 16 steps or rows. It was not timed by itself. A write of over 4 MiB that is in flight when the lock manager of three nodes dies times out, unless that node is back before its deadline.
+  It has then not been applied, and a new call with the same content runs at once, even with a seat away for good. With one or two seats nothing waits (`aHeavyCallDoesNotWaitWhereNoNodeCanEverBeSpare`).
 - **Not solved, or tried in vain:**
   - The first form also held calls back after a planned stop, since the old node is gone before a spare one can be seen. A lead that was handed over now begins no probation.
   - Reads and interactive transactions come again as new calls, so only the first two guards cover them. Holding back every large call would stop exports and listings whenever a node is down.

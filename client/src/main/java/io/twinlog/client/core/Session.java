@@ -36,6 +36,12 @@ final class Session {
     private final Window window = new Window(Window.MOST_CALLS, PARTS_OF_TIMEOUT);
 
     private long bytesInFlight;
+
+    /** Those of the calls in flight that were sent under an earlier attachment. A new lock manager may hold them back for long. */
+    private long bytesSentAgain;
+
+    private long lastSequence;
+    private long sentAgainThrough;
     private Request.@Nullable FirstSent known;
     private long highestSettled;
     private int unconfirmed;
@@ -107,13 +113,14 @@ final class Session {
             return calls < 2 * Window.MOST_CALLS;
         }
         return calls < Window.MOST_CALLS
-                && bytesInFlight < WINDOW_BYTES
+                && bytesInFlight - Math.min(bytesSentAgain, 2L * WINDOW_BYTES) < WINDOW_BYTES
                 && manager.hasRoom()
                 && (window.hasRoom(calls) || window.isStuck(now) || call.holdsLocks());
     }
 
     private void send(Call call, Connection manager, long now) {
         call.sequence = sequences.getAsLong();
+        lastSequence = call.sequence;
         call.sendOn(manager, call.runBy());
         call.firstSent = known;
         call.isOnlyAskedAbout = false;
@@ -136,6 +143,8 @@ final class Session {
         takeInFlight(call -> !call.hasEffect && !call.wanted.getAsBoolean())
                 .forEach(call -> call.abandon(true, UNWANTED));
         List<Call> harmless = takeInFlight(call -> !call.hasEffect);
+        bytesSentAgain = bytesInFlight;
+        sentAgainThrough = lastSequence;
         inFlight.matching(call -> true).forEach(call -> {
             call.resent = true;
             call.isOnlyAskedAbout = !call.wanted.getAsBoolean();
@@ -226,7 +235,9 @@ final class Session {
 
     private @Nullable Call remove(long sequence) {
         Call call = inFlight.remove(sequence);
-        bytesInFlight -= call == null ? 0 : call.bytes;
+        int bytes = call == null ? 0 : call.bytes;
+        bytesInFlight -= bytes;
+        bytesSentAgain -= sequence <= sentAgainThrough ? bytes : 0;
         return call;
     }
 

@@ -171,6 +171,23 @@ class HeapGuardsTest extends EngineScenario {
     }
 
     @Test
+    void heavyCallsThatWaitHoldUpNoOtherCallOfTheirClient() {
+        SimulatedNode old = manager();
+        old.pause();
+        Twinlog patient = db.withTimeout(Duration.ofMinutes(1));
+        CompletableFuture<Result> heavy = patient.runAsync(writes(5));
+        cluster.runFor(5 * MILLISECOND);
+        var _ = patient.runAsync(writes(12));
+        cluster.runFor(5 * MILLISECOND);
+        killSoon(old);
+        cluster.runFor(SECOND);
+
+        await(increment(db, "light", MEMORY, DISK));
+        await(db.runAsync(writes(1)));
+        assertWaits(heavy);
+    }
+
+    @Test
     void aCallIsHeavyByWhatItAllocatesTooAndTimesOutCleanly() {
         SimulatedNode old = manager();
         old.pause();
