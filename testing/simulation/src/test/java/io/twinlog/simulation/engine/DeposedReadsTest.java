@@ -19,7 +19,8 @@ class DeposedReadsTest extends EngineScenario {
     private void keepCounting(int writer) {
         var _ = increment(db, numbered(writer), DISK).thenRun(() -> {
             acknowledged[writer]++;
-            keepCounting(writer);
+            // Writers in step would publish together, and leave no moment between two publishes.
+            cluster.world().after(cluster.world().dice().between(1, MILLISECOND), () -> keepCounting(writer));
         });
     }
 
@@ -36,11 +37,11 @@ class DeposedReadsTest extends EngineScenario {
                         < memory.committed().publishedDiskIndex()
                 && memory.committed().publishedDiskIndex() < memory.tail().publishedDiskIndex();
         // What is already on its way still arrives, so it takes a few tries.
-        for (int tries = 0; tries < 500 && !caught.getAsBoolean(); tries++) {
+        for (int tries = 0; tries < 5000 && !caught.getAsBoolean(); tries++) {
             setSilent(manager, false);
-            cluster.runFor(10 * MILLISECOND + tries * MILLISECOND / 50);
+            cluster.runFor(10 * MILLISECOND + tries % 500 * MILLISECOND / 50);
             setSilent(manager, true);
-            cluster.runFor(5 * MILLISECOND);
+            cluster.runFor(20 * MILLISECOND);
         }
         long published = memory.tail().publishedDiskIndex();
 

@@ -270,14 +270,16 @@ class OverloadTest extends EngineScenario {
         load(2000, (steps, number) -> steps.put(DISK, id(numbered(number))));
         reset();
         run(steps -> steps.get(MEMORY, id("a")));
+        // One client's window may hold half of the scans back, and its own row behind them.
+        List<Twinlog> scanners = many(4, _ -> connectWithoutRetries());
         manager().tableDisk().setLongestFlush(20 * MILLISECOND);
         Steps scan = steps(steps -> steps.scan(Scan.of(DISK)).quiet());
-        var _ = many(2000, _ -> db.runAsync(scan));
-        cluster.runFor(10 * MILLISECOND);
+        var _ = many(2000, number -> scanners.get(number % scanners.size()).runAsync(scan));
+        cluster.await("the scans wait for the disk", () -> status(manager()).waiting() > 1800);
 
         run(steps -> steps.get(DISK, id(numbered(7))));
 
-        assertThat(status(manager()).waiting()).isGreaterThan(1000);
+        assertThat(status(manager()).waiting()).isGreaterThan(1500);
     }
 
     @Test
