@@ -68,7 +68,7 @@ final class MemoryShares {
     /** The cache gives memory back only as it is compacted, so the rings make up for it meanwhile. */
     private void lendTheRest() {
         long least = (settings.sharedBytes() - settings.tableBytes()) / 4;
-        long spare = Math.max(least, settings.sharedBytes() - tablesReserved);
+        long spare = Math.max(least, settings.sharedBytes() - settings.unlentBytes() - tablesReserved);
         long cache = Math.min(settings.cacheBytes(), spare * 2 / 5);
 
         // A sixth of the cache's share is left for the holes between its rows.

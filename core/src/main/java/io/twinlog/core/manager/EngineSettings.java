@@ -15,6 +15,7 @@ import java.time.Duration;
  * @param batchBytes an entry of the memory log is sent at once when it is this large
  * @param copyPartBytes rows in one part of a streamed copy
  * @param sessionTimeout how long a silent client's outcomes are kept
+ * @param unlentBytes so much of the shared memory is for the tables alone, and stays free unless they need it
  */
 public record EngineSettings(
         long sharedBytes,
@@ -25,21 +26,23 @@ public record EngineSettings(
         long pendingBytes,
         int batchBytes,
         int copyPartBytes,
-        Duration sessionTimeout) {
+        Duration sessionTimeout,
+        long unlentBytes) {
 
     public static final EngineSettings DEFAULT = withBudgets(900L << 20, 96L << 20, 32L << 20);
 
     /** Each part has its own room, whatever the tables use. */
     public static EngineSettings withBudgets(long tableBytes, long cacheBytes, long historyBytes) {
-        return of(1L << 40, tableBytes, cacheBytes, historyBytes);
+        return of(1L << 40, tableBytes, cacheBytes, historyBytes, 0);
     }
 
-    /** The other parts have whatever the tables do not use. */
-    public static EngineSettings sharing(long sharedBytes, long tableBytes) {
-        return of(sharedBytes, tableBytes, sharedBytes, sharedBytes);
+    /** The other parts have whatever the tables do not use, less what is unlent. */
+    public static EngineSettings sharing(long sharedBytes, long tableBytes, long unlentBytes) {
+        return of(sharedBytes, tableBytes, sharedBytes, sharedBytes, unlentBytes);
     }
 
-    private static EngineSettings of(long sharedBytes, long tableBytes, long cacheBytes, long historyBytes) {
+    private static EngineSettings of(
+            long sharedBytes, long tableBytes, long cacheBytes, long historyBytes, long unlentBytes) {
         return new EngineSettings(
                 sharedBytes,
                 tableBytes,
@@ -49,6 +52,7 @@ public record EngineSettings(
                 16L << 20,
                 128 << 10,
                 256 << 10,
-                Duration.ofMinutes(2));
+                Duration.ofMinutes(2),
+                unlentBytes);
     }
 }

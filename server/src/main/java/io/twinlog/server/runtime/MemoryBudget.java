@@ -9,8 +9,12 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Divides the one memory setting among the parts of a node. What no other part needs is for memory tables. */
-public record MemoryBudget(long totalBytes) {
+/**
+ * Divides the one memory setting among the parts of a node. What no other part needs is for memory tables.
+ *
+ * @param unlentBytes so much of it stays free unless the memory tables need it
+ */
+public record MemoryBudget(long totalBytes, long unlentBytes) {
     /** The Java heap holds only work in flight, so it has the same size on every node. */
     public static final long HEAP_BYTES = 352 << 20;
     /**
@@ -26,10 +30,8 @@ public record MemoryBudget(long totalBytes) {
     /** All tables lie in one range of addresses. */
     private static final long MOST_SHARED_BYTES = AddressSpace.BYTES / 64 * 63;
 
-    /** The smallest container that a node starts in with no setting, and what it takes of that. */
-    private static final long SMALLEST_LIMIT_BYTES = 1 << 30;
-
-    private static final long SMALLEST_BYTES = SMALLEST_LIMIT_BYTES / 8 * 7;
+    private static final long SMALLEST_BYTES = 896 << 20;
+    private static final long SMALLEST_DEFAULT_BYTES = 1 << 30;
     private static final long USUAL_BYTES = 2L << 30;
     private static final Pattern SIZE = Pattern.compile("([0-9]{1,7})([kmg])(i?b)?");
 
@@ -37,6 +39,10 @@ public record MemoryBudget(long totalBytes) {
         if (totalBytes < SMALLEST_BYTES) {
             throw new IllegalArgumentException("a node needs at least 896m of memory");
         }
+    }
+
+    public MemoryBudget(long totalBytes) {
+        this(totalBytes, 0);
     }
 
     /**
@@ -50,12 +56,13 @@ public record MemoryBudget(long totalBytes) {
                 - Math.max(0, Runtime.getRuntime().maxMemory() - HEAP_BYTES);
     }
 
-    /** @param setting null for the usual size, or where that does not fit, for most of what is available */
+    /** @param setting null for the usual size or what fits, with an eighth of what is available left free while the tables allow */
     static MemoryBudget within(long availableBytes, @Nullable String setting) {
-        long fitting = availableBytes < SMALLEST_LIMIT_BYTES
-                ? SMALLEST_LIMIT_BYTES
-                : Math.min(availableBytes / 8 * 7, USUAL_BYTES);
-        MemoryBudget budget = new MemoryBudget(setting == null ? fitting : parseSize(setting));
+        long most = availableBytes / 8 * 7;
+        long fitting = availableBytes >= USUAL_BYTES ? USUAL_BYTES : Math.max(SMALLEST_DEFAULT_BYTES, most);
+        MemoryBudget budget = setting == null
+                ? new MemoryBudget(fitting, Math.max(0, fitting - most))
+                : new MemoryBudget(parseSize(setting));
         if (budget.totalBytes > availableBytes) {
             throw new IllegalArgumentException("the node would use " + (budget.totalBytes >> 20)
                     + " MiB, but its container or machine leaves it only " + (Math.max(0, availableBytes) >> 20)

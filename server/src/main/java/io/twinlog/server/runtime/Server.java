@@ -159,7 +159,8 @@ public final class Server implements NodeHandle, AutoCloseable {
     private NodeSettings nodeSettings() {
         MemoryBudget memory = settings.memory();
         return new NodeSettings(
-                settings.cluster(), EngineSettings.sharing(memory.sharedBytes(), memory.memoryTableBytes()));
+                settings.cluster(),
+                EngineSettings.sharing(memory.sharedBytes(), memory.memoryTableBytes(), memory.unlentBytes()));
     }
 
     private CredentialReader follow(Credentials credentials, Clock clock) {

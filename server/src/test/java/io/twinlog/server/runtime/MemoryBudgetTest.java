@@ -16,7 +16,17 @@ class MemoryBudgetTest {
     @ParameterizedTest
     @CsvSource({"1024, 896", "1536, 1344", "2048, 1792", "2560, 2048", "65536, 2048"})
     void theDefaultFitsWhatIsAvailable(long availableMib, long chosenMib) {
-        assertThat(MemoryBudget.within(availableMib << 20, null).totalBytes()).isEqualTo(chosenMib << 20);
+        MemoryBudget budget = MemoryBudget.within(availableMib << 20, null);
+
+        assertThat(budget.totalBytes() - budget.unlentBytes()).isEqualTo(chosenMib << 20);
+        assertThat(budget.totalBytes()).isLessThanOrEqualTo(availableMib << 20);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1024, 192", "1536, 499", "2048, 1175"})
+    void theDefaultHasRoomForTheTablesThatRelease04Took(long availableMib, long tableMib) {
+        assertThat(MemoryBudget.within(availableMib << 20, null).memoryTableBytes() >> 20)
+                .isEqualTo(tableMib);
     }
 
     @ParameterizedTest

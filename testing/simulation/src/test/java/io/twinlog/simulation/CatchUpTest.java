@@ -151,6 +151,7 @@ class CatchUpTest {
                         usual.pendingBytes(),
                         usual.batchBytes(),
                         copyPartBytes,
-                        usual.sessionTimeout()));
+                        usual.sessionTimeout(),
+                        usual.unlentBytes()));
     }
 }

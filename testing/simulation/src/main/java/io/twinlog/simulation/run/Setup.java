@@ -81,7 +81,8 @@ record Setup(
                 size(dice, 4000, usual.pendingBytes()),
                 size(dice, 50, usual.batchBytes()),
                 size(dice, 50, usual.copyPartBytes()),
-                dice.chance(0.15) ? Duration.ofMillis(dice.pick(900, 2000)) : usual.sessionTimeout());
+                dice.chance(0.15) ? Duration.ofMillis(dice.pick(900, 2000)) : usual.sessionTimeout(),
+                usual.unlentBytes());
     }
 
     /** The default, or within ten times the tiny size. */

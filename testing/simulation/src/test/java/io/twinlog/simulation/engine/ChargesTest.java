@@ -25,7 +25,8 @@ class ChargesTest extends EngineScenario {
                 1L << 30,
                 usual.batchBytes(),
                 usual.copyPartBytes(),
-                usual.sessionTimeout());
+                usual.sessionTimeout(),
+                usual.unlentBytes());
     }
 
     static LongStream seeds() {

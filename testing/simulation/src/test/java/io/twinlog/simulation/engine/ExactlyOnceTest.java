@@ -374,7 +374,8 @@ class ExactlyOnceTest extends EngineScenario {
                 usual.pendingBytes(),
                 usual.batchBytes(),
                 usual.copyPartBytes(),
-                Duration.ofSeconds(15));
+                Duration.ofSeconds(15),
+                usual.unlentBytes());
     }
 
     private CompletableFuture<Result> incrementUnanswered(String... tables) {

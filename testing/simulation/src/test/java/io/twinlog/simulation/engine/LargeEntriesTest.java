@@ -14,7 +14,7 @@ class LargeEntriesTest extends EngineScenario {
     /** The tables leave the window less than a megabyte. */
     @Override
     EngineSettings settings() {
-        return EngineSettings.sharing(16 * MEGABYTE, 14 * MEGABYTE);
+        return EngineSettings.sharing(16 * MEGABYTE, 14 * MEGABYTE, 0);
     }
 
     @Test

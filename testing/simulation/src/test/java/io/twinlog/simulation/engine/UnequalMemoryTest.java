@@ -25,7 +25,7 @@ class UnequalMemoryTest extends EngineScenario {
     }
 
     private static EngineSettings sharing(long tableBytes) {
-        return EngineSettings.sharing(tableBytes + SPARE, tableBytes);
+        return EngineSettings.sharing(tableBytes + SPARE, tableBytes, 0);
     }
 
     private SimulatedNode restartWithLittle(SimulatedNode node) {
@@ -44,6 +44,19 @@ class UnequalMemoryTest extends EngineScenario {
         for (int number = 0; status(manager()).memoryUsedBytes() + 300_000 < bytes; number++) {
             await(put(number));
         }
+    }
+
+    @Test
+    void whatIsUnlentGoesToTheTablesAndNotToTheWindow() {
+        for (SimulatedNode node : cluster.nodes()) {
+            node.setSettings(
+                    new NodeSettings(node.settings().cluster(), EngineSettings.sharing(LARGE + SPARE, LARGE, LARGE)));
+        }
+        reset();
+        many(100, _ -> await(put(0)));
+        assertThat(manager().node().cluster().status().windowBytes()).isBetween(1L, SPARE);
+
+        fillTo(LARGE);
     }
 
     @Test
