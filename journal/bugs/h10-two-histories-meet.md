@@ -11,6 +11,7 @@
 - From feature level 4 the tables keep the index and a hash of the last 31 amendments (`Lineage`). Beacons carry them until both nodes follow a leader and hear each other.
 - Two lists that differ where both are committed prove a fork. Such a peer counts as one of another cluster, so its roster, its sightings and its Raft messages are ignored.
 - `Rivals` says which side gives way. With the same seats it is the one without a working majority. Its disks may be intact, but two intact disks with contradicting commits cannot both keep their votes.
+- A node takes a roster by gossip only from one whose own tables hold it. Otherwise a node with an empty disk could carry one side's roster to the other, as it did in one scripted seed of 700.
 - A node that gives way forgets its sightings, and never takes the roster from its own disk again. If its process has that roster, it exits.
 
 **Tests.** `ForksTest`, with 12 seeds of each kind. 17 of the 24 failed before, and 150 of each passed once with the fix.
@@ -23,5 +24,5 @@
 
 - A machine that is rolled back with its running process, since no reset follows.
 - Histories with over 31 amendments since they parted, or that parted below level 4.
-- Rarely, a node that gave way, was restarted within milliseconds and has emptied its disk takes the roster from another of its old side, and spreads it. One scripted seed of 700 did.
+- Rarely, a node that gave way, was restarted within milliseconds and has emptied its disk takes the roster from another of its old side. It needs another restart.
 - A read replica that took the losing side's roster. It needs a restart.

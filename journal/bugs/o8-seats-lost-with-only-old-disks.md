@@ -1,9 +1,11 @@
-# `seats lost` fails if every running disk is old
+# `seats lost` failed if every running disk was old
 
-**Open.** No fix was tried, and it has no test yet.
+**Found by** an independent test of consensus.
 
-**Found by** an independent test of consensus, on real processes at 5181495a.
+**How it showed.** Two of three folders, whose tables were never flushed, were put back with `--disk-restored`, and the third was gone. The advised `seats lost` exited with 4 after a minute.
 
-**How it shows.** Two of three folders, whose tables were never flushed, are put back with `--disk-restored`, and the third is gone. The advised `seats lost` exits with 4 after a minute.
+**Cause.** A barred disk never applies its log, so the node knew of no epoch and told clients no cluster id. They took it for unfounded, and sent it nothing.
 
-**Likely cause.** A barred disk never applies its log, so the node reports no cluster id, and the command takes it for unfounded.
+**Fix.** A node also tells the id if its disk holds an entry. Only a leader appends one, so the charter is then on a majority of the disks.
+
+**Test.** `RestoredFoldersTest.anOldDiskWhoseTablesHoldNoEpochTakesOrdersFromAClient`. The command itself was run on real processes.

@@ -1,15 +1,25 @@
-# A restored founder overrules the intact majority
-
-**Open.**
+# A restored founder overruled the intact majority
 
 **Found by** an independent test of consensus.
 
-**How it shows.** A cluster grows from one seat to three, and commits a row. The first machine boots from a snapshot of its folder and settings from before the growth, with `--disk-restored`. The other two run on intact disks, and are out of its reach for 10 s.
-When the cut heals, they reset their memory tables, call themselves forked, and lose their seats. A balance of 250 reads 100. On real processes the log says that the files are set aside. In the simulator, neither node kept a copy of its log, and why is not known.
-This was seen again after [the fix for histories that meet](h10-two-histories-meet.md). Without the flag, [the founder gives way](h10-folder-from-before-the-cluster-grew.md).
+**How it showed.** A cluster grew from one seat to three, and committed a row. The first machine booted from a snapshot of its folder and settings from before the growth, with `--disk-restored`. The other two ran on intact disks, and were out of its reach for 10 s.
+When the cut healed, they reset their memory tables, called themselves forked, and lost their seats. A balance of 250 read 100.
+Any majority of former seats could do the same, also after a replacement or a removal, and with `seats lost`.
 
-**Cause, from reading the code.** The founder's roster has nobody to ask, so `DiskTrust.reviewBarred` resumes at once, and begins an era. The others take that era for the operator's word against them (`Crossing.review`).
+**Cause.** An era outranked everything before it, whichever seats had begun it. The founder also began its era at once, before any beacon could arrive.
 
-**A possible fix, not tried.** An era should count only against seats that its roster lists. Towards any other seat, the rule of `Rivals` should hold: the cluster that grew prevails. The others must then also ignore the founder's roster, whose epoch is higher.
+**Fix.** A `Lineage` now has the mark of its last change of seats, so two nodes can tell which of them has the former seats. For a change from before level 4, the charter's seats tell.
 
-**Test.** `OldMachinesTest.aFounderThatIsDeclaredRestoredGivesWayToTheIntactMajority` is expected to fail.
+- An era that lacks a node's last change of seats is another history to that node, so its terms, entries and roster are ignored. It counts only once a majority of the node's own seats is heard in it.
+- The era's side gives way when it hears a node that has the later seats and keeps up with a leader. It keeps its files. Without such a leader neither side gives way.
+- A restored disk listens for 1.6 s before it begins an era.
+
+**Tests.** In `OldMachinesTest`: `aFounderThatIsDeclaredRestoredGivesWayToTheIntactMajority`, `aRestoredFounderListensForOtherSeatsBeforeItBeginsAnEra` and `anEraOfFormerSeatsGivesWayToThePresentOnes`.
+All 10 seeds of the last failed before, and 300 passed once with the fix. The first was also run on real processes.
+
+**Cost.** The wait of 1.6 s, and about 6 bytes in a lineage.
+
+**Rejected.** "An era counts only against seats that its roster lists" leaves out a seat that it lists and has declared lost. "The side with more seats prevails" is wrong after a removal, and when a lost seat returns to a cluster that has since shrunk.
+
+**What is left.** The former seats [serve alone](h10-folder-from-before-the-cluster-grew.md) until they hear of a working cluster. A client that has used them has seen a higher epoch, and must be restarted.
+If both sides have changed their seats since they parted, neither gives way to the other's era or seats. If former seats other than the first have had over 31 amendments since, their era counts.

@@ -17,6 +17,12 @@ public final class OldCopies {
         };
     }
 
+    public static void startRestored(SimulatedNode node) {
+        flag(node, true);
+        node.start();
+        flag(node, false);
+    }
+
     /** Gives or takes away {@code --disk-restored}, for the next starts. */
     public static void flag(SimulatedNode node, boolean restored) {
         NodeSettings settings = node.settings();

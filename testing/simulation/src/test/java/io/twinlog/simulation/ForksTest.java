@@ -117,7 +117,7 @@ class ForksTest {
         }
     }
 
-    private void expectToGiveWay(List<SimulatedNode> losers, long count) {
+    static void runAndRestartThoseThatExit(SimulatedCluster cluster, List<SimulatedNode> losers) {
         for (long end = cluster.world().now() + 10 * SECOND; cluster.world().now() < end; ) {
             try {
                 cluster.runFor(SECOND);
@@ -129,6 +129,10 @@ class ForksTest {
                 });
             }
         }
+    }
+
+    private void expectToGiveWay(List<SimulatedNode> losers, long count) {
+        runAndRestartThoseThatExit(cluster, losers);
         cluster.awaitReady(cluster.nodes());
         assertThat(cluster.await(count(cluster.connect(), "a", DISK))).isEqualTo(count);
         assertThat(cluster.nodes())

@@ -10,10 +10,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.bugs.KnownBug;
 import io.twinlog.core.cluster.ForeignFolderException;
+import io.twinlog.simulation.world.Dice;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Machines return with folders from before the cluster grew or moved, while the intact seats run out of their reach. */
@@ -26,12 +29,9 @@ class OldMachinesTest {
     }
 
     @Test
-    @KnownBug(journal = "restored-founder-overrules-the-majority", failsWith = "that the intact majority holds")
     void aFounderThatIsDeclaredRestoredGivesWayToTheIntactMajority() {
         SimulatedNode founder = growAndPutTheFounderBack(1);
-        OldCopies.flag(founder, true);
-        founder.start();
-        OldCopies.flag(founder, false);
+        OldCopies.startRestored(founder);
         cluster.runFor(10 * SECOND);
 
         healAndRestartIfItExits(founder);
@@ -41,6 +41,71 @@ class OldMachinesTest {
                 .isEqualTo(2);
         assertThat(read("a", MEMORY)).isEqualTo(2);
         cluster.awaitReady(cluster.nodes());
+    }
+
+    /** {@code -Dformer.seeds=N} runs more. */
+    static LongStream seeds() {
+        return LongStream.range(0, Long.getLong("former.seeds", 10));
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void anEraOfFormerSeatsGivesWayToThePresentOnes(long seed) {
+        // The number of first seats, how many of them go back, and the range of nodes that have the present seats.
+        int[] shape =
+                new int[][] {{1, 1, 0, 3}, {2, 2, 0, 5}, {3, 2, 0, 5}, {3, 2, 2, 5}, {3, 2, 2, 3}}[(int) (seed % 5)];
+        start(seed, shape[0]);
+        Dice dice = cluster.world().dice().fork();
+        List<SimulatedNode> first = cluster.nodes();
+        List<SimulatedNode> old = first.subList(0, shape[1]);
+        List<Runnable> snapshots = old.stream().map(OldCopies::take).toList();
+        while (cluster.nodes().size() < shape[3]) {
+            cluster.addJoiner(cluster.nodes()).start();
+        }
+        List<SimulatedNode> present = cluster.nodes().subList(shape[2], shape[3]);
+        List<SimulatedNode> intact = cluster.nodesExcept(old);
+        assertThat(cluster.await(cluster.changeSeats(first.getLast(), present)).done())
+                .isTrue();
+        cluster.awaitReady(present);
+        cluster.await(increment(cluster.connect(), "a", DISK, MEMORY));
+        old.forEach(SimulatedNode::cutPower);
+        cluster.isolate(old);
+        cluster.runFor(2 * SECOND);
+        boolean intactRestart = dice.nextBoolean();
+        if (intactRestart) {
+            intact.forEach(SimulatedNode::kill);
+        }
+
+        snapshots.forEach(Runnable::run);
+        old.forEach(OldCopies::startRestored);
+        cluster.runFor(4 * SECOND);
+        if (old.size() < first.size()) {
+            cluster.await(cluster.declareLost(old.getFirst(), List.of(first.getLast())));
+        }
+        cluster.awaitReady(old);
+        cluster.heal();
+        intact.forEach(SimulatedNode::start);
+        ForksTest.runAndRestartThoseThatExit(cluster, old);
+
+        cluster.awaitReady(present);
+        assertThat(read("a", DISK)).isEqualTo(2);
+        assertThat(read("a", MEMORY)).isEqualTo(intactRestart ? 0 : 2);
+        assertThat(old).noneMatch(node -> node.node().cluster().status().epoch() > 2);
+        assertThat(present).allMatch(node -> node.logDisk().kept().isEmpty() == intact.contains(node));
+    }
+
+    @Test
+    void aRestoredFounderListensForOtherSeatsBeforeItBeginsAnEra() {
+        SimulatedNode founder = growAndPutTheFounderBack(1);
+        OldCopies.startRestored(founder);
+        cluster.runFor(SECOND / 4);
+        cluster.heal();
+
+        cluster.awaitReady(cluster.nodes());
+
+        assertThat(cluster.world().trace().counts().keySet())
+                .noneMatch(line -> line.contains("goes on from the newest"));
+        assertThat(read("a", MEMORY)).isEqualTo(2);
     }
 
     @ParameterizedTest

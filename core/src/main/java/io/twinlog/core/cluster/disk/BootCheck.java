@@ -107,11 +107,11 @@ final class BootCheck {
                         .isPresent();
     }
 
-    /** Starts a new era of boots, numbered above any boot of this disk that its machine or a node in reach has seen. */
+    /** Starts a new era of boots, numbered above any boot in this seat that its machine or a node in reach has seen. */
     Boots nextEra(long seenByMachine) {
         return Boots.ofEraAfter(witnesses().stream()
                 .flatMap(peer -> peer.report().disk().sightings().stream())
-                .filter(seen -> seen.disk().equals(disk))
+                .filter(seen -> seen.disk().seat().equals(disk.seat()))
                 .mapToLong(Sighting::bootCount)
                 .reduce(Math.max(boots.count(), seenByMachine), Math::max));
     }

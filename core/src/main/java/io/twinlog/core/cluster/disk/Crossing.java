@@ -1,22 +1,32 @@
 package io.twinlog.core.cluster.disk;
 
+import io.twinlog.core.cluster.membership.Context;
 import io.twinlog.core.cluster.membership.Peer;
 import io.twinlog.core.cluster.membership.Peers;
 import io.twinlog.core.cluster.messages.DiskTestimony.Trust;
 import io.twinlog.core.port.NodeLog;
+import io.twinlog.raft.Configuration;
+import io.twinlog.raft.Member;
 import io.twinlog.raft.Message;
 import io.twinlog.raft.Position;
+import io.twinlog.raft.Raft;
 import io.twinlog.raft.RaftLog;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
-/** Sees to it that a log which enters a later {@link Era} loses nothing unnoticed that the era began without. */
+/**
+ * Decides whether a log enters a later {@link Era}, and sees to it that it then loses nothing unnoticed that the era began
+ * without.
+ */
 final class Crossing {
     private static final Logger LOG = NodeLog.of(Crossing.class);
 
+    private final Context context;
     private final Peers peers;
     private final Stores stores;
     /** Where the log ended when its files were copied. */
@@ -24,19 +34,65 @@ final class Crossing {
 
     private boolean keeping;
 
-    Crossing(Peers peers, Stores stores) {
+    Crossing(Context context, Peers peers, Stores stores) {
+        this.context = context;
         this.peers = peers;
         this.stores = stores;
     }
 
-    /** A leader of a later era would overwrite the log, so it is heard only once its report has been compared. */
-    boolean admits(String from, Message message, RaftLog log) {
-        if (!(message instanceof Message.FromLeader) || Era.of(message.term()) <= eraOf(log.last())) {
+    /**
+     * Whether a term would begin an era that has no entry yet, although the disk log has a leader without it, or
+     * current disks enough to elect one. The order that began such an era has failed, and must not reset a cluster that works.
+     */
+    static boolean isNeedless(long term, Raft raft, boolean confirmed, Peers peers) {
+        long era = Era.of(term);
+        if (era <= Era.of(raft.term()) || hasEntries(era, peers)) {
+            return false;
+        }
+        List<Peer> outside =
+                peers.present().stream().filter(peer -> termsEra(peer) < era).toList();
+        List<Member> current = outside.stream()
+                .filter(peer ->
+                        peer.report().vouching().confirmed() && peer.standing().diskHealthy())
+                .map(Peer::disk)
+                .toList();
+        return raft.leader() != null
+                || outside.stream().anyMatch(peer -> peer.standing().leadsDisk())
+                || raft.log()
+                        .configuration()
+                        .hasQuorum(voter -> current.contains(voter) || (confirmed && voter.equals(raft.self())));
+    }
+
+    /** Whether this disk has stored a needless era. A term cannot be taken back, so it can follow the leader only as a stranger. */
+    boolean isStranded(long term, Position last) {
+        long era = Era.of(term);
+        if (era <= eraOf(last) || hasEntries(era, peers)) {
+            return false;
+        }
+        return Rivals.workingLeaders(peers.present().stream()
+                        .filter(peer -> termsEra(peer) < era)
+                        .toList())
+                .anyMatch(leader -> leader.report().disk().last().compareTo(last) >= 0);
+    }
+
+    /** A later era deposes the leader, and its own would overwrite the log. So it is heard only once its report has been compared. */
+    boolean admits(String from, Message message, Raft raft, boolean confirmed) {
+        long era = Era.of(message.term());
+        if (era > Era.of(raft.term())) {
+            Peer sender = peers.get(from);
+            if (sender.lastBeacon() == null
+                    || termsEra(sender) < era
+                    || isNeedless(message.term(), raft, confirmed, peers)) {
+                return false;
+            }
+        }
+        RaftLog log = raft.log();
+        if (!(message instanceof Message.FromLeader) || era <= eraOf(log.last())) {
             return true;
         }
         Peer peer = peers.get(from);
         return peer.lastBeacon() != null
-                && eraOf(peer.report().disk().last()) >= Era.of(message.term())
+                && eraOf(peer.report().disk().last()) >= era
                 && endPassed(peer, log)
                         .filter(end -> log.commitIndex() > end.index() || needsCopy(log, end))
                         .isEmpty();
@@ -45,6 +101,7 @@ final class Crossing {
     /** Returns how the log's commits contradict a later era, or null. */
     @Nullable
     String review(RaftLog log) {
+        acceptEraOfMajority(log.configuration());
         for (Peer peer : peers.heard()) {
             Optional<Position> passed = endPassed(peer, log);
             if (passed.isEmpty()) {
@@ -75,6 +132,38 @@ final class Crossing {
         keeping = false;
     }
 
+    /** An era that began from former seats counts only if it has a majority of the present ones. */
+    private void acceptEraOfMajority(Configuration voters) {
+        for (Peer peer : peers.heard()) {
+            if (peer.hasOtherHistory()) {
+                long era = logsEra(peer);
+                Predicate<String> entered = seat -> logsEra(peers.get(seat)) >= era;
+                if (voters.members().isEmpty()
+                        ? context.roster().hasMajority(entered)
+                        : voters.hasQuorum(voter -> entered.test(voter.seat()))) {
+                    context.acceptEra(era);
+                }
+            }
+        }
+    }
+
+    private static boolean hasEntries(long era, Peers peers) {
+        return peers.heard().stream().anyMatch(peer -> peer.inOurCluster() && logsEra(peer) >= era);
+    }
+
+    /** Zero for a peer whose log counts for nothing. */
+    private static long logsEra(Peer peer) {
+        return peer.heard()
+                        && peer.hasOurCharter()
+                        && peer.report().diskTestimony().trust() != Trust.FORKED
+                ? eraOf(peer.report().disk().last())
+                : 0;
+    }
+
+    private static long termsEra(Peer peer) {
+        return Era.of(peer.report().diskTestimony().term());
+    }
+
     private boolean needsCopy(RaftLog log, Position end) {
         return !kept.equals(log.last())
                 && LongStream.rangeClosed(end.index() + 1, log.lastIndex())
@@ -85,9 +174,7 @@ final class Crossing {
     /** Where the peer's history left this log's era, if this log goes further. */
     private static Optional<Position> endPassed(Peer peer, RaftLog log) {
         Position last = log.last();
-        if (!peer.inOurCluster()
-                || peer.report().diskTestimony().trust() == Trust.FORKED
-                || eraOf(peer.report().disk().last()) <= eraOf(last)) {
+        if (!peer.inOurCluster() || logsEra(peer) <= eraOf(last)) {
             return Optional.empty();
         }
         return peer.report().vouching().eraEnds().stream()

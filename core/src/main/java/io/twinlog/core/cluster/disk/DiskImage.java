@@ -51,7 +51,7 @@ record DiskImage(
     }
 
     Lineage lineage(Charter charter) {
-        return DiskTables.lineage(headerFor(charter).marks(), applied.index(), log(charter));
+        return DiskTables.lineage(headerFor(charter).lineage(applied.position()), log(charter));
     }
 
     /**
@@ -65,7 +65,8 @@ record DiskImage(
                         Configuration.of(charter.founders()),
                         Roster.first(charter.seats()),
                         List.of(),
-                        List.of());
+                        List.of(),
+                        Lineage.Mark.NONE);
     }
 
     /** Why the two stores cannot belong together, or null. */

@@ -45,9 +45,9 @@ public final class DiskMember {
 
     /** Goes on from one that was found earlier, since the tables may be far behind the log. */
     Lineage lineage(Lineage earlier) {
-        return earlier.isKnown() && earlier.through() >= applied()
-                ? DiskTables.lineage(earlier.marks(), earlier.through(), group.raft.log())
-                : DiskTables.lineage(tables.header().marks(), applied(), group.raft.log());
+        boolean usable = earlier.isKnown() && earlier.through() >= applied();
+        return DiskTables.lineage(
+                usable ? earlier : tables.header().lineage(tables.applied().position()), group.raft.log());
     }
 
     long flushCount() {

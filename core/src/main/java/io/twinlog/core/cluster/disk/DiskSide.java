@@ -12,6 +12,7 @@ import io.twinlog.core.cluster.messages.DiskTestimony;
 import io.twinlog.core.cluster.messages.PeerMessage.CheckpointPart;
 import io.twinlog.core.cluster.messages.PeerMessage.CheckpointPull;
 import io.twinlog.core.cluster.messages.RaftCodec;
+import io.twinlog.core.cluster.messages.Roster;
 import io.twinlog.core.cluster.messages.Vouching;
 import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.core.port.NodeLog;
@@ -81,7 +82,7 @@ public final class DiskSide {
         this.writeFailure = new WriteFailure(context);
         this.seeker = new CheckpointSeeker(context, peers);
         this.stores = new Stores(context.ports, life);
-        this.crossing = new Crossing(peers, stores);
+        this.crossing = new Crossing(context, peers, stores);
         this.rivals = new Rivals(context, peers);
         this.trust = trust;
         context.levels.onRise(this::keepLevel);
@@ -113,9 +114,21 @@ public final class DiskSide {
     public Vouching vouching(boolean led) {
         return new Vouching(
                 member != null && !trust.inDoubt() && !trust.barred(),
+                !context.roster().equals(storedRoster()),
                 trust.wantedEntry(),
                 eraEnds(),
                 led ? 0 : context.ports.clock().wallMillis());
+    }
+
+    /** Null unless the disk has been read, and belongs to the cluster's history. */
+    private @Nullable Roster storedRoster() {
+        if (member != null) {
+            return member.tables.header().roster();
+        }
+        Charter charter = context.charter();
+        return image == null || image.fork() != null || charter == null
+                ? null
+                : image.headerFor(charter).roster();
     }
 
     private List<Position> eraEnds() {
@@ -132,7 +145,7 @@ public final class DiskSide {
 
     /** Whether the member may be given this message yet. */
     public boolean admits(String from, Message message) {
-        return member != null && crossing.admits(from, message, member.group.raft.log());
+        return member != null && crossing.admits(from, message, member.group.raft, !trust.inDoubt());
     }
 
     public boolean healthy() {
@@ -313,6 +326,10 @@ public final class DiskSide {
             stopAtFork(new Fork(fork));
             return;
         }
+        if (!trust.barred() && crossing.isStranded(testimony().term(), log.last())) {
+            giveUp("it began an era for an order that failed, and the cluster has gone on without that");
+            return;
+        }
         witness.review(log.configuration());
         Identity own = Objects.requireNonNull(identity);
         String exposure = bootCheck.exposure(log.last());
@@ -397,13 +414,14 @@ public final class DiskSide {
             }
             case RESUME -> {
                 long term = Objects.requireNonNull(image).ballot().term();
+                Identity resumed = own.as(trust.voterToResumeAs(check, log).id());
                 long eraTerm = trust.resume(check, log, term);
                 endBoot();
                 if (eraTerm > term) {
                     byte[] ballot = RaftCodec.encode(new Ballot(eraTerm, null));
                     context.ports.logStore().write(new WriteBatch().put(LogKeys.BALLOT, ballot), false, () -> {});
                 }
-                store(own.with(check.nextEra(trust.tally.highestBoot(own))), this::open);
+                store(resumed.with(check.nextEra(trust.tally.highestBoot(resumed))), this::open);
             }
         }
     }
@@ -516,6 +534,9 @@ public final class DiskSide {
             context.learn(loaded.headerFor(charter).roster());
             DiskTables.amendmentsIn(loaded.entries()).forEach(peers::foresee);
         }
+        if (loaded.applied().index() > 0 || !loaded.entries().isEmpty()) {
+            context.noteElection();
+        }
         witness.open(loaded.fork() == null ? loaded.sightings() : List.of());
         if (bootAccepted) {
             identity = found;
@@ -598,6 +619,7 @@ public final class DiskSide {
                 reason);
         identity = null;
         trust.startAfresh();
+        trust.forgetEra();
         writeFailure.end();
         unreadDamage = "";
         stores.doomBoth();

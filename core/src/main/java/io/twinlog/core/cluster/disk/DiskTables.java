@@ -48,15 +48,35 @@ public final class DiskTables {
      *
      * @param eraEnds the last entry before each era
      * @param marks of its {@link Lineage}, from feature level 4
+     * @param seating of its lineage too
      */
     public record Header(
-            long clusterId, Configuration configuration, Roster roster, List<Position> eraEnds, List<Mark> marks) {
+            long clusterId,
+            Configuration configuration,
+            Roster roster,
+            List<Position> eraEnds,
+            List<Mark> marks,
+            Mark seating) {
+        Header with(Configuration voters, Roster next) {
+            return new Header(clusterId, voters, next, eraEnds, marks, seating);
+        }
+
+        /** Its lineage, for tables that have applied this entry. */
+        Lineage lineage(Position applied) {
+            return new Lineage(
+                    Era.of(applied.term()),
+                    marks.isEmpty() ? List.of(new Mark(applied.index(), 0)) : marks,
+                    applied.index(),
+                    seating);
+        }
+
         byte[] encode() {
             ByteSink out = new ByteSink().writeLong(clusterId);
             RaftCodec.write(configuration, out);
             roster.write(out);
             if (!eraEnds.isEmpty() || !marks.isEmpty()) {
                 out.writeList(eraEnds, RaftCodec::write).writeList(marks, Mark::write);
+                seating.write(out);
             }
             return out.toByteArray();
         }
@@ -67,7 +87,8 @@ public final class DiskTables {
                     RaftCodec.readConfiguration(in),
                     Roster.read(in),
                     in.hasRemaining() ? in.readList(RaftCodec::readPosition) : List.of(),
-                    in.hasRemaining() ? in.readList(Mark::read) : List.of());
+                    in.hasRemaining() ? in.readList(Mark::read) : List.of(),
+                    in.hasRemaining() ? Mark.read(in) : Mark.NONE);
         }
     }
 
@@ -144,24 +165,23 @@ public final class DiskTables {
                         .toList();
     }
 
-    /** The lineage of all that a log has committed, given its marks up to an entry. */
-    static Lineage lineage(List<Mark> known, long through, RaftLog log) {
-        List<Mark> marks = begun(known, through);
-        for (long index = through + 1; index <= log.commitIndex(); index++) {
-            marks = withMark(marks, log.entry(index));
+    /** The lineage of all that a log has committed, given that of a beginning of it. */
+    static Lineage lineage(Lineage known, RaftLog log) {
+        Lineage found = known;
+        for (long index = known.through() + 1; index <= log.commitIndex(); index++) {
+            found = marked(found, log.entry(index));
         }
-        return new Lineage(Era.of(log.last().term()), marks, log.commitIndex());
+        return new Lineage(Era.of(log.last().term()), found.marks(), log.commitIndex(), found.seating());
     }
 
-    private static List<Mark> begun(List<Mark> marks, long through) {
-        return marks.isEmpty() ? List.of(new Mark(through, 0)) : marks;
-    }
-
-    private static List<Mark> withMark(List<Mark> marks, Entry entry) {
+    private static Lineage marked(Lineage before, Entry entry) {
         byte[] payload = entry.payload();
-        return payload != null && isAmendment(payload)
-                ? Lineage.followedBy(marks, new Mark(entry.index(), Arrays.hashCode(payload)))
-                : marks;
+        if (payload == null || !isAmendment(payload)) {
+            return before;
+        }
+        Mark mark = new Mark(entry.index(), Arrays.hashCode(payload));
+        Mark seating = readAmendment(payload).changing() ? mark : before.seating();
+        return new Lineage(before.era(), Lineage.followedBy(before.marks(), mark), entry.index(), seating);
     }
 
     private static boolean isAmendment(byte[] payload) {
@@ -206,8 +226,14 @@ public final class DiskTables {
             }
             List<Position> ends = withEnd(header.eraEnds(), applied.position(), entry.position());
             boolean marking = !header.marks().isEmpty() || context.levels.current() >= FeatureLevel.RELEASE_0_5;
-            List<Mark> marks = marking ? withMark(begun(header.marks(), applied.index()), entry) : List.of();
-            header = new Header(header.clusterId(), header.configuration(), header.roster(), ends, marks);
+            Lineage lineage = marking ? marked(header.lineage(applied.position()), entry) : Lineage.UNKNOWN;
+            header = new Header(
+                    header.clusterId(),
+                    header.configuration(),
+                    header.roster(),
+                    ends,
+                    lineage.marks(),
+                    lineage.seating());
             applied = new LogMark(entry.position(), applied.bytes() + entry.sizeInBytes());
             try {
                 apply(entry, effects);
@@ -248,8 +274,7 @@ public final class DiskTables {
     private void apply(Entry entry, WriteBatch effects) {
         byte[] payload = entry.payload();
         if (entry.configuration() != null) {
-            header = new Header(
-                    header.clusterId(), entry.configuration(), header.roster(), header.eraEnds(), header.marks());
+            header = header.with(entry.configuration(), header.roster());
         } else if (payload != null && payload[0] == ENGINE_COMMAND) {
             machine.apply(entry.index(), Arrays.copyOfRange(payload, 1, payload.length), effects);
         } else if (payload != null && isAmendment(payload)) {
@@ -265,7 +290,7 @@ public final class DiskTables {
             LOG.debug("Skipped an amendment of an older roster");
             return;
         }
-        header = new Header(header.clusterId(), header.configuration(), next, header.eraEnds(), header.marks());
+        header = header.with(header.configuration(), next);
         context.learn(next);
         context.requestReview();
         if (next.epoch().number() != before.epoch().number()) {

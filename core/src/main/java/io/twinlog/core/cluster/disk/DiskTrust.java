@@ -7,6 +7,7 @@ import io.twinlog.core.cluster.messages.DiskTestimony;
 import io.twinlog.core.cluster.messages.DiskTestimony.Trust;
 import io.twinlog.core.cluster.messages.Report;
 import io.twinlog.core.port.NodeLog;
+import io.twinlog.raft.Member;
 import io.twinlog.raft.Position;
 import io.twinlog.raft.Raft;
 import io.twinlog.raft.RaftLog;
@@ -44,6 +45,7 @@ public final class DiskTrust {
     private @Nullable Doubt doubt;
     private List<String> awaited = List.of();
     private boolean outnumbered;
+    private boolean electable;
     private boolean pardoned;
     /** The first term of the era that this disk went on in, or zero. It spreads as a fence does. */
     private long eraTerm;
@@ -102,6 +104,9 @@ public final class DiskTrust {
         if (!outnumbered) {
             return state + ". It is rebuilt once the other seats have a leader";
         }
+        if (!electable && !forked()) {
+            return state + ". Too few disks are left to make a majority. Go on from one with: twinlog recover";
+        }
         return state + ". Too few other disks are current to rebuild it. "
                 + (forked()
                         ? "Choose one history with: twinlog recover"
@@ -115,6 +120,11 @@ public final class DiskTrust {
         declaredOld = false;
         doubt = null;
         awaited = List.of();
+    }
+
+    /** For a disk that will never go on in its era. */
+    void forgetEra() {
+        eraTerm = 0;
     }
 
     /** Judges a disk whose new boot has been flushed. */
@@ -147,6 +157,7 @@ public final class DiskTrust {
     }
 
     void barAsForked(String how) {
+        forgetEra();
         bar(Trust.FORKED, "its history has forked from the cluster's: " + how);
     }
 
@@ -166,8 +177,18 @@ public final class DiskTrust {
         List<String> unheard = hearing.unheard();
         awaited = context.now() - boot.begunAt > context.pace.silence() ? unheard : List.of();
         outnumbered = unheard.isEmpty() && !hearing.soundMajority();
+        electable = hearing.canElect();
         boolean ordered = declaredOld || hearing.anyoneDeclaredLost();
-        return outnumbered && ordered && !forked() ? Fate.RESUME : Fate.WAIT;
+        // Seats that were added since the copy was made are known only once their beacons arrive.
+        boolean listened = context.now() - context.startedAt >= context.pace.patience();
+        return outnumbered && electable && ordered && listened && !forked() && !hearing.anyoneFollows()
+                ? Fate.RESUME
+                : Fate.WAIT;
+    }
+
+    /** The voter that a barred disk goes on as. */
+    Member voterToResumeAs(BootCheck boot, RaftLog log) {
+        return hear(boot, log).ownVoter();
     }
 
     /**
@@ -236,8 +257,11 @@ public final class DiskTrust {
         member.group.touch();
     }
 
-    private static void help(Report doubting, Raft raft) {
-        raft.advanceTerm(doubting.diskTestimony().fence());
+    private void help(Report doubting, Raft raft) {
+        long fence = doubting.diskTestimony().fence();
+        if (!Crossing.isNeedless(fence, raft, doubt == null, peers)) {
+            raft.advanceTerm(fence);
+        }
         if (raft.isLeader()
                 && !raft.isHandingOver()
                 && doubting.vouching().wantedEntry() == raft.log().lastIndex() + 1) {

@@ -16,7 +16,7 @@ public final class Era {
     private Era() {}
 
     /** Zero in a cluster whose history has never gone back. */
-    static long of(long term) {
+    public static long of(long term) {
         return term < LOWEST * TERMS ? 0 : term / TERMS;
     }
 

@@ -62,7 +62,7 @@ final class Hearing {
         List<Peer> fresh = peers.heard().stream()
                 .filter(peer -> peer.answeredAfter() > since)
                 .toList();
-        this.declaredLost = Stream.concat(
+        List<String> declared = Stream.concat(
                         declaredHere.stream(),
                         fresh.stream()
                                 .filter(Peer::inOurCluster)
@@ -70,21 +70,56 @@ final class Hearing {
                 .toList();
         this.answering = fresh.stream()
                 .filter(peer -> peer.standing().diskPhase() != DiskPhase.OPENING)
-                .filter(peer -> !(stalled(peer) && declaredLost.contains(peer.seat)))
+                .filter(peer -> !(stalled(peer) && declared.contains(peer.seat)))
                 .toList();
         this.witnesses = answering.stream()
                 .filter(peer ->
                         peer.inOurCluster() && peer.standing().diskPhase().holdsLog())
                 .toList();
+        // A minority cannot go on whatever it is told, and must not remember a word that it could not act on.
+        this.declaredLost = !declared.isEmpty() && canElect() ? declared : List.of();
+    }
+
+    /** Whether the disks that have answered could elect the newest log, once the old ones go on. */
+    boolean canElect() {
+        Configuration voters = newest(sources()).voters();
+        List<Member> able = logs(trust -> trust != Trust.FORKED).stream()
+                .map(log -> log.trust() == Trust.OLD ? voterFor(log.disk(), voters) : log.disk())
+                .toList();
+        return voters.hasQuorum(able::contains);
+    }
+
+    /** The voter that this old disk should go on as. */
+    Member ownVoter() {
+        return voterFor(own.disk(), newest(sources()).voters());
+    }
+
+    /** A copy from before its seat's disk was rebuilt is as good as an old copy of the rebuilt disk, and takes its place. */
+    private static Member voterFor(Member old, Configuration voters) {
+        return voters.contains(old)
+                ? old
+                : voters.voters().stream()
+                        .filter(voter -> voter.seat().equals(old.seat()) && !voter.equals(Roster.dead(old.seat())))
+                        .findAny()
+                        .orElse(old);
+    }
+
+    /** Whether any disk has lately kept up with a leader, even one that this node cannot hear. */
+    boolean anyoneFollows() {
+        return witnesses.stream().anyMatch(peer -> peer.standing().diskCaughtUp());
     }
 
     boolean anyoneDeclaredLost() {
         return !declaredLost.isEmpty();
     }
 
+    /** Leaves out an era that has given way, which would otherwise spread from here. */
     long highestTerm() {
         return witnesses.stream()
                 .map(Peer::report)
+                .filter(report -> report.diskTestimony().trust() != Trust.FORKED
+                        || Era.of(report.diskTestimony().term())
+                                <= Era.of(own.last().term()))
                 .mapToLong(report -> Math.max(
                         report.diskTestimony().term(), report.disk().last().term()))
                 .max()

@@ -30,6 +30,10 @@ record Identity(long diskId, @Nullable Charter charter, boolean mayFound, long r
         return new Identity(diskId, joined, false, restoredFrom, boots, level);
     }
 
+    Identity as(long voterId) {
+        return new Identity(voterId, charter, mayFound, restoredFrom, boots, level);
+    }
+
     Identity with(Boots changed) {
         return new Identity(diskId, charter, mayFound, restoredFrom, changed, level);
     }

@@ -44,6 +44,8 @@ public final class Context {
     private Roster roster;
     private long rosterSince;
     private Lineage lineage = Lineage.UNKNOWN;
+    private long acceptedEra;
+    private boolean hasElected;
     private boolean reviewWanted = true;
     private long sentBytes;
     private long lowestEpoch;
@@ -80,6 +82,16 @@ public final class Context {
         return charter == null ? 0 : charter.clusterId();
     }
 
+    /** Whether the charter is known to have reached a majority of the disks. */
+    public boolean founded() {
+        return hasElected || roster.epoch().number() != 0;
+    }
+
+    /** For a disk that holds an entry. One that takes no part applies none, and so may know of no epoch. */
+    public void noteElection() {
+        hasElected = true;
+    }
+
     public Roster roster() {
         return roster;
     }
@@ -89,7 +101,6 @@ public final class Context {
         return rosterSince;
     }
 
-    /** That of this node's disk log. It outlasts a reopening of the disk, as the roster that came from there does. */
     /** The lowest number for an epoch that this node begins. */
     public long nextEpoch() {
         return Math.max(roster.epoch().number() + 1, lowestEpoch);
@@ -99,12 +110,22 @@ public final class Context {
         lowestEpoch = Math.max(lowestEpoch, number);
     }
 
+    /** That of this node's disk log. It outlasts a reopening of the disk, as the roster that came from there does. */
     public Lineage lineage() {
         return lineage;
     }
 
     public void setLineage(Lineage found) {
         lineage = found;
+    }
+
+    /** The latest era in which this node has heard a majority of its own seats. */
+    long acceptedEra() {
+        return acceptedEra;
+    }
+
+    public void acceptEra(long era) {
+        acceptedEra = Math.max(acceptedEra, era);
     }
 
     public void join(Charter joined) {

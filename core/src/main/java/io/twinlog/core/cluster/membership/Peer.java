@@ -1,8 +1,11 @@
 package io.twinlog.core.cluster.membership;
 
+import io.twinlog.core.cluster.Seat;
 import io.twinlog.core.cluster.messages.Charter;
+import io.twinlog.core.cluster.messages.Lineage;
 import io.twinlog.core.cluster.messages.PeerMessage.Beacon;
 import io.twinlog.core.cluster.messages.Report;
+import io.twinlog.core.cluster.messages.Roster;
 import io.twinlog.core.cluster.messages.Standing;
 import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.raft.Member;
@@ -212,10 +215,53 @@ public final class Peer {
 
     /** Whether it has committed entries that contradict this node's. Any peer may be asked. */
     public boolean hasOtherHistory() {
-        return beacon != null && beacon.lineage().contradicts(context.lineage()) && hasOurCharter();
+        if (beacon == null) {
+            return false;
+        }
+        Lineage theirs = beacon.lineage();
+        boolean eraOfFormerSeats =
+                theirs.era() > Math.max(context.lineage().era(), context.acceptedEra()) && lacksOurSeats();
+        return (eraOfFormerSeats || theirs.contradicts(context.lineage())) && hasOurCharter();
     }
 
-    private boolean hasOurCharter() {
+    /** Whether its history lacks our latest change of seats, and that is not among the entries that an era took over. */
+    public boolean lacksOurSeats() {
+        Lineage ours = context.lineage();
+        Lineage theirs = Objects.requireNonNull(beacon).lineage();
+        long changedAt = ours.seating().index();
+        boolean pending = theirs.era() > ours.era()
+                && changedAt > theirs.through()
+                && report().vouching().eraEnds().stream().anyMatch(end -> end.index() >= changedAt);
+        return !pending && changedSeatsWithout(ours, context.roster(), theirs, report().roster());
+    }
+
+    /** Whether our history lacks its latest change of seats. */
+    public boolean hasSeatsThatWeLack() {
+        return changedSeatsWithout(
+                Objects.requireNonNull(beacon).lineage(), report().roster(), context.lineage(), context.roster());
+    }
+
+    /** A change from before feature level 4 has no mark, and a long lineage loses its start. The first seats show even then. */
+    private boolean changedSeatsWithout(Lineage one, Roster ones, Lineage other, Roster others) {
+        return one.changedSeatsWithout(other)
+                || (one.isKnown() && other.isKnown() && !hasFirstSeats(ones) && hasFirstSeats(others));
+    }
+
+    private boolean hasFirstSeats(Roster roster) {
+        Charter charter = context.charter();
+        return charter != null
+                && roster.joiners().isEmpty()
+                && Seat.names(roster.seats()).equals(Seat.names(charter.seats()));
+    }
+
+    /** Takes its roster, unless that may have come from another history. */
+    public void shareRoster() {
+        if (inOurCluster() && !report().vouching().hearsay()) {
+            context.learn(report().roster());
+        }
+    }
+
+    public boolean hasOurCharter() {
         Charter theirs = report().charter();
         return theirs != null && theirs.clusterId() == context.clusterId();
     }

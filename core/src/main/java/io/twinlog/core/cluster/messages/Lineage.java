@@ -12,13 +12,16 @@ import java.util.stream.Stream;
  * @param era that of the log's last entry
  * @param marks every amendment after the first mark, which only says where the list begins. Empty if nothing is known
  * @param through the last entry that the list covers
+ * @param seating the last amendment of a roster whose seats were changing, however long ago
  */
-public record Lineage(long era, List<Mark> marks, long through) {
-    public static final Lineage UNKNOWN = new Lineage(0, List.of(), 0);
+public record Lineage(long era, List<Mark> marks, long through, Mark seating) {
+    public static final Lineage UNKNOWN = new Lineage(0, List.of(), 0, Mark.NONE);
 
     private static final int MOST_MARKS = 32;
 
     public record Mark(long index, int fingerprint) {
+        public static final Mark NONE = new Mark(0, 0);
+
         public void write(ByteSink out) {
             out.writeVarLong(index).writeInt(fingerprint);
         }
@@ -52,6 +55,11 @@ public record Lineage(long era, List<Mark> marks, long through) {
         return marks.size() <= 1 || other.marks.contains(marks.getLast());
     }
 
+    /** Whether the other history, as far as it is committed, lacks this one's latest change of seats. */
+    public boolean changedSeatsWithout(Lineage other) {
+        return other.isKnown() && seating.index() > other.marks.getFirst().index() && !other.marks.contains(seating);
+    }
+
     private List<Mark> between(long after, long last) {
         return marks.stream()
                 .filter(mark -> after < mark.index() && mark.index() <= last)
@@ -62,10 +70,18 @@ public record Lineage(long era, List<Mark> marks, long through) {
     public void write(ByteSink out) {
         if (isKnown()) {
             out.writeVarLong(era).writeList(marks, Mark::write).writeVarLong(through);
+            seating.write(out);
         }
     }
 
     public static Lineage read(ByteSource in) {
-        return in.hasRemaining() ? new Lineage(in.readVarLong(), in.readList(Mark::read), in.readVarLong()) : UNKNOWN;
+        if (!in.hasRemaining()) {
+            return UNKNOWN;
+        }
+        return new Lineage(
+                in.readVarLong(),
+                in.readList(Mark::read),
+                in.readVarLong(),
+                in.hasRemaining() ? Mark.read(in) : Mark.NONE);
     }
 }

@@ -106,11 +106,11 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
     }
 
     /**
-     * The id that clients are told, and hold the cluster to. It is zero until the first epoch: before that the charter may
+     * The id that clients are told, and hold the cluster to. It is zero at first, while the charter may
      * be on one disk alone, and be lost with it.
      */
     public long clusterId() {
-        return context.roster().epoch().number() == 0 ? 0 : context.clusterId();
+        return context.founded() ? context.clusterId() : 0;
     }
 
     /** Grows with each new epoch and each change of the seats. */
@@ -199,6 +199,13 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
                 new DeclareLost(context.newId(), context.roster().epoch().number(), seats),
                 DECLARE_LOST_LIMIT,
                 result -> {
+                    if (!result.done() && !context.roster().hasMajority(seat -> !seats.contains(seat))) {
+                        done.accept(
+                                new OrderResult(
+                                        false,
+                                        "the other seats are no majority, so they cannot go on. Bring seats back, or see: twinlog recover"));
+                        return;
+                    }
                     String wait = result.done() ? "" : participant.waitingFor();
                     done.accept(
                             wait.isEmpty() ? result : new OrderResult(false, result.message() + ". Status: " + wait));

@@ -1,6 +1,7 @@
 package io.twinlog.core.cluster.roles;
 
 import io.twinlog.core.cluster.Seat;
+import io.twinlog.core.cluster.disk.Era;
 import io.twinlog.core.cluster.disk.Witness;
 import io.twinlog.core.cluster.membership.Context;
 import io.twinlog.core.cluster.membership.DeathWatch;
@@ -82,8 +83,8 @@ final class Gossip {
             context.requestReview();
         }
         context.racks.learn(from, report.rack(), context.roster());
+        peer.shareRoster();
         if (peer.inOurCluster()) {
-            context.learn(peer.report().roster());
             deathWatch.onBeacon(peer, beacon);
         }
         if (newProcess || !calm(peer.standing()) || !peer.standing().equals(stood)) {
@@ -183,7 +184,9 @@ final class Gossip {
                 && announced.diskCaughtUp()
                 && peer.inTouch()
                 && peer.inOurCluster()
-                && peer.standing().diskCaughtUp();
+                && peer.standing().diskCaughtUp()
+                && Era.of(peer.report().disk().last().term())
+                        == context.lineage().era();
         return !compared && context.levels.current() >= FeatureLevel.RELEASE_0_5;
     }
 }

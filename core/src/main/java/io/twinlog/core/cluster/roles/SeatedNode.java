@@ -340,11 +340,7 @@ final class SeatedNode implements Participant {
 
     private void review() {
         context.reviewBegins();
-        for (Peer peer : peers.heard()) {
-            if (peer.inOurCluster()) {
-                context.learn(peer.report().roster());
-            }
-        }
+        peers.heard().forEach(Peer::shareRoster);
         disk.review();
         levelRaiser.review();
         stopGuard.review();

@@ -65,7 +65,10 @@ public final class NothingNewEarly implements SimulatedNode.Observer {
         if (node.featureLevel() > level) {
             level = node.featureLevel();
             for (Seat seat : node.seats()) {
-                expect(highestLevel(cluster.node(seat.name())) >= level, "the level rose past " + seat.name());
+                SimulatedNode machine = cluster.node(seat.name());
+                // An era raises the level without the seats that it leaves behind.
+                boolean leftBehind = !machine.running() && cluster.wasDeclaredLost(machine);
+                expect(leftBehind || highestLevel(machine) >= level, "the level rose past " + seat.name());
             }
         }
         if (RELEASES.containsKey(node.featureLevel())) {

@@ -1,0 +1,20 @@
+# A `seats lost` that failed later reset a healthy cluster
+
+**Found by** a review, and by an independent test of repairs.
+
+**How it showed.** A node with an old disk, or one that had rebooted, was told that seats were lost, and stored the first term of an era. Nothing was elected, so the command failed. When the node was heard again, its term spread, and a cluster that had never lost its majority emptied its memory tables.
+That took only one node: it would also go on when told that all the others were lost.
+
+**Cause.** A disk began an era without asking whether the seats that were left could elect anyone. Raft takes any higher term.
+
+**Fix.**
+
+- A declaration or `--disk-restored` counts only if the disks that answer could elect the newest log. A barred disk also waits while any of them keeps up with a leader.
+- An era that has no entry yet is ignored by nodes that have a leader, or enough current disks to elect one.
+- A disk that is left with such a term cannot take it back. It is rebuilt once it hears that leader's majority.
+
+**Tests.** In `RestoredFoldersTest`: `aMinorityThatIsToldToGoOnLeavesTheMajorityAlone`, `noEraBeginsWhileOtherSeatsFollowOneThatWasDeclaredLost` and `anEraThatNobodyHeardOfDoesNotResetTheClusterLater`. The first was also run on real processes.
+
+**Cost.** That one rebuild.
+
+**What is left.** An order that ran out of time may still take effect, if its era reaches the other seats before they have a majority of their own. That is the wait which it was given to end.

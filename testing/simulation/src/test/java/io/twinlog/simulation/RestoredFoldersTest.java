@@ -1,0 +1,169 @@
+package io.twinlog.simulation;
+
+import static io.twinlog.simulation.Scripts.DISK;
+import static io.twinlog.simulation.Scripts.MEMORY;
+import static io.twinlog.simulation.Scripts.connectAndCreateTables;
+import static io.twinlog.simulation.Scripts.count;
+import static io.twinlog.simulation.Scripts.increment;
+import static io.twinlog.simulation.world.Time.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.twinlog.client.Twinlog;
+import io.twinlog.simulation.checks.Agreement;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The operator's word for restored folders ends the wait where a majority is left, and otherwise changes nothing. */
+class RestoredFoldersTest {
+    private static final String GOES_ON = "goes on from the newest";
+
+    private SimulatedCluster cluster;
+    private Twinlog db;
+    private List<SimulatedNode> all;
+
+    @AfterEach
+    void stop() {
+        cluster.close();
+    }
+
+    @Test
+    void aMinorityThatIsToldToGoOnLeavesTheMajorityAlone() {
+        start(1, 3);
+        SimulatedNode old = all.getFirst();
+        old.kill();
+        cluster.isolate(List.of(old));
+        commit();
+        OldCopies.startRestored(old);
+        cluster.runFor(3 * SECOND);
+
+        assertThat(cluster.await(cluster.declareLost(old, all.subList(1, 3))).done())
+                .isFalse();
+
+        assertThat(erasBegun()).isZero();
+        cluster.heal();
+        expectCounts(2, 2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1,false", "2,false", "3,false", "1,true", "2,true", "3,true"})
+    void anEraThatNobodyHeardOfDoesNotResetTheClusterLater(long seed, boolean duringAnElection) {
+        start(seed, 5);
+        SimulatedNode old = all.getFirst();
+        List<SimulatedNode> lost = all.subList(3, 5);
+        old.kill();
+        cluster.runFor(2 * SECOND);
+        cluster.isolate(lost);
+        OldCopies.startRestored(old);
+        cluster.runFor(5 * SECOND);
+        cluster.world().trace().listen((_, line) -> {
+            if (line.contains(GOES_ON)) {
+                all.subList(1, 3).forEach(other -> cluster.network().cut(old.host(), other.host()));
+            }
+        });
+        assertThat(cluster.await(cluster.declareLost(old, lost)).done()).isFalse();
+        assertThat(erasBegun()).isOne();
+        old.cutPower();
+        cluster.heal();
+        commit();
+        cluster.runFor(SECOND);
+        SimulatedNode leader = cluster.awaitLeader();
+
+        if (duringAnElection) {
+            leader.pause();
+        }
+        old.start();
+        cluster.runFor(3 * SECOND);
+        leader.resume();
+
+        expectCounts(2, 2);
+    }
+
+    @Test
+    void noEraBeginsWhileOtherSeatsFollowOneThatWasDeclaredLost() {
+        start(1, 5);
+        List<SimulatedNode> followers = cluster.nodesExcept(List.of(cluster.awaitLeader()));
+        SimulatedNode old = followers.getFirst();
+        List<SimulatedNode> lost = List.of(cluster.awaitLeader(), followers.getLast());
+        old.kill();
+        lost.forEach(node -> cluster.network().cut(node.host(), old.host()));
+        OldCopies.startRestored(old);
+        cluster.runFor(5 * SECOND);
+
+        cluster.await(cluster.declareLost(old, lost));
+
+        assertThat(erasBegun()).isZero();
+        cluster.heal();
+        expectCounts(1, 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void copiesFromBeforeTheirDisksWereRebuiltGoOnFromTheNewestFolder(int seats) {
+        start(1, seats);
+        List<SimulatedNode> old = all.subList(0, seats / 2 + 1);
+        List<Runnable> snapshots = old.stream().map(OldCopies::take).toList();
+        for (SimulatedNode node : old) {
+            node.kill();
+            OldCopies.startRestored(node);
+            cluster.awaitReady(all);
+        }
+        commit();
+        cluster.runFor(SECOND);
+
+        old.forEach(SimulatedNode::kill);
+        snapshots.forEach(Runnable::run);
+        old.forEach(OldCopies::startRestored);
+
+        expectCounts(2, 0);
+        all.getLast().kill();
+        commit();
+    }
+
+    @Test
+    void anOldDiskWhoseTablesHoldNoEpochTakesOrdersFromAClient() {
+        start(1, 3);
+        List<Runnable> snapshots = all.stream().map(OldCopies::take).toList();
+        all.forEach(SimulatedNode::cutPower);
+        snapshots.forEach(Runnable::run);
+        all.subList(0, 2).forEach(OldCopies::startRestored);
+        cluster.runFor(5 * SECOND);
+
+        assertThat(all.getFirst().node().cluster().status().epoch()).isZero();
+        assertThatThrownBy(() -> cluster.await(cluster.connect().adminAsync("any", "{}")))
+                .as("the answer of the node itself")
+                .hasMessageContaining("takes no operator's requests");
+    }
+
+    private void start(long seed, int seats) {
+        cluster = SimulatedCluster.start(seed, seats);
+        db = connectAndCreateTables(cluster);
+        all = cluster.nodes();
+        commit();
+        cluster.runFor(SECOND);
+    }
+
+    private void commit() {
+        cluster.await(increment(db, "a", DISK, MEMORY));
+    }
+
+    private long erasBegun() {
+        return cluster.world().trace().counts().keySet().stream()
+                .filter(line -> line.contains(GOES_ON))
+                .count();
+    }
+
+    private void expectCounts(long onDisk, long inMemory) {
+        cluster.awaitReady(all);
+        cluster.runFor(2 * SECOND);
+        assertThat(cluster.await(count(db, "a", DISK))).as("the count on disk").isEqualTo(onDisk);
+        assertThat(cluster.await(count(db, "a", MEMORY)))
+                .as("the count in memory")
+                .isEqualTo(inMemory);
+        Agreement.checkAtRest(cluster, all);
+    }
+}
