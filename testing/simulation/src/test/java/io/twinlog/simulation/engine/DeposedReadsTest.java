@@ -9,7 +9,6 @@ import io.twinlog.core.state.DiskState;
 import io.twinlog.core.state.MemoryState;
 import io.twinlog.simulation.SimulatedNode;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -27,22 +26,12 @@ class DeposedReadsTest extends EngineScenario {
     /** It is cut off with one publish that it must take back, and an earlier one that its table store will never get. */
     @Test
     void aLockManagerThatIsCutOffUnderDiskWritesServesStaleDiskRows() {
-        SimulatedNode manager = manager();
-        MemoryState memory = manager.node().engine().memory();
-        DiskState disk = manager.node().disk();
         for (int writer = 0; writer < acknowledged.length; writer++) {
             keepCounting(writer);
         }
-        BooleanSupplier caught = () -> disk.settledThrough()
-                        < memory.committed().publishedDiskIndex()
-                && memory.committed().publishedDiskIndex() < memory.tail().publishedDiskIndex();
-        // What is already on its way still arrives, so it takes a few tries.
-        for (int tries = 0; tries < 5000 && !caught.getAsBoolean(); tries++) {
-            setSilent(manager, false);
-            cluster.runFor(10 * MILLISECOND + tries % 500 * MILLISECOND / 50);
-            setSilent(manager, true);
-            cluster.runFor(20 * MILLISECOND);
-        }
+        SimulatedNode manager = silenceBetweenTwoPublishes();
+        MemoryState memory = manager.node().engine().memory();
+        DiskState disk = manager.node().disk();
         long published = memory.tail().publishedDiskIndex();
 
         cluster.nodesExcept(List.of(manager)).forEach(SimulatedNode::pause);
@@ -55,6 +44,24 @@ class DeposedReadsTest extends EngineScenario {
                     .getLong("count");
             assertThat(count).isEqualTo(acknowledged[writer]);
         }
+    }
+
+    /** What is already on its way still arrives, so it takes a few tries. They may move the lead. */
+    private SimulatedNode silenceBetweenTwoPublishes() {
+        for (int tries = 0; tries < 500; tries++) {
+            cluster.runFor(10 * MILLISECOND + tries * MILLISECOND / 50);
+            SimulatedNode manager = manager();
+            setSilent(manager, true);
+            cluster.runFor(20 * MILLISECOND);
+            MemoryState memory = manager.node().engine().memory();
+            long committed = memory.committed().publishedDiskIndex();
+            if (manager.node().disk().settledThrough() < committed
+                    && committed < memory.tail().publishedDiskIndex()) {
+                return manager;
+            }
+            setSilent(manager, false);
+        }
+        throw new AssertionError("it was never silenced at the right moment");
     }
 
     private static void setSilent(SimulatedNode node, boolean silent) {
