@@ -1,5 +1,7 @@
 package io.twinlog.cli.operate;
 
+import io.twinlog.bugs.KnownBug;
+import org.junit.jupiter.api.BeforeEach;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.launcher.Jvm;
@@ -11,20 +13,34 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
+/** A file that the process reads is a pipe. Opening it waits for the process, which then stays at that point of its start. */
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class EarlyStopTest {
-    /** The settings file is a pipe. Opening it waits for the node, which then stays at that point of its start. */
-    @Test
-    @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-    void aNodeThatIsStoppedWhileItStartsExitsWithZero(@TempDir Path folder) throws IOException, InterruptedException {
-        Path settings = folder.resolve("settings");
-        assertThat(new ProcessBuilder("mkfifo", settings.toString()).start().waitFor())
+    private Path pipe;
+
+    @BeforeEach
+    void makePipe(@TempDir Path folder) throws IOException, InterruptedException {
+        pipe = folder.resolve("pipe");
+        assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor())
                 .isZero();
-        Process node = Jvm.process(
-                        List.of(), List.of(), "io.twinlog.cli.Main", List.of("server", "--config", settings.toString()))
-                .start();
-        try (var _ = Files.newOutputStream(settings)) {
+    }
+
+    @Test
+    void aNodeThatIsStoppedWhileItStartsExitsWithZero() throws IOException, InterruptedException {
+        assertThat(stopAtThePipe(List.of(), List.of("server", "--config", pipe.toString()))).isZero();
+    }
+
+    @Test
+    @KnownBug(journal = "early-sigterm-exits-with-143", failsWith = "143")
+    void aNodeThatIsStoppedWhileItsJvmStartsExitsWithZero() throws IOException, InterruptedException {
+        assertThat(stopAtThePipe(List.of("@" + pipe), List.of("server"))).isZero();
+    }
+
+    private int stopAtThePipe(List<String> jvmFlags, List<String> arguments) throws IOException, InterruptedException {
+        Process node = Jvm.process(List.of(), jvmFlags, "io.twinlog.cli.Main", arguments).start();
+        try (var _ = Files.newOutputStream(pipe)) {
             node.destroy();
-            assertThat(node.waitFor()).isZero();
+            return node.waitFor();
         } finally {
             node.destroyForcibly();
         }

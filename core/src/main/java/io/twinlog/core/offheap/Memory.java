@@ -14,23 +14,26 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>This is {@code sun.misc.Unsafe}, which needs no JVM flag and runs the tables a seventh faster than memory segments.
  * It is called through constant handles, because naming the class draws a compiler warning that cannot be turned off.
+ * Where the JVM denies it, the handles lead to {@link SegmentAccess}.
  */
 public final class Memory {
+    public static final boolean USES_UNSAFE = isUnsafeAllowed();
+
     private static final long BASE = AddressSpace.BASE;
     private static final int SHORT_COPY_BYTES = 64;
 
-    private static final MethodHandle GET_LONG = unsafe("getLong", long.class);
-    private static final MethodHandle PUT_LONG = unsafe("putLong", long.class, long.class);
-    private static final MethodHandle GET_INT = unsafe("getInt", long.class);
-    private static final MethodHandle PUT_INT = unsafe("putInt", long.class, int.class);
-    private static final MethodHandle GET_VOLATILE = offHeap(unsafe("getLongVolatile", Object.class, long.class));
+    private static final MethodHandle GET_LONG = find("getLong", long.class);
+    private static final MethodHandle PUT_LONG = find("putLong", long.class, long.class);
+    private static final MethodHandle GET_INT = find("getInt", long.class);
+    private static final MethodHandle PUT_INT = find("putInt", long.class, int.class);
+    private static final MethodHandle GET_VOLATILE = offHeap(find("getLongVolatile", Object.class, long.class));
     private static final MethodHandle PUT_ORDERED =
-            offHeap(unsafe("putOrderedLong", Object.class, long.class, long.class));
+            offHeap(find("putOrderedLong", Object.class, long.class, long.class));
     private static final MethodHandle COMPARE_AND_SWAP =
-            offHeap(unsafe("compareAndSwapLong", Object.class, long.class, long.class, long.class));
+            offHeap(find("compareAndSwapLong", Object.class, long.class, long.class, long.class));
     private static final MethodHandle COPY =
-            unsafe("copyMemory", Object.class, long.class, Object.class, long.class, long.class);
-    private static final long ARRAY_BASE = arrayBase();
+            find("copyMemory", Object.class, long.class, Object.class, long.class, long.class);
+    private static final long ARRAY_BASE = USES_UNSAFE ? arrayBase() : 0;
     private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
 
     private Memory() {}
@@ -142,13 +145,31 @@ public final class Memory {
 
     private static long arrayBase() {
         try {
-            return (int) unsafe("arrayBaseOffset", Class.class).invokeExact(byte[].class);
+            return (int) ofUnsafe("arrayBaseOffset", Class.class).invokeExact(byte[].class);
         } catch (Throwable e) {
             throw failed(e);
         }
     }
 
-    private static MethodHandle unsafe(String method, Class<?>... parameters) {
+    private static boolean isUnsafeAllowed() {
+        try {
+            return arrayBase() >= 0;
+        } catch (IllegalStateException denied) {
+            return false;
+        }
+    }
+
+    private static MethodHandle find(String method, Class<?>... parameters) {
+        try {
+            return USES_UNSAFE
+                    ? ofUnsafe(method, parameters)
+                    : MethodHandles.lookup().unreflect(SegmentAccess.class.getDeclaredMethod(method, parameters));
+        } catch (ReflectiveOperationException e) {
+            throw failed(e);
+        }
+    }
+
+    private static MethodHandle ofUnsafe(String method, Class<?>... parameters) {
         try {
             Class<?> unsafe = Class.forName("sun.misc.Unsafe");
             Field instance = unsafe.getDeclaredField("theUnsafe");
@@ -166,6 +187,6 @@ public final class Memory {
     }
 
     private static IllegalStateException failed(Throwable cause) {
-        return new IllegalStateException("cannot reach the memory of the tables through sun.misc.Unsafe", cause);
+        return new IllegalStateException("cannot reach the memory of the tables", cause);
     }
 }

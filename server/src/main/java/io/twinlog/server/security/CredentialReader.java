@@ -152,22 +152,20 @@ public final class CredentialReader {
         // What a barred node reads takes no effect, so it must be read again.
         changeRead = isBarred() ? null : beingRead.change;
         if (rows.isOverfull()) {
-            LOG.error(
-                    "The credentials are past their limit of {} bytes, so the last by name do not work",
-                    CredentialRows.MOST_BYTES);
+            LOG.error("Some tokens are refused: {}", rows.whySomeAreLeftOut());
         }
         if (rows.awaitConfirmation()) {
             LOG.warn("This node takes only the root token, because {}", CredentialRows.AWAITING_CONFIRMATION);
             credentials.bar(CredentialRows.AWAITING_CONFIRMATION);
         } else if (!isBarred()) {
-            replaceUnlessOvertaken(rows.accepted());
+            replaceUnlessOvertaken(rows);
         }
         credentials.onReadThrough(beingRead.applied);
     }
 
-    private synchronized void replaceUnlessOvertaken(List<Credential> read) {
+    private synchronized void replaceUnlessOvertaken(CredentialRows rows) {
         if (beingRead.lateChanges == lateChanges) {
-            credentials.replace(read);
+            credentials.replace(rows.accepted(), rows.whySomeAreLeftOut());
         }
     }
 

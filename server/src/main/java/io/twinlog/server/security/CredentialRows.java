@@ -24,10 +24,10 @@ public final class CredentialRows {
                     + " were revoked since; with the root token, check them and run 'twinlog credentials confirm'";
 
     /** Every node has all credentials on its heap. Rows past this are left out, and their tokens do not work. */
-    static final long MOST_BYTES = 32 << 20;
+    static final long MOST_BYTES = 96 << 20;
 
-    /** No credential is added within this much of the limit, so that those which exist can still be changed. */
-    private static final long SPARE_BYTES = 1 << 20;
+    /** No credential is added past this, since calls need the heap too. Release 0.4 had no limit, so nodes take more. */
+    private static final long ADDED_BYTES = 31 << 20;
 
     /** What a node keeps for a row beside its text. */
     private static final int ROW_BYTES = 256;
@@ -47,12 +47,19 @@ public final class CredentialRows {
     public static void checkRoomBeside(Stream<StoredRow> rows) {
         Failure.checkLimit(
                 rows.mapToLong(CredentialRows::weigh).sum(),
-                MOST_BYTES - SPARE_BYTES,
+                ADDED_BYTES,
                 "bytes of credentials before this one");
     }
 
     private static long weigh(StoredRow row) {
         return (long) ROW_BYTES + row.key().length + row.value().length;
+    }
+
+    /** Empty if none is. */
+    String whySomeAreLeftOut() {
+        return isOverfull()
+                ? "the credentials are past their limit of " + MOST_BYTES + " bytes, so the last by name do not work"
+                : "";
     }
 
     boolean isOverfull() {

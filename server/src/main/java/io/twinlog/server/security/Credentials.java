@@ -25,7 +25,7 @@ public final class Credentials implements Authenticator {
     private List<String> rootHashes = List.of();
     private List<Credential> stored = List.of();
     private Map<String, Credential> byHash = Map.of();
-    /** Why none but root is let in, or empty. */
+    /** Why a good token may be missing, or empty. */
     private String barred = "this node has not yet read the cluster's credentials";
 
     public Credentials(List<String> rootHashes) {
@@ -64,17 +64,20 @@ public final class Credentials implements Authenticator {
         return known != null && known.equals(credential) ? known : credential;
     }
 
-    public synchronized void replace(List<Credential> credentials) {
+    public void replace(List<Credential> credentials) {
+        replace(credentials, "");
+    }
+
+    /** @param whyIncomplete what to tell any other token, or empty if it can only be unknown */
+    synchronized void replace(List<Credential> credentials, String whyIncomplete) {
         stored = List.copyOf(credentials);
-        barred = "";
+        barred = whyIncomplete;
         update();
     }
 
     /** Until the next {@link #replace}, every token but root's is sent to another node. */
     synchronized void bar(String reason) {
-        stored = List.of();
-        barred = reason;
-        update();
+        replace(List.of(), reason);
     }
 
     /** Sends a credential's tokens to other nodes until {@link #onReadThrough} that version. False if too many are waiting so. */

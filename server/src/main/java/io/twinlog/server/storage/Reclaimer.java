@@ -85,6 +85,13 @@ final class Reclaimer implements AutoCloseable {
                 merge(range.readBytes(), range.readBytes());
                 rocks.delete(how.setDisableWAL(true), note);
             }
+            // The list of files has the first and last key of each that it ever had. This flush begins a new list.
+            rocks.setDBOptions(RocksOptions.newListOfFilesAtEachChange(true));
+            try {
+                rocks.flush(flush);
+            } finally {
+                rocks.setDBOptions(RocksOptions.newListOfFilesAtEachChange(false));
+            }
         }
     }
 

@@ -1,5 +1,7 @@
 package io.twinlog.server.storage;
 
+import java.lang.reflect.Constructor;
+import org.rocksdb.MutableDBOptions;
 import io.twinlog.protocol.Limits;
 import io.twinlog.server.OpenFileBudget;
 import java.util.Properties;
@@ -105,6 +107,20 @@ final class RocksOptions implements AutoCloseable {
         try (DBOptions database = DBOptions.getDBOptionsFromProps(named);
                 ColumnFamilyOptions family = new ColumnFamilyOptions()) {
             return new Options(database, family);
+        }
+    }
+
+    /** RocksDB can change these two while it runs, but RocksJava's builder does not know them. False gives the defaults. */
+    static MutableDBOptions newListOfFilesAtEachChange(boolean wanted) {
+        String[] names = {"max_manifest_file_size", "max_manifest_space_amp_pct"};
+        String[] values = wanted ? new String[] {"0", "0"} : new String[] {"1073741824", "500"};
+        try {
+            Constructor<MutableDBOptions> fromText =
+                    MutableDBOptions.class.getDeclaredConstructor(String[].class, String[].class);
+            fromText.setAccessible(true);
+            return fromText.newInstance(names, values);
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError("this is another release of RocksJava", e);
         }
     }
 

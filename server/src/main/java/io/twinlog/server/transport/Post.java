@@ -1,5 +1,7 @@
 package io.twinlog.server.transport;
 
+import io.twinlog.core.offheap.Memory;
+import org.jctools.queues.atomic.MpscUnboundedAtomicArrayQueue;
 import io.netty.channel.Channel;
 import io.netty.util.concurrent.Promise;
 import io.netty.util.concurrent.PromiseCombiner;
@@ -22,7 +24,7 @@ final class Post {
     private static final int TASKS_PER_PASS = 4096;
 
     final AtomicInteger connections = new AtomicInteger();
-    private final Queue<Runnable> tasks = new MpscUnboundedArrayQueue<>(256);
+    private final Queue<Runnable> tasks = Memory.USES_UNSAFE ? new MpscUnboundedArrayQueue<>(256) : new MpscUnboundedAtomicArrayQueue<>(256);
     private final Set<Channel> channels = new LinkedHashSet<>();
     private @Nullable Worker worker;
     private volatile Host host;

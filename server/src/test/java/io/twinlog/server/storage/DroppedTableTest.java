@@ -99,7 +99,6 @@ class DroppedTableTest {
     }
 
     @Test
-    @KnownBug(journal = "dropped-key-stays-in-the-manifest", failsWith = "MANIFEST-")
     void noFileKeepsOneOfItsKeys() throws IOException {
         Path folder = data.resolve("tables/current");
         String key = "dropped-zed@example.com";
