@@ -19,8 +19,13 @@ A mark may itself be of no use, so there are three more rules.
 
 **An attempt that failed.** Taking any whole record after a bad one for damage also condemns a garbled tail that was never synced, which `DamageTest` forbids.
 
-**What cannot be told.** After a power cut of a node of 0.4.0, damage may leave just what a power cut leaves: a short file, a sector of zeros, or a last record whose length runs past the end.
-The same bytes would be there if those records had never been synced, and such a folder must open. The first flush by this release ends that.
+**What cannot be told, and why.** Take a node of 0.4.0 that has written a last record, and then loses power. That release never synced its mark, so the mark may be any older one.
+
+1. In one history the record was not synced, and so never acknowledged. The power cut leaves the file short, or zeros in its place.
+2. In the other it was synced and acknowledged, and a fault of the disk then cuts or zeroes the same bytes.
+
+The folders are equal byte for byte, and the count of flushes went with the machine's memory. So whatever reads the folder does the same in both. The first is a plain power cut, after which a majority of such disks must open, so the second opens too.
+Only other seats can tell, and the node asks them, as after any reboot. The commit is lost only if every seat that knows better is declared lost, and the cluster then begins an era. The first flush by this release ends the exposure.
 `behindAMarkOfRelease04ALogThatLostItsEndIsDamaged` is expected to fail.
 
 **Cost.** Each flush of the disk log is followed by a second, of one sector. Memory transactions do not wait for it. Opening the log reads its newest files once more. A bad bit in the mark costs a rebuild of the disk.

@@ -1,8 +1,8 @@
-# A node stops where Unsafe is denied (open)
+# A node stopped where Unsafe is denied
 
 - **Found by** an independent test of the commands.
-- **How it showed.** With `--sun-misc-unsafe-memory-access=deny` it ends at its start, before it serves or stores anything.
-- **Cause.** The workers' queue from JCTools needs `Unsafe`, and so does `Memory`, which holds the memory tables.
-- **Fix.** None. The queue's variant on atomic fields was tried, and the start then failed in `Memory`. Moving that to memory segments costs a seventh of the tables' speed (shared-tables.md), and was not tried again.
-- **Test.** `UnsafeDeniedTest`, which is expected to fail
-- **Cost.** None.
+- **How it showed.** With `--sun-misc-unsafe-memory-access=deny` it ended at its start.
+- **Cause.** The workers' queue from JCTools needs `Unsafe`, and so did `Memory`, which holds the memory tables.
+- **Fix.** Where it is denied, `Memory`'s constant handles lead to memory segments (`SegmentAccess`), and the queue is the variant on atomic fields.
+- **Test.** `UnsafeDeniedTest`
+- **Cost.** None where `Unsafe` is allowed. Segments were once measured a seventh slower (shared-tables.md).

@@ -6,8 +6,8 @@
 
 **Cause.** Each node parsed the whole table four times a second into an object for each grant, beside the last list, and nothing limited it.
 
-**Fix.** Rights are kept as their text. The table is read only when it has changed, and unchanged credentials are shared between the two lists. A node takes 32 MiB of rows, and `credentials add` refuses 1 MiB before that.
+**Fix.** Rights are kept as their text. The table is read only when it has changed, and unchanged credentials are shared between the two lists. A node takes [96 MiB](op3-upgrade-ends-tokens-past-a-new-limit.md) of rows, and `credentials add` refuses past 31 MiB.
 
 **Test.** `RevocationTest.credentialsPastTheirLimitAreRefusedAndStopNoNode`.
 
-**Cost.** The limit is new: about 90,000 small credentials. Rows that are written past it directly do not work, and the node logs that.
+**Cost.** The limits are new. Rows that are written past the node's do not work, and the node says so.

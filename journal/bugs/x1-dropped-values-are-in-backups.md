@@ -4,12 +4,11 @@
 
 **How it showed.** A backup that was taken after a drop had the values in plain bytes.
 
-**Cause.** A backup is a copy of the store's files. A dropped column's values stay in their rows, and a keyed request's record keeps the rows that it returned.
+**Cause.** A backup is a copy of the store's files. A dropped column's values stay in their rows, and a keyed request's record keeps the rows that it returned. So do results that wait for their client, and commits that are not yet settled.
 
-**Fix.** The node rewrites those rows in its copy for the backup, and merges the files that hold them, which takes older forms of a row too (`BackupTables.redact`). The live tables are left alone.
+**Fix.** The node rewrites those rows in its copy for the backup, and merges the files that hold them, which takes older forms of a row too (`BackupTables.redact`). First it settles the copy's commits, as a restore would, and deletes its results, which no client can ask the new cluster for.
+A node without the room only marks the copy. The command then does the same work beside its draft, before the file gets its name.
 
-**Test.** `BackupTest.aBackupHoldsNothingThatWasDropped`.
+**Tests.** `BackupTest.aBackupHoldsNothingThatWasDropped` and `BackupTablesTest`.
 
-**Cost.** Each backup of a table with a dropped column writes that table anew, on the serving node's disk.
-
-**What is left.** If the disk has less than three times the table's size free, the node logs a warning and leaves the values in. A result that waits for its client, or a commit that is not yet settled, is copied as it is.
+**Cost.** Each backup merges the newest files, and writes anew each table with a dropped column. If the command has to, it needs about twice the backup's size, and a backup of 400 MB took 9 s and not 4. The command of 0.4.0 does not know the mark, and leaves the values in.

@@ -1,14 +1,14 @@
 package io.twinlog.cli.operate;
 
-import io.twinlog.bugs.KnownBug;
-import org.junit.jupiter.api.BeforeEach;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.bugs.KnownBug;
 import io.twinlog.launcher.Jvm;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -27,7 +27,8 @@ class EarlyStopTest {
 
     @Test
     void aNodeThatIsStoppedWhileItStartsExitsWithZero() throws IOException, InterruptedException {
-        assertThat(stopAtThePipe(List.of(), List.of("server", "--config", pipe.toString()))).isZero();
+        assertThat(stopAtThePipe(List.of(), List.of("server", "--config", pipe.toString())))
+                .isZero();
     }
 
     @Test
@@ -37,7 +38,8 @@ class EarlyStopTest {
     }
 
     private int stopAtThePipe(List<String> jvmFlags, List<String> arguments) throws IOException, InterruptedException {
-        Process node = Jvm.process(List.of(), jvmFlags, "io.twinlog.cli.Main", arguments).start();
+        Process node = Jvm.process(List.of(), jvmFlags, "io.twinlog.cli.Main", arguments)
+                .start();
         try (var _ = Files.newOutputStream(pipe)) {
             node.destroy();
             return node.waitFor();

@@ -1,10 +1,9 @@
 package io.twinlog.cli.operate;
 
-import io.twinlog.client.Twinlog;
-import io.twinlog.client.Columns;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.bugs.KnownBug;
+import io.twinlog.client.Columns;
+import io.twinlog.client.Twinlog;
 import io.twinlog.launcher.LocalCluster;
 import io.twinlog.launcher.NodeSpec;
 import io.twinlog.launcher.Waiting;
@@ -26,7 +25,10 @@ class UnsafeDeniedTest {
                 Fixtures.createTables(db);
                 String value = "longer than a short copy ".repeat(10);
                 db.put("clients", Columns.with("k", "a").and("v", value));
-                assertThat(db.get("clients", Columns.with("k", "a")).orElseThrow().getString("v")).isEqualTo(value);
+                assertThat(db.get("clients", Columns.with("k", "a"))
+                                .orElseThrow()
+                                .getString("v"))
+                        .isEqualTo(value);
             }
         }
     }

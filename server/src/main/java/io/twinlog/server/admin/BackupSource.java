@@ -92,6 +92,7 @@ public final class BackupSource implements AdminHandler {
     private void endIfStuck(ClientConnection asker) {
         Backup begun = backup;
         if (begun != null && begun.owner.equals(asker)) {
+            tables.tryRead();
             ClusterStatus now = status.get();
             begun.unreadyLooks = now.ready() ? 0 : begun.unreadyLooks + 1;
             if (begun.unreadyLooks >= MOST_UNREADY_LOOKS) {

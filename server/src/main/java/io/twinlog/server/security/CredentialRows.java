@@ -46,9 +46,7 @@ public final class CredentialRows {
     /** Throws a {@link io.twinlog.protocol.Failure} unless there is room for another beside these rows. */
     public static void checkRoomBeside(Stream<StoredRow> rows) {
         Failure.checkLimit(
-                rows.mapToLong(CredentialRows::weigh).sum(),
-                ADDED_BYTES,
-                "bytes of credentials before this one");
+                rows.mapToLong(CredentialRows::weigh).sum(), ADDED_BYTES, "bytes of credentials before this one");
     }
 
     private static long weigh(StoredRow row) {

@@ -1,9 +1,8 @@
 package io.twinlog.server.storage;
 
-import java.lang.reflect.Constructor;
-import org.rocksdb.MutableDBOptions;
 import io.twinlog.protocol.Limits;
 import io.twinlog.server.OpenFileBudget;
+import java.lang.reflect.Constructor;
 import java.util.Properties;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
@@ -15,6 +14,7 @@ import org.rocksdb.Filter;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
+import org.rocksdb.MutableDBOptions;
 import org.rocksdb.Options;
 import org.rocksdb.Priority;
 import org.rocksdb.WALRecoveryMode;

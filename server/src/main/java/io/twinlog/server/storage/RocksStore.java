@@ -287,6 +287,16 @@ public final class RocksStore implements Store, AutoCloseable {
                 })));
     }
 
+    /** Long work on the files has no time limit. This short read beside it shows in {@link #slowestReadNanos} if the disk hangs. */
+    public void tryRead() {
+        if (slowestReadNanos() == 0) {
+            completions.submitRead(readers, () -> {
+                folder.readAnywhere();
+                return () -> {};
+            });
+        }
+    }
+
     /** Completes on the loop, with the reason, when the store fails or is opened anew. Calls made before may then hang. */
     public CompletionStage<String> interruption() {
         return completions.end();

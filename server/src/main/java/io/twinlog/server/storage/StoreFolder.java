@@ -1,9 +1,13 @@
 package io.twinlog.server.storage;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Random;
+import java.util.concurrent.ThreadLocalRandom;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -148,6 +152,23 @@ final class StoreFolder {
             return Files.getFileStore(root).getUsableSpace();
         } catch (IOException refused) {
             return 0;
+        }
+    }
+
+    /** Reads a byte of the database at random, so that it is as likely to miss the page cache as any other. */
+    void readAnywhere() {
+        try {
+            List<Path> files = Folders.list(current).stream()
+                    .filter(file -> file.toString().endsWith(".sst"))
+                    .toList();
+            if (!files.isEmpty()) {
+                Random random = ThreadLocalRandom.current();
+                try (FileChannel file = FileChannel.open(files.get(random.nextInt(files.size())))) {
+                    file.read(ByteBuffer.allocate(1), random.nextLong(Math.max(1, file.size())));
+                }
+            }
+        } catch (IOException e) {
+            LOG.debug("A trial read failed, as it does if a merge has just deleted the file", e);
         }
     }
 

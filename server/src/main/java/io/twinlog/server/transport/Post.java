@@ -1,10 +1,9 @@
 package io.twinlog.server.transport;
 
-import io.twinlog.core.offheap.Memory;
-import org.jctools.queues.atomic.MpscUnboundedAtomicArrayQueue;
 import io.netty.channel.Channel;
 import io.netty.util.concurrent.Promise;
 import io.netty.util.concurrent.PromiseCombiner;
+import io.twinlog.core.offheap.Memory;
 import io.twinlog.core.worker.Worker;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -13,6 +12,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jctools.queues.MpscUnboundedArrayQueue;
+import org.jctools.queues.atomic.MpscUnboundedAtomicArrayQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +24,8 @@ final class Post {
     private static final int TASKS_PER_PASS = 4096;
 
     final AtomicInteger connections = new AtomicInteger();
-    private final Queue<Runnable> tasks = Memory.USES_UNSAFE ? new MpscUnboundedArrayQueue<>(256) : new MpscUnboundedAtomicArrayQueue<>(256);
+    private final Queue<Runnable> tasks =
+            Memory.USES_UNSAFE ? new MpscUnboundedArrayQueue<>(256) : new MpscUnboundedAtomicArrayQueue<>(256);
     private final Set<Channel> channels = new LinkedHashSet<>();
     private @Nullable Worker worker;
     private volatile Host host;

@@ -108,6 +108,29 @@ class BackupSourceTest implements ClientConnection {
         }
     }
 
+    /** Opening a pipe waits for a writer, as a read of a hung disk waits. */
+    @Test
+    void aBackupThatWaitsMakesItsNodeNoticeThatReadsHang(@TempDir Path data) throws IOException, InterruptedException {
+        try (RocksStore tables = new RocksStore(data, StoreKind.TABLES, 16 << 20, loop::add, (_, _, _) -> {})) {
+            BackupSource source = new BackupSource(tables, this::status);
+            source.handle(this, 1, new Command.Admin(BackupSource.BEGIN, "10"));
+            assertThat(nextReply()).isInstanceOf(Reply.Done.class);
+            Path pipe = data.resolve("tables/current/999999.sst");
+            assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor())
+                    .isZero();
+
+            source.handle(this, 2, new Command.Admin(BackupSource.POSITION, "0"));
+            while (tables.slowestReadNanos() == 0) {
+                Thread.sleep(10);
+            }
+            Files.newOutputStream(pipe).close();
+            while (tables.slowestReadNanos() != 0) {
+                loop.take().run();
+            }
+            assertThat(tables.interruption().toCompletableFuture()).isNotDone();
+        }
+    }
+
     private Reply nextReply() throws InterruptedException {
         while (replies.isEmpty()) {
             loop.take().run();

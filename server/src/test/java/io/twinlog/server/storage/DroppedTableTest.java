@@ -3,7 +3,6 @@ package io.twinlog.server.storage;
 import static io.twinlog.server.storage.DrivenStore.bytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.bugs.KnownBug;
 import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.core.port.Store;
 import io.twinlog.core.port.WriteBatch;
