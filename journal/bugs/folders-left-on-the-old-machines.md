@@ -1,15 +1,30 @@
 # Folders that a majority left on its old machines pass for current
 
-**Open.**
+**Fixed after a planned stop. No fix is possible for nodes that were killed, while a bare majority of killed nodes restarts by itself.**
 
 **Found by** an independent test of consensus.
 
 **How it shows.** Two nodes of three move to new machines together, and a row is committed. Both are then started on their old machines, which were not rebooted, while the third is cut off.
-A balance of 250 reads 100, and a write is acknowledged. When the cut heals, the intact node logs a fork and exits, and the other two go on with 100.
-This was seen again after [the fix for histories that meet](h10-two-histories-meet.md).
+A balance of 250 reads 100, and a write is acknowledged. When the cut healed, the intact node logged a fork and exited.
 
-**Cause.** Each old machine's count of flushes still matches its folder, and neither node saw the other's later boots. They have the same state as if they had only been stopped, as after [a rollback with memory](h10-machine-rolled-back-with-its-memory.md).
+**Cause.** Each old machine's count of flushes still matches its folder, and neither node saw the other's later boots. Nodes that move one at a time do see those.
 
-**A possible fix, not tried.** A majority that restarts could wait for every seat. No cluster would then restart by itself while one seat is down. Emptying the old folders after a move avoids the bug.
+**Fix.**
 
-**Test.** `OldMachinesTest.foldersThatAMajorityLeftOnItsOldMachinesLoseNoCommit` is expected to fail.
+- A planned stop that leaves no majority *parks* the count. It still exposes an old copy, but vouches for nothing, so the next start is checked as after a reboot. Every majority of the stopped nodes has a parked one.
+- A node does not give way to a majority whose disks it knows to be old copies. It keeps its vote and its files, and its status and log name those seats.
+
+**Tests.** In `OldMachinesTest`: `foldersThatWereLeftAfterAPlannedStopWaitForTheOtherSeats` and `anIntactNodeKeepsItsVoteAgainstAMajorityOfOldCopies`. `foldersThatAMajorityLeftOnItsOldMachinesLoseNoCommit` is expected to fail.
+
+**Cost.** A cluster that was stopped as a whole needs every seat to start again, or `seats lost`.
+
+**Why the rest cannot be fixed.** Take a second run, in which the two nodes were killed, never moved, and started again while the third was away. Nothing ran on the old machines between the kill and the start, and they hear nobody else.
+So their disks, counts and messages are the same in both runs. In the second they are a majority with intact disks, and must commit. So they commit in the first.
+
+| idea | why it fails |
+| --- | --- |
+| The count vouches for a limited time, and a folder on a new machine waits that long | Safe, but each reboot waits for the limit, and killed nodes that return after it wait for every seat |
+| A moved disk takes a new id | The old folders are still a majority of the voters that they know |
+| A folder runs elsewhere only once its old machine has released it | A dead machine releases nothing, and a reboot looks like a move |
+
+**Also left.** A disk lists only its latest boots, so copies that are started twice before the intact node hears them are not known to be old. That node then gives way, as [in any other fork](h10-two-histories-meet.md).

@@ -19,6 +19,7 @@ import io.twinlog.protocol.Value;
 import io.twinlog.simulation.checks.Agreement;
 import io.twinlog.simulation.world.Dice;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -229,14 +230,56 @@ class ErasTest {
     }
 
     @Test
-    @KnownBug(journal = "h3-one-slow-clock-after-a-restore", failsWith = "the second epoch")
     void theEpochRisesThoughEveryClockWentBackBetweenTwoRestores() {
+        restoreTwiceWithClocksThatGoBack(_ -> {});
+    }
+
+    @Test
+    @KnownBug(journal = "h3-one-slow-clock-after-a-restore", failsWith = "the second epoch")
+    void theEpochRisesThoughEveryClockWentBackAndEveryMachineRebooted() {
+        restoreTwiceWithClocksThatGoBack(SimulatedNode::cutPower);
+    }
+
+    private void restoreTwiceWithClocksThatGoBack(Consumer<SimulatedNode> between) {
         start(1, 1);
         Runnable restore = snapshotAll();
         restore.run();
         long seen = status(all.getFirst()).epoch();
         all.getFirst().host().jumpWallClock(-3_600_000);
+        all.forEach(between);
         restore.run();
+        assertThat(status(all.getFirst()).epoch()).as("the second epoch").isGreaterThan(seen);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void oneMachineThatStayedUpRemembersTheEraOfAFastClock(int rebooted) {
+        restoreAfterTheEraOfAFastClock(rebooted, rebooted + 1);
+    }
+
+    @Test
+    @KnownBug(journal = "h3-one-fast-clock-lowers-the-next-era", failsWith = "the second epoch")
+    void theEpochRisesPastTheEraOfAFastClockThoughEveryMachineRebooted() {
+        restoreAfterTheEraOfAFastClock(0, 2);
+    }
+
+    private void restoreAfterTheEraOfAFastClock(int firstRebooted, int firstNotRebooted) {
+        start(1, 3);
+        Runnable restore = snapshotAll();
+        List<SimulatedNode> left = all.subList(0, 2);
+        long day = 86_400_000;
+        all.forEach(SimulatedNode::cutPower);
+        left.getLast().host().jumpWallClock(day);
+        left.forEach(SimulatedNode::start);
+        cluster.runFor(5 * SECOND);
+        cluster.await(cluster.declareLost(left.getFirst(), List.of(all.getLast())));
+        cluster.awaitReady(left);
+        long seen = status(left.getFirst()).epoch();
+        left.getLast().host().jumpWallClock(-day);
+
+        left.subList(firstRebooted, firstNotRebooted).forEach(SimulatedNode::cutPower);
+        restore.run();
+
         assertThat(status(all.getFirst()).epoch()).as("the second epoch").isGreaterThan(seen);
     }
 

@@ -136,6 +136,53 @@ class OldMachinesTest {
         start(1, 3);
         List<SimulatedNode> moved = cluster.nodes().subList(0, 2);
         moved.forEach(SimulatedNode::kill);
+        moveAndMoveBack(moved);
+
+        if (moved.stream().noneMatch(SimulatedNode::ready)) {
+            cluster.heal();
+        }
+        assertThat(read("a", DISK)).as("the count after the move back").isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void foldersThatWereLeftAfterAPlannedStopWaitForTheOtherSeats(int seats) {
+        start(1, seats);
+        List<SimulatedNode> moved = cluster.nodes().subList(0, seats / 2 + 1);
+        for (SimulatedNode node : cluster.nodes()) {
+            node.life().task().deliver(() -> node.node().cluster().awaitTurnToStop(node::stop));
+            cluster.runFor(SECOND);
+        }
+        cluster.await("all have stopped", () -> cluster.nodes().stream().noneMatch(SimulatedNode::running));
+        cluster.nodesExcept(moved).forEach(SimulatedNode::start);
+
+        moveAndMoveBack(moved);
+
+        assertThat(moved).noneMatch(SimulatedNode::ready);
+        assertThat(moved.getLast().node().cluster().status().awaitedSeats()).contains("n" + seats);
+    }
+
+    @Test
+    void anIntactNodeKeepsItsVoteAgainstAMajorityOfOldCopies() {
+        start(1, 3);
+        List<SimulatedNode> moved = cluster.nodes().subList(0, 2);
+        SimulatedNode intact = cluster.nodes().getLast();
+        moved.forEach(SimulatedNode::kill);
+        List<Runnable> newMachines = moveAndMoveBack(moved);
+
+        cluster.heal();
+        cluster.runFor(10 * SECOND);
+
+        assertThat(intact.node().cluster().status().waitingFor()).startsWith("n1, n2 run on old copies");
+        moved.forEach(SimulatedNode::kill);
+        newMachines.getFirst().run();
+        moved.getFirst().start();
+        cluster.awaitReady(List.of(moved.getFirst(), intact));
+        assertThat(read("a", DISK)).isEqualTo(2);
+    }
+
+    /** The stopped nodes commit on new machines, and then run cut off on the old ones. Returns what moves each on again. */
+    private List<Runnable> moveAndMoveBack(List<SimulatedNode> moved) {
         List<Runnable> oldMachines =
                 moved.stream().map(OldMachinesTest::leaveMachine).toList();
         moved.forEach(SimulatedNode::start);
@@ -143,17 +190,15 @@ class OldMachinesTest {
         cluster.await(increment(cluster.connect(), "a", DISK));
         cluster.runFor(SECOND);
         moved.forEach(SimulatedNode::kill);
+        List<Runnable> newMachines =
+                moved.stream().map(OldMachinesTest::leaveMachine).toList();
         cluster.isolate(moved);
         cluster.runFor(SECOND);
 
         oldMachines.forEach(Runnable::run);
         moved.forEach(SimulatedNode::start);
         cluster.runFor(10 * SECOND);
-
-        if (moved.stream().noneMatch(SimulatedNode::ready)) {
-            cluster.heal();
-        }
-        assertThat(read("a", DISK)).as("the count after the move back").isEqualTo(2);
+        return newMachines;
     }
 
     private void start(long seed, int seats) {

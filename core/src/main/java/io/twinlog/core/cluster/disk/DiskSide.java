@@ -77,13 +77,13 @@ public final class DiskSide {
         this.peers = peers;
         this.machine = machine;
         this.witness = witness;
-        this.founding = new Founding(context, peers);
+        this.founding = new Founding(context, peers, trust.tally);
         this.checkpoints = new CheckpointSource(context);
         this.writeFailure = new WriteFailure(context);
         this.seeker = new CheckpointSeeker(context, peers);
         this.stores = new Stores(context.ports, life);
         this.crossing = new Crossing(context, peers, stores);
-        this.rivals = new Rivals(context, peers);
+        this.rivals = new Rivals(context, peers, witness);
         this.trust = trust;
         context.levels.onRise(this::keepLevel);
     }
@@ -112,12 +112,14 @@ public final class DiskSide {
     }
 
     public Vouching vouching(boolean led) {
+        long highestEpoch = trust.tally.highestEpoch();
         return new Vouching(
                 member != null && !trust.inDoubt() && !trust.barred(),
                 !context.roster().equals(storedRoster()),
                 trust.wantedEntry(),
                 eraEnds(),
-                led ? 0 : context.ports.clock().wallMillis());
+                led ? 0 : context.ports.clock().wallMillis(),
+                led || highestEpoch <= context.roster().epoch().number() ? 0 : highestEpoch);
     }
 
     /** Null unless the disk has been read, and belongs to the cluster's history. */
@@ -146,6 +148,11 @@ public final class DiskSide {
     /** Whether the member may be given this message yet. */
     public boolean admits(String from, Message message) {
         return member != null && crossing.admits(from, message, member.group.raft, !trust.inDoubt());
+    }
+
+    /** The seats that run another history on old copies of their disks, if they are a majority. */
+    public List<String> oldMajority() {
+        return rivals.oldMajority();
     }
 
     public boolean healthy() {
@@ -305,7 +312,16 @@ public final class DiskSide {
         return fetching ? Math.min(next, seeker.poll(raft, fetched -> install(fetched, raft.ballot()))) : next;
     }
 
+    /**
+     * For a planned stop that leaves no majority. The folders may now be moved and used elsewhere, unseen by any node that
+     * could tell this one later. So its next start is checked as one after a reboot is.
+     */
+    public void park() {
+        trust.tally.park();
+    }
+
     public void review() {
+        trust.tally.noteEpoch(context.roster().epoch().number());
         writeFailure.review(this::mayReopen, this::recover);
         RaftLog log = log();
         if (identity != null && image != null && identity.charter() == null && !joining) {

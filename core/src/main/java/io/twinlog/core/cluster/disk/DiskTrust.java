@@ -209,7 +209,7 @@ public final class DiskTrust {
         if (peers.allKnowEras()) {
             beginEra(hearing, term);
         } else {
-            context.skipEpochsBelow(peers.wallMillis());
+            context.skipEpochsBelow(Era.nextNumber(peers, tally));
         }
     }
 
@@ -219,7 +219,8 @@ public final class DiskTrust {
         eraTerm = LongStream.concat(LongStream.of(eraTerm), hearing.fences())
                 .filter(begun -> Era.outranks(begun, epoch) && Era.of(begun) >= Era.of(term))
                 .max()
-                .orElseGet(() -> Era.firstTermAfter(Math.max(term, hearing.highestTerm()), epoch, peers.wallMillis()));
+                .orElseGet(() ->
+                        Era.firstTermAfter(Math.max(term, hearing.highestTerm()), epoch, Era.nextNumber(peers, tally)));
     }
 
     void onMemberStarted(Raft raft) {

@@ -1,5 +1,7 @@
 package io.twinlog.core.cluster.disk;
 
+import io.twinlog.core.cluster.membership.Peers;
+
 /**
  * A history that goes on from old disks, on the operator's word, begins an <em>era</em>. The history that it replaces may
  * have used any later term, epoch or revision, so all of them jump to the era's number, which comes from the wall clocks.
@@ -29,6 +31,14 @@ public final class Era {
     static long firstTermAfter(long term, long epoch, long wallMillis) {
         long aboveKnown = Math.max(of(term), epoch) + STRIDE;
         return Math.max(aboveKnown, Math.clamp(wallMillis, LOWEST, HIGHEST_CLOCK)) * TERMS;
+    }
+
+    /** The time by most clocks, unless a machine in reach has known a later epoch. */
+    static long nextNumber(Peers peers, Tally tally) {
+        long known = peers.heard().stream()
+                .mapToLong(peer -> peer.report().vouching().forgottenEpoch())
+                .reduce(tally.highestEpoch(), Math::max);
+        return Math.max(peers.wallMillis(), known + STRIDE);
     }
 
     /** Whether the epoch is from before the term's era, and so must end before anything else happens. */

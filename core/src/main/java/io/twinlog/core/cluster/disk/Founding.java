@@ -20,9 +20,11 @@ import org.jspecify.annotations.Nullable;
 final class Founding {
     private final Context context;
     private final Peers peers;
+    private final Tally tally;
     private long listeningSince = Long.MAX_VALUE;
 
-    Founding(Context context, Peers peers) {
+    Founding(Context context, Peers peers, Tally tally) {
+        this.tally = tally;
         this.context = context;
         this.peers = peers;
     }
@@ -52,7 +54,7 @@ final class Founding {
                 .toList();
         context.levels.adopt(
                 peers.seated().stream().mapToInt(Peer::highestLevel).reduce(context.levels.highest(), Math::min));
-        long firstEpoch = identity.restoredFrom() == 0 ? 1 : Math.max(restoredEpoch + 1, peers.wallMillis());
+        long firstEpoch = identity.restoredFrom() == 0 ? 1 : Math.max(restoredEpoch + 1, Era.nextNumber(peers, tally));
         return new Charter(context.newId(), context.newId(), seats, founders, identity.restoredFrom(), firstEpoch);
     }
 

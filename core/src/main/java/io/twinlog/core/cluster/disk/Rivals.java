@@ -9,18 +9,27 @@ import io.twinlog.raft.Member;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /**
  * Decides which side gives way when nodes of two histories meet. A cluster that has grown prevails over the seats that it
  * grew from, and a working majority prevails over any former seats, even if those have begun an {@link Era}. With the same
  * seats, the side that has a working majority prevails. Until then each side ignores the other.
+ *
+ * <p>Nobody gives way to a majority that is all old copies. The later states of those disks may still exist, and with them
+ * the history that this node belongs to.
  */
 final class Rivals {
     private final Context context;
     private final Peers peers;
+    private final Witness witness;
+    /** The disks of another history that were found to be old copies. Their later boots would hide that. */
+    private final Set<Member> exposed = new TreeSet<>();
 
-    Rivals(Context context, Peers peers) {
+    Rivals(Context context, Peers peers, Witness witness) {
+        this.witness = witness;
         this.context = context;
         this.peers = peers;
     }
@@ -30,6 +39,12 @@ final class Rivals {
         List<Peer> rivals = peers.heard().stream()
                 .filter(peer -> peer.hasOtherHistory() || isFromBeforeOurEra(peer))
                 .toList();
+        rivals.stream()
+                .filter(Peer::hasOtherHistory)
+                .filter(witness::exposes)
+                .map(Peer::disk)
+                .forEach(exposed::add);
+        exposed.retainAll(own.members());
         List<Peer> leaders = workingLeaders(rivals).toList();
         for (Peer rival : rivals) {
             Configuration theirs = rival.report().disk().configuration();
@@ -54,12 +69,22 @@ final class Rivals {
                 return Optional.of(new Fork(beforeGrowth(rival.seat), lineage));
             }
             if (leaders.contains(rival)
-                    && theirs.voters().size() >= own.voters().size()) {
+                    && theirs.voters().size() >= own.voters().size()
+                    && !own.hasQuorum(exposed::contains)) {
                 return Optional.of(
                         new Fork(rival.seat + " leads a majority that has committed other entries", lineage));
             }
         }
         return Optional.empty();
+    }
+
+    /** The seats that run another history on old copies of their disks, if they are a majority. */
+    List<String> oldMajority() {
+        List<String> seats = peers.heard().stream()
+                .filter(peer -> peer.hasOtherHistory() && exposed.contains(peer.disk()))
+                .map(peer -> peer.seat)
+                .toList();
+        return context.roster().hasMajority(seats::contains) ? seats : List.of();
     }
 
     /** Those that lead a majority of these very nodes. */

@@ -4,6 +4,8 @@ import io.twinlog.core.cluster.messages.Charter;
 import io.twinlog.core.port.TallyStore;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -26,7 +28,10 @@ final class Tally {
     private static final long NO_BOOT = -1;
 
     /** As many as a count has room for. */
-    private static final int MOST_ARRIVALS = 5;
+    private static final int MOST_ARRIVALS = 4;
+
+    /** A full record ends with whether the count is parked, and this much of the highest epoch. */
+    private static final int EPOCH_BYTES = 6;
 
     /**
      * @param clusterId zero if the disk had no cluster yet, or if 0.4.0 kept the count
@@ -51,7 +56,7 @@ final class Tally {
 
         private static List<Integer> readArrivals(ByteSource in) {
             List<Integer> arrivals = new ArrayList<>();
-            while (in.remaining() >= Integer.BYTES) {
+            while (in.remaining() >= Integer.BYTES && arrivals.size() < MOST_ARRIVALS) {
                 arrivals.add(in.readInt());
             }
             return arrivals;
@@ -84,12 +89,41 @@ final class Tally {
 
     private long judgedDisk;
     private List<Integer> arrivals;
+    private boolean parked;
+    private long highestEpoch;
 
     Tally(TallyStore store) {
         this.store = store;
         this.arrivals = Count.read(store.read())
                 .flatMap(count -> count.arrivals().stream())
                 .toList();
+        byte[] kept = store.read();
+        if (kept.length == TallyStore.MAX_BYTES) {
+            parked = kept[kept.length - EPOCH_BYTES - 1] != 0;
+            highestEpoch = new BigInteger(1, kept, kept.length - EPOCH_BYTES, EPOCH_BYTES).longValueExact();
+        }
+    }
+
+    /** The highest epoch that a node at this path has known since the machine started. No restored folder takes it back. */
+    long highestEpoch() {
+        return highestEpoch;
+    }
+
+    void noteEpoch(long epoch) {
+        if (epoch > highestEpoch) {
+            highestEpoch = epoch;
+            rewrite();
+        }
+    }
+
+    /** The count still exposes an old copy, but no longer vouches for this one. */
+    void park() {
+        parked = true;
+        rewrite();
+    }
+
+    private void rewrite() {
+        Count.read(store.read()).forEach(this::write);
     }
 
     /** Compares a disk that has just been read. Nothing more is counted until {@link #vouchFor}. */
@@ -105,7 +139,7 @@ final class Tally {
                 .anyMatch(count -> count.hasLostTrackOf(disk.diskId()));
         return Count.read(store.read())
                 .map(count -> count.judge(disk, flushCount))
-                .filter(verdict -> verdict == Verdict.OLD || !ranElsewhere)
+                .filter(verdict -> verdict == Verdict.OLD || !(ranElsewhere || parked))
                 .findAny()
                 .orElse(Verdict.UNKNOWN);
     }
@@ -125,6 +159,7 @@ final class Tally {
     /** Starts the count of a disk that is new, or is known to be current. */
     void vouchFor(Identity disk, long flushCount) {
         vouched = disk;
+        parked = false;
         write(disk, flushCount);
     }
 
@@ -165,6 +200,11 @@ final class Tally {
         for (int i = 0; i < MOST_ARRIVALS; i++) {
             out.writeInt(i < count.arrivals().size() ? count.arrivals().get(i) : 0);
         }
+        out.writeBoolean(parked)
+                .writeRaw(
+                        ByteBuffer.allocate(Long.BYTES).putLong(highestEpoch).array(),
+                        Long.BYTES - EPOCH_BYTES,
+                        EPOCH_BYTES);
         store.write(out.toByteArray());
     }
 

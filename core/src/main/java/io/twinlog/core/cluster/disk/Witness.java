@@ -139,12 +139,16 @@ public final class Witness {
         }
     }
 
+    /** Whether a boot of the peer's disk was seen that the disk does not record. */
+    boolean exposes(Peer peer) {
+        Sighting known = sightings.get(peer.disk());
+        return known != null && peer.report().disk().boots().lacks(known.bootCount(), known.bootId());
+    }
+
     private void see(Peer peer) {
         DiskPhase phase = peer.standing().diskPhase();
         DiskReport disk = peer.report().disk();
-        Sighting known = sightings.get(peer.disk());
-        boolean exposed = known != null && disk.boots().lacks(known.bootCount(), known.bootId());
-        if ((phase == DiskPhase.CHECKING || phase.inGroup()) && !exposed) {
+        if ((phase == DiskPhase.CHECKING || phase.inGroup()) && !exposes(peer)) {
             merge(new Sighting(
                     peer.disk(),
                     disk.boots().count(),

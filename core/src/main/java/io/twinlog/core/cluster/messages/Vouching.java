@@ -13,34 +13,50 @@ import java.util.List;
  * @param wantedEntry an index that the leader's log must reach before this disk's doubt can end, or zero
  * @param eraEnds the last entry of the sender's log before each era that it has entered
  * @param wallMillis the sender's clock while it knows no lock manager, and otherwise zero
+ * @param forgottenEpoch the highest epoch that the sender's machine has known, if that is above its roster's, or zero
  */
-public record Vouching(boolean confirmed, boolean hearsay, long wantedEntry, List<Position> eraEnds, long wallMillis) {
+public record Vouching(
+        boolean confirmed,
+        boolean hearsay,
+        long wantedEntry,
+        List<Position> eraEnds,
+        long wallMillis,
+        long forgottenEpoch) {
     private static final int CONFIRMED = 1;
     /** Most reports have no eras and no clock, and full links need every byte. */
     private static final int HAS_MORE = 2;
 
     private static final int HEARSAY = 4;
+    private static final int HAS_EPOCH = 8;
 
     void write(ByteSink out) {
         boolean hasMore = !eraEnds.isEmpty() || wallMillis != 0;
-        out.writeByte((confirmed ? CONFIRMED : 0) | (hasMore ? HAS_MORE : 0) | (hearsay ? HEARSAY : 0))
-                .writeVarLong(wantedEntry);
+        out.writeByte((confirmed ? CONFIRMED : 0)
+                | (hasMore ? HAS_MORE : 0)
+                | (hearsay ? HEARSAY : 0)
+                | (forgottenEpoch != 0 ? HAS_EPOCH : 0));
+        out.writeVarLong(wantedEntry);
         if (hasMore) {
             out.writeList(eraEnds, RaftCodec::write).writeLong(wallMillis);
+        }
+        if (forgottenEpoch != 0) {
+            out.writeVarLong(forgottenEpoch);
         }
     }
 
     /** A node of 0.4.0 does not say. Its doubt is over once it has caught up with a leader. */
     static Vouching read(ByteSource in, Standing standing) {
         if (!in.hasRemaining()) {
-            return new Vouching(standing.diskCaughtUp(), false, 0, List.of(), 0);
+            return new Vouching(standing.diskCaughtUp(), false, 0, List.of(), 0, 0);
         }
         int flags = in.readByte();
-        boolean confirmed = (flags & CONFIRMED) != 0;
-        boolean hearsay = (flags & HEARSAY) != 0;
-        long wantedEntry = in.readVarLong();
-        return (flags & HAS_MORE) != 0
-                ? new Vouching(confirmed, hearsay, wantedEntry, in.readList(RaftCodec::readPosition), in.readLong())
-                : new Vouching(confirmed, hearsay, wantedEntry, List.of(), 0);
+        boolean hasMore = (flags & HAS_MORE) != 0;
+        return new Vouching(
+                (flags & CONFIRMED) != 0,
+                (flags & HEARSAY) != 0,
+                in.readVarLong(),
+                hasMore ? in.readList(RaftCodec::readPosition) : List.of(),
+                hasMore ? in.readLong() : 0,
+                (flags & HAS_EPOCH) != 0 ? in.readVarLong() : 0);
     }
 }

@@ -132,6 +132,9 @@ final class SeatedNode implements Participant {
     void awaitTurnToStop(Runnable mayGo) {
         stopGuard.wish(() -> {
             stopping = true;
+            if (stopGuard.endsTheMajority()) {
+                disk.park();
+            }
             mayGo.run();
         });
     }
@@ -381,7 +384,10 @@ final class SeatedNode implements Participant {
     private void noteTroubles() {
         StatusView view = new StatusView(context, this, tables);
         diskTrouble = view.diskTrouble();
-        List<String> awaited = members.led() ? List.of() : view.awaitedSeats();
+        List<String> awaited = members.led()
+                ? List.of()
+                : Stream.concat(view.awaitedSeats().stream(), disk.oldMajority().stream())
+                        .toList();
         if (!awaited.isEmpty() && !awaited.equals(loggedWait)) {
             LOG.warn("The cluster waits: {}", view.waitingFor());
         }

@@ -45,6 +45,12 @@ final class StatusView {
     String waitingFor() {
         Standing own = node.standing();
         Group disk = node.members.diskGroup();
+        List<String> old = node.disk.oldMajority();
+        if (!old.isEmpty()) {
+            return String.join(", ", old)
+                    + " run on old copies of their data folders, and their history has forked from this node's."
+                    + " Start them on their latest folders. Or, to give up this node's commits, start it on an empty folder";
+        }
         if (disk == null) {
             return node.disk.obstacle() + absentees() + new DiskWaits(context, node).describe();
         }

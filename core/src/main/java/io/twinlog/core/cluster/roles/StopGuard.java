@@ -53,6 +53,12 @@ final class StopGuard {
         return mayGo != null;
     }
 
+    /** Whether a node that has been let go leaves no majority running. Clusters that need every seat anyway do not count. */
+    boolean endsTheMajority() {
+        return context.roster().allSeats().size() >= FEWEST_SEATS
+                && (departure == Departure.WITH_ALL || tablesAreLostAnyway());
+    }
+
     /** The action must make the node say that it is stopping, before it sends another report. */
     void wish(Runnable whenSpare) {
         mayGo = whenSpare;
