@@ -34,7 +34,9 @@ public final class RecoverCommand implements Callable<Integer> {
         Restore.fromSurvivor(data).forEach(spec.commandLine().getOut()::println);
         spec.commandLine()
                 .getOut()
-                .println("Marked " + data + ". Start its node with only itself in --seats, then add empty seats.");
+                .println(
+                        "Marked " + data + ". Start its node with only itself in --seats, then add empty seats."
+                                + " If it has credentials, only the root token works until you run 'twinlog credentials confirm'.");
         return 0;
     }
 }

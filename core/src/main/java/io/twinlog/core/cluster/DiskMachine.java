@@ -29,6 +29,9 @@ public interface DiskMachine {
      */
     default void beginEra(long index, long number, WriteBatch effects) {}
 
+    /** Gives the changes to a state that is not loaded, and is about to start a new cluster as its old one's only survivor. */
+    default void survive(List<StoredRow> state, long applied, WriteBatch effects) {}
+
     /** Reads of the table store now see the effects of every entry up to this one. */
     void written(long index);
 }

@@ -130,6 +130,11 @@ public final class DiskChecksum implements DiskMachine {
     }
 
     @Override
+    public void survive(List<StoredRow> state, long index, WriteBatch effects) {
+        engine.survive(state, index, effects);
+    }
+
+    @Override
     public void written(long index) {
         applied = Math.max(applied, index);
         engine.written(index);

@@ -258,6 +258,13 @@ public final class DiskState implements DiskMachine {
     }
 
     @Override
+    public void survive(List<StoredRow> state, long index, WriteBatch effects) {
+        StoredState stored = new StoredState();
+        state.forEach(stored::add);
+        var _ = CredentialHold.put(stored.schema(), "recovered-" + stored.epoch() + "-" + index, effects);
+    }
+
+    @Override
     public void written(long index) {
         while (!unwritten.isEmpty() && unwritten.getFirst().entryIndex <= index) {
             Settling written = unwritten.removeFirst();

@@ -4,10 +4,15 @@ import static io.twinlog.client.Columns.with;
 import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Steps;
 import io.twinlog.client.Twinlog;
+import io.twinlog.core.cluster.ClusterSettings;
+import io.twinlog.core.cluster.disk.RestoreMark;
+import io.twinlog.core.node.NodeSettings;
+import io.twinlog.core.port.FeatureLevel;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Version;
 import io.twinlog.server.security.Credential;
@@ -17,6 +22,8 @@ import io.twinlog.server.security.Tokens;
 import io.twinlog.simulation.OldCopies;
 import io.twinlog.simulation.SimulatedCluster;
 import io.twinlog.simulation.SimulatedNode;
+import io.twinlog.simulation.world.DiskStore;
+import io.twinlog.simulation.world.Task;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -124,6 +131,29 @@ class RevokedTokensTest {
         delete("leaked");
         delete("/era-" + cluster.awaitLeader().node().cluster().status().epoch());
         cluster.await("tokens work again", () -> cluster.nodes().stream().allMatch(node -> takes(node, "good")));
+    }
+
+    @Test
+    void aRecoveredFolderRevivesNoTokenUnconfirmed() {
+        SimulatedNode survivor = follower();
+        survivor.kill();
+        delete("leaked");
+        cluster.nodes().forEach(SimulatedNode::kill);
+        Task tool = survivor.host().spawn();
+        new DiskStore(cluster.world(), tool, survivor.logDisk())
+                .write(RestoreMark.batch(FeatureLevel.LOWEST), true, tool::kill);
+        cluster.runFor(SECOND);
+        survivor.setSettings(new NodeSettings(
+                ClusterSettings.defaults(survivor.name(), List.of(survivor.seat())),
+                survivor.settings().engine()));
+        survivor.start();
+        followCredentials(survivor);
+        cluster.awaitReady(List.of(survivor));
+        cluster.runFor(SECOND);
+
+        assertThatThrownBy(
+                        () -> Objects.requireNonNull(credentials.get(survivor)).admit("leaked", () -> {}))
+                .hasMessageContaining("credentials confirm");
     }
 
     @Test

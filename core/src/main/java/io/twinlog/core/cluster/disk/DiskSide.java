@@ -485,7 +485,7 @@ public final class DiskSide {
                 // A lone survivor cannot know which of its last entries were acknowledged, so it applies them all.
                 replay(loaded, charter);
             } else {
-                new Restoration(context, trust.tally).prepare(loaded, life.during(this::open));
+                new Restoration(context, trust.tally, machine, life).prepare(loaded, life.during(this::open));
             }
         } else if (found == null && loaded.header() == null) {
             begin(Identity.blank(context.newId(), 0));

@@ -1,5 +1,6 @@
 package io.twinlog.core.cluster.disk;
 
+import io.twinlog.core.cluster.DiskMachine;
 import io.twinlog.core.cluster.membership.Context;
 import io.twinlog.core.port.NodeLog;
 import io.twinlog.core.port.WriteBatch;
@@ -11,13 +12,27 @@ final class Restoration {
 
     private final Context context;
     private final Tally tally;
+    private final DiskMachine machine;
+    private final Life life;
 
-    Restoration(Context context, Tally tally) {
+    Restoration(Context context, Tally tally, DiskMachine machine, Life life) {
         this.tally = tally;
         this.context = context;
+        this.machine = machine;
+        this.life = life;
     }
 
     void prepare(DiskImage image, Runnable reopen) {
+        if (image.identity() == null || image.identity().charter() == null) {
+            makeBlank(image, reopen);
+            return;
+        }
+        WriteBatch effects = new WriteBatch();
+        machine.survive(image.engineState(), image.applied().index(), effects);
+        context.ports.tableStore().write(effects, true, life.during(() -> makeBlank(image, reopen)));
+    }
+
+    private void makeBlank(DiskImage image, Runnable reopen) {
         LOG.info(
                 "This folder starts a new cluster from its tables, as of entry {}",
                 image.applied().index());
