@@ -111,9 +111,9 @@ final class ArtemisSide {
         }
     }
 
-    /** Artemis has answered the CONNECT, and counts the session itself. */
-    void onAnswered() {
-        limits.givePlaceUp(connection);
+    /** Whether its user's limit lets it have a session beside the connections that have its real ID. */
+    boolean hasRoomAs(MqttConnectMessage stranger) {
+        return limits.keepPlaceApart(connection, stranger.payload().clientIdentifier());
     }
 
     void read(MqttMessage packet) {
@@ -134,7 +134,6 @@ final class ArtemisSide {
                     });
             return done;
         }
-        limits.givePlaceUp(connection);
         try {
             ChannelInboundHandler listener = (ChannelInboundHandler) lifeCycle.handler();
             if (cause != null) {
@@ -142,6 +141,7 @@ final class ArtemisSide {
             }
             listener.channelInactive(lifeCycle);
         } catch (Exception e) {
+            limits.givePlaceUp(connection);
             return CompletableFuture.failedFuture(e);
         }
         return CompletableFuture.completedFuture(true)
@@ -149,7 +149,11 @@ final class ArtemisSide {
                         told -> {
                             // The handler does the same on another thread, and does not say when. The second of the two
                             // does nothing.
-                            connection.fail(new ActiveMQRemoteDisconnectException());
+                            try {
+                                connection.fail(new ActiveMQRemoteDisconnectException());
+                            } finally {
+                                limits.givePlaceUp(connection);
+                            }
                             return true;
                         },
                         server.getThreadPool());

@@ -2,7 +2,6 @@ package io.twinlog.artemis;
 
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -14,7 +13,7 @@ import org.apache.activemq.artemis.spi.core.protocol.RemotingConnection;
 
 /**
  * One broker's limits on its users' sessions. Artemis counts a client only once it has a session, and by then it has displaced
- * the owner of its ID. So an MQTT client has a place kept for it while it is being admitted.
+ * the owner of its ID. So an MQTT client has a place kept for it from before its admission.
  */
 final class SessionLimits {
     /** @param forATrial whether there is also room beside the connections that this one would displace */
@@ -38,11 +37,19 @@ final class SessionLimits {
     /** Connections with one ID share a place, since only one of them stays. */
     Room keepPlace(MQTTConnection connection, String user, String clientId) {
         int most = mostSessions(user);
-        if (most < 0) {
-            return new Room(true, true);
-        }
-        List<Object> holders = holders(user);
-        Set<Object> places = new HashSet<>(holders);
+        return most < 0 ? new Room(true, true) : keepPlace(connection, user, clientId, most);
+    }
+
+    /** Gives a connection that will displace nobody a place of its own, if there is one. */
+    boolean keepPlaceApart(MQTTConnection connection, String madeUpId) {
+        Place shared = kept.get(connection);
+        return shared == null || keepPlace(connection, shared.user, madeUpId).forTheClient;
+    }
+
+    private synchronized Room keepPlace(MQTTConnection connection, String user, String clientId, int most) {
+        Map<Object, Object> holders = holders(user);
+        holders.remove(connection);
+        Set<Object> places = new HashSet<>(holders.values());
         places.add(clientId);
         if (places.size() > most) {
             return new Room(false, false);
@@ -51,7 +58,7 @@ final class SessionLimits {
         return new Room(true, holders.size() < most);
     }
 
-    /** The connection has its session, or will have none. */
+    /** The connection was refused, or its session has closed. */
     void givePlaceUp(MQTTConnection connection) {
         kept.remove(connection);
     }
@@ -59,29 +66,28 @@ final class SessionLimits {
     /** Whether a session of another protocol would take a place that is kept. */
     boolean keepsTheRest(String user) {
         int most = mostSessions(user);
-        return most >= 0 && !kept.isEmpty() && new HashSet<>(holders(user)).size() >= most;
+        return most >= 0 && !kept.isEmpty() && new HashSet<>(holders(user).values()).size() >= most;
     }
 
     /** The client ID of each MQTT connection with a place or a session, and each session of another protocol. */
-    private List<Object> holders(String user) {
+    private Map<Object, Object> holders(String user) {
         Map<Object, Object> holders = new HashMap<>();
-        // In this order, none is missed that trades its place for a session meanwhile.
         kept.forEach((connection, place) -> {
             if (place.user.equals(user)) {
                 holders.put(connection, place.clientId);
             }
         });
         for (ServerSession session : server.getSessions()) {
-            if (!user.equals(session.getUsername()) && !user.equals(session.getValidatedUser())) {
-                continue;
-            }
-            if (session.getRemotingConnection() instanceof MQTTConnection mqtt) {
-                holders.put(mqtt, String.valueOf(mqtt.getClientID()));
-            } else {
-                holders.put(session, session);
+            boolean isUsers = user.equals(session.getUsername()) || user.equals(session.getValidatedUser());
+            if (isUsers && !holders.containsKey(session.getRemotingConnection())) {
+                holders.put(
+                        session,
+                        session.getRemotingConnection() instanceof MQTTConnection mqtt
+                                ? String.valueOf(mqtt.getClientID())
+                                : session);
             }
         }
-        return List.copyOf(holders.values());
+        return holders;
     }
 
     /** Negative if there is no limit. */

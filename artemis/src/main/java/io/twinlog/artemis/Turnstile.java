@@ -55,6 +55,12 @@ final class Turnstile extends ChannelDuplexHandler {
     /** Set once Twinlog and Artemis have both accepted it, which also keeps it in use. */
     private @Nullable Login login;
 
+    /** The broker's connection that had the ID when the CONNECT came. */
+    private @Nullable Turnstile predecessor;
+    /** Set once all that is left is to deliver its packets, which no later connection need cut short. */
+    private volatile boolean onlyDelivers;
+
+    private boolean isQueued;
     private boolean closed;
     private @Nullable Throwable failure;
     private @Nullable Loss loss;
@@ -76,6 +82,10 @@ final class Turnstile extends ChannelDuplexHandler {
         return Objects.requireNonNull(context);
     }
 
+    private boolean isOpen() {
+        return context().channel().isActive();
+    }
+
     private MqttConnectMessage connect() {
         return Objects.requireNonNull(connect);
     }
@@ -93,6 +103,7 @@ final class Turnstile extends ChannelDuplexHandler {
             speaksMqtt5 = Connects.isMqtt5(first);
             idIsAssigned = first.payload().clientIdentifier().isEmpty();
             connect = idIsAssigned ? Connects.withNewId(first) : first;
+            predecessor = ids.latest(clientId()).map(LocalIds.Place::holder).orElse(null);
             Connects.flaw(first).ifPresentOrElse(this::refuse, () -> then(store.arrive(), this::checkUser));
         } else if (state == State.ADMITTING && !isConnect) {
             held.add(message);
@@ -154,7 +165,7 @@ final class Turnstile extends ChannelDuplexHandler {
             then(store.isFree(clientId()), this::deliverWithoutAdmission);
         } else if (owner.isEmpty()) {
             admit(arrival);
-        } else if (owner.get().holder().context().channel().isActive()) {
+        } else if (owner.get().holder().isOpen()) {
             refuse(Refusal.BAD_ID);
         } else {
             then(owner.get().released(), unused -> admit(arrival));
@@ -181,15 +192,27 @@ final class Turnstile extends ChannelDuplexHandler {
     }
 
     private void deliverWithoutAdmission(boolean idIsFree) {
+        onlyDelivers = true;
+        String clientId = clientId();
         Optional<CompletableFuture<?>> turn =
-                idIsFree ? ids.queue(clientId(), this, Version.ZERO, ended, ended) : Optional.empty();
+                idIsFree ? ids.queue(clientId, this, Version.ZERO, ended, ended) : Optional.empty();
         if (turn.isEmpty()) {
             connect = Connects.asAStranger(connect());
+            if (!artemis.hasRoomAs(connect())) {
+                turn = ids.queueForSession(clientId, this, this::mayTakeSessionOf, ended);
+            }
         }
-        passOn();
+        turn.ifPresentOrElse(this::passOnAt, this::passOn);
+    }
+
+    /** One that came later may be this device's next connection, or be waiting for this one. */
+    private boolean mayTakeSessionOf(Turnstile other) {
+        return !isQueued
+                && (other.onlyDelivers || !other.isOpen() || (other.equals(predecessor) && artemis.allowsTakeovers()));
     }
 
     private void passOnAt(CompletableFuture<?> turn) {
+        isQueued = true;
         then(turn, unused -> passOn());
     }
 
@@ -197,6 +220,7 @@ final class Turnstile extends ChannelDuplexHandler {
         state = State.CONNECTING;
         artemis.connect(connect(), idIsAssigned);
         connect = null;
+        predecessor = null;
         held.drainTo(artemis::read);
         if (closed) {
             end();
@@ -208,7 +232,6 @@ final class Turnstile extends ChannelDuplexHandler {
         var unusedWrite = context().write(packet, promise);
         if (state == State.CONNECTING && packet instanceof MqttConnAckMessage) {
             state = State.OPEN;
-            artemis.onAnswered();
             if (loss != null) {
                 dismiss(loss);
             }
@@ -219,7 +242,7 @@ final class Turnstile extends ChannelDuplexHandler {
     void dismiss(Loss why) {
         context().executor().execute(() -> {
             loss = why;
-            if (state == State.ADMITTING) {
+            if (state == State.ADMITTING && !onlyDelivers) {
                 refuse(Refusal.UNAVAILABLE);
             } else if (state == State.OPEN && speaksMqtt5) {
                 byte reason = why == Loss.DISPLACED ? SESSION_TAKEN_OVER : SERVER_SHUTTING_DOWN;
@@ -272,6 +295,7 @@ final class Turnstile extends ChannelDuplexHandler {
     private void end() {
         if (state != State.OVER) {
             state = State.OVER;
+            predecessor = null;
             held.drainTo(ReferenceCountUtil::release);
             var unused = artemis.hangUp(failure).whenComplete((done, error) -> ended.complete(true));
         }

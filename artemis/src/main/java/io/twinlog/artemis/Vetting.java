@@ -143,7 +143,8 @@ record Vetting(
                             user,
                             false)
                     .close(false);
-            return false;
+            // A plugin may also turn a client away by closing its connection.
+            return connection.isDestroyed();
         } catch (Exception refusal) {
             LOG.warn("Another plugin refused the client {}: {}", client.clientIdentifier(), refusal.toString());
             return true;

@@ -64,7 +64,7 @@ class ClusteredBrokersTest {
         east = BrokerProcess.clustered(folder, "east", connect, ports, ports + 4);
         west = BrokerProcess.clustered(folder, "west", connect, ports + 4, ports);
         List.of(east, west).forEach(broker -> broker.awaitLog("Twinlog admits").awaitLog("AMQ221027"));
-        for (String user : List.of("ada", "slow", "limited", "pair", "intercepted", "barred")) {
+        for (String user : List.of("ada", "slow", "limited", "single", "pair", "dropped", "intercepted", "barred")) {
             putUser(user, KEY, true, "devices");
         }
     }
@@ -134,14 +134,14 @@ class ClusteredBrokersTest {
         BareClient reader = admitted(east.port, as("listener"));
         assertThat(reader.subscribe("readings")).isTrue();
         for (int i = 0; i < 10; i++) {
-            sendAndLeave("sensor", "reading " + i);
+            sendAndLeave(as("sensor"), "reading " + i);
             assertThat(reader.receive()).isEqualTo("reading " + i);
         }
 
         BareClient next;
         east.signal("STOP");
         try {
-            sendAndLeave("moved", "held up");
+            sendAndLeave(as("moved"), "held up");
             connect(east.port, as("moved")).close();
             next = admitted(west.port, as("moved"));
         } finally {
@@ -149,6 +149,21 @@ class ClusteredBrokersTest {
         }
         assertThat(reader.receive()).isEqualTo("held up");
         assertStays(next, "moved", west);
+    }
+
+    @Test
+    void aClientThatSendsAndLeavesIsHeardThoughItsOldConnectionHasItsUsersLastSession() throws Exception {
+        BareClient reader = admitted(east.port, as("meter-reader"));
+        assertThat(reader.subscribe("readings")).isTrue();
+        admitted(east.port, as("meter").username("single"));
+        east.signal("STOP");
+        try {
+            sendAndLeave(as("meter").username("single"), "first");
+            sendAndLeave(as("meter").username("single"), "second");
+        } finally {
+            east.signal("CONT");
+        }
+        assertThat(List.of(reader.receive(), reader.receive())).containsExactlyInAnyOrder("first", "second");
     }
 
     @Test
@@ -279,6 +294,10 @@ class ClusteredBrokersTest {
         BareClient owner = admitted(east.port, as("contested"));
         assertThat(connect(west.port, as("contested").username("barred")).answer())
                 .isNotZero();
+        for (int i = 0; i < 20; i++) {
+            assertThat(connect(west.port, as("contested").username("dropped")).answer())
+                    .isNotZero();
+        }
         assertStays(owner, "contested", east);
     }
 
@@ -379,9 +398,9 @@ class ClusteredBrokersTest {
         }
     }
 
-    private static void sendAndLeave(String clientId, String text) throws IOException {
+    private static void sendAndLeave(ConnectBuilder connect, String text) throws IOException {
         try (BareClient sensor = new BareClient(east.port)) {
-            sensor.send(as(clientId).build(), BareClient.message("readings", text), MqttMessage.DISCONNECT);
+            sensor.send(connect.build(), BareClient.message("readings", text), MqttMessage.DISCONNECT);
         }
     }
 

@@ -38,6 +38,8 @@ public final class Neighbors {
         public void afterCreateSession(ServerSession session) throws ActiveMQSecurityException {
             if ("barred".equals(session.getUsername())) {
                 throw new ActiveMQSecurityException("barred");
+            } else if ("dropped".equals(session.getUsername())) {
+                session.getRemotingConnection().disconnect(false);
             }
         }
     }
